@@ -1,0 +1,51 @@
+#include "common/bytes.h"
+
+#include <xxhash.h>
+
+#include <cstring>
+
+#include "common/check.h"
+
+#if defined(__x86_64__)
+#include <xxh_x86dispatch.h>
+#endif
+
+// ThreadSanitizer's runtime is not initialized when ifunc resolvers run.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#define BATCHSTORE_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define BATCHSTORE_VECTOR_CLONES
+#endif
+
+namespace batchstore {
+namespace {
+
+BATCHSTORE_VECTOR_CLONES void xor_blocks(std::byte* target, const std::byte* source, size_t size) {
+  using Block = uint64_t __attribute__((vector_size(64)));
+  size_t offset = 0;
+  for (; offset + sizeof(Block) <= size; offset += sizeof(Block)) {
+    Block left;
+    Block right;
+    std::memcpy(&left, target + offset, sizeof left);
+    std::memcpy(&right, source + offset, sizeof right);
+    left ^= right;
+    std::memcpy(target + offset, &left, sizeof left);
+  }
+  for (; offset < size; ++offset) target[offset] ^= source[offset];
+}
+
+}  // namespace
+
+void xor_bytes(MutableBytes target, Bytes source) {
+  BATCHSTORE_CHECK(target.size() == source.size());
+  xor_blocks(target.data(), source.data(), target.size());
+}
+
+uint64_t hash_bytes(Bytes data) { return XXH3_64bits(data.data(), data.size()); }
+
+bool is_all_zero(Bytes data) {
+  return data.empty() ||
+         (data[0] == std::byte{0} && std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0);
+}
+
+}  // namespace batchstore

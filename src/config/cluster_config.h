@@ -1,0 +1,74 @@
+// The static description of a cluster: the content of cluster.toml.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+
+namespace batchstore {
+
+struct NodeConfig {
+  std::string name;
+  std::string address;          // "host:port".
+  std::string metrics_address;  // "host:port", or empty for no Prometheus endpoint.
+  GroupId group = 0;
+  std::filesystem::path data_directory;  // Servers only.
+};
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  // URLs.
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+struct Timing {
+  Duration heartbeat_interval = std::chrono::milliseconds(50);
+  Duration eviction_timeout = std::chrono::milliseconds(250);
+  // A server promises to follow no other leader for this long after each heartbeat.
+  Duration lease_duration = std::chrono::milliseconds(400);
+  // Committed deltas stay unfolded at least this long, so that planned reads find their snapshot.
+  Duration delta_retention = std::chrono::milliseconds(1000);
+  // A server that is out this long is replaced by a spare of its group.
+  Duration replacement_delay = std::chrono::seconds(60);
+  // Target duration of one pass of the scrubber over a server's symbols.
+  Duration scrub_period = std::chrono::hours(24 * 7);
+};
+
+struct Limits {
+  uint32_t token_burst = 16;                 // 1 to 16.
+  uint32_t queued_reads = 4096;              // Per server.
+  uint64_t queued_write_bytes = 16 << 20;    // Per primary.
+  uint64_t retained_delta_bytes = 64 << 20;  // Per server; writes pause above it.
+  uint32_t remembered_writes = 65536;        // Request ids per server.
+  uint32_t unstable_commits = 65536;         // Per group; writes pause above it.
+  uint32_t remembered_changes = 65536;       // Cache invalidations per group.
+  uint64_t checkpoint_log_bytes = 16 << 20;
+};
+
+struct ClusterConfig {
+  std::string cluster_id;  // Random; also the key prefix in etcd.
+  std::string code;
+  uint32_t read_budget = 0;  // Symbols per second and server; 0 means no limit.
+  // In file order, the first n servers of a group start at positions 0 to n - 1, and the rest as spares.
+  std::vector<NodeConfig> servers;
+  // The number of servers that the layout is built for. It stays fixed when spares are appended.
+  uint32_t layout_server_count = 0;
+  uint32_t group_count = 0;
+  std::vector<NodeConfig> coordinators;
+  EtcdConfig etcd;
+  std::filesystem::path node_secret_file;
+  std::filesystem::path client_secret_file;
+  bool audit_log = false;
+  Timing timing;
+  Limits limits;
+
+  // Zero without a read budget.
+  Duration get_round_duration() const {
+    return read_budget == 0 ? Duration{} : Duration(std::chrono::seconds(1)) / read_budget;
+  }
+};
+
+}  // namespace batchstore

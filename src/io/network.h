@@ -1,0 +1,47 @@
+// Authenticated, ordered, framed connections. TCP and the simulator implement it.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+
+#include "common/types.h"
+
+namespace batchstore {
+
+using ConnectionId = uint64_t;  // Never reused; 0 is no connection.
+
+inline constexpr size_t kMaxFrameBytes = size_t{16} << 20U;
+
+// Which secret the connecting side proved. On an outgoing connection, the peer is reported as kNode.
+enum class Role : uint8_t { kClient, kNode };
+
+// Handlers run on the runtime's thread, never inside a call to Network.
+class NetworkHandler {
+ public:
+  virtual ~NetworkHandler() = default;
+  // `frame` is not empty, and is valid until the handler returns.
+  virtual void on_frame(ConnectionId connection, Role peer_role, Bytes frame) = 0;
+  // The connection failed or the peer closed it; frames in transit may be lost. `cause` is
+  // PermissionDenied if authentication failed. Not called after Network::close.
+  virtual void on_disconnect(ConnectionId connection, const absl::Status& cause) = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  // `address` is "host:port". An accepted connection is first seen in on_frame.
+  virtual absl::Status listen(const std::string& address, NetworkHandler& handler) = 0;
+  // Returns at once. Frames may be sent right away; a failure is reported through on_disconnect.
+  virtual ConnectionId connect(const std::string& address, NetworkHandler& handler) = 0;
+  // Queues a frame of `size` bytes and returns its memory, to be filled before the next call to Network.
+  // All frames queued in one turn of the event loop leave in one write. On a closed connection the frame is
+  // discarded. A connection whose queue exceeds the transport's limit is disconnected.
+  virtual std::byte* append_frame(ConnectionId connection, size_t size) = 0;
+  // Returns the bytes queued and not yet accepted by the kernel.
+  virtual size_t get_queued_bytes(ConnectionId connection) = 0;
+  // Makes one attempt to send the queued frames, then closes. Unknown ids are ignored.
+  virtual void close(ConnectionId connection) = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,31 @@
+// A table's metadata, as stored in the catalog.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "batchstore/table_options.h"
+#include "common/wire.h"
+
+namespace batchstore {
+
+enum class TableState : uint8_t {
+  kCreated,    // Started with no row written.
+  kImporting,  // Invisible to readers and writers.
+  kImported,   // Started with every row at kImportedVersion.
+};
+
+struct TableSpec {
+  TableId id = 0;
+  std::string name;
+  TableState state = TableState::kCreated;
+  TableOptions options;
+  std::vector<GroupId> shard_groups;  // The group that stores each shard.
+  uint64_t creation_id = 0;           // Chosen by the client, so that a retried creation is recognized.
+
+  BATCHSTORE_FIELDS(id, name, state, options.row_count, options.dimension, options.data_type,
+                    options.unwritten_rows, options.initial_seed, options.initial_scale, shard_groups,
+                    creation_id)
+};
+
+}  // namespace batchstore

@@ -1,0 +1,49 @@
+// A group's membership in one epoch, as stored in etcd.
+#pragma once
+
+#include <vector>
+
+#include "common/bit_set.h"
+#include "common/wire.h"
+
+namespace batchstore {
+
+enum class MemberState : uint8_t {
+  kInSync,       // Has every committed write. Receives PREPAREs and serves reads.
+  kCatchingUp,   // Receives PREPAREs while it rebuilds what it missed.
+  kUnreachable,  // In sync, but neither answering nor evictable. Rows that it holds accept no writes.
+  kOut,          // Evicted.
+};
+
+struct Member {
+  ServerId server = 0;
+  MemberState state = MemberState::kInSync;
+  Epoch joined_epoch = 0;     // The member has missed no PREPARE since this epoch began.
+  Epoch reachable_epoch = 0;  // It has been neither unreachable nor out since this epoch began.
+  // The commit index that its disk must have reached before reachable_epoch.
+  CommitIndex required_index = 0;
+  BATCHSTORE_FIELDS(server, state, joined_epoch, reachable_epoch, required_index)
+  bool operator==(const Member&) const = default;
+
+  bool is_active() const { return state == MemberState::kInSync || state == MemberState::kCatchingUp; }
+};
+
+struct GroupView {
+  Epoch epoch = 0;
+  Epoch term = 0;
+  Epoch roster_epoch = 0;         // The last epoch that gave a position to another server.
+  uint64_t leader_id = 0;         // Random for each campaign.
+  std::vector<Member> members;    // By position.
+  std::vector<ServerId> drained;  // Servers that an operator has taken out of service.
+  BATCHSTORE_FIELDS(epoch, term, roster_epoch, leader_id, members, drained)
+
+  PositionSet get_positions(MemberState state) const {
+    PositionSet positions;
+    for (size_t position = 0; position < members.size(); ++position) {
+      if (members[position].state == state) positions.insert(position);
+    }
+    return positions;
+  }
+};
+
+}  // namespace batchstore

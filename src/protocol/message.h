@@ -1,0 +1,91 @@
+// Message types, reply codes and framing. A frame is one MessageType byte and the message's encoding.
+#pragma once
+
+#include "common/wire.h"
+#include "io/network.h"
+
+namespace batchstore {
+
+enum class MessageType : uint8_t {
+  // Accepted from any authenticated peer.
+  kPlanRequest = 1,
+  kPlanReply,
+  kReadRequest,
+  kSymbolReply,
+  kWriteRequest,
+  kWriteReply,
+  kViewRequest,
+  kViewReply,
+  kCatalogRequest,
+  kCatalogReply,
+  kImportRequest,
+  kImportReply,
+  kStatusRequest,
+  kServerStatus,
+  kCoordinatorStatus,
+  kProtocolError,
+  // Accepted only from Role::kNode.
+  kFence = 64,
+  kFenceReply,
+  kHeartbeat,
+  kHeartbeatReply,
+  kLeaderProbe,
+  kLeaderProbeReply,
+  kPrepare,
+  kPrepareReply,
+  kCommitRequest,
+  kCommitReply,
+  kDigestRequest,
+  kDigestReply,
+  kDrainRequest,
+  kDrainReply,
+};
+
+constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }
+
+enum class ReplyCode : uint8_t {
+  kOk,
+  kBusy,          // Overload. Nothing was done.
+  kRetry,         // A transient state such as a view change. Retry after a short delay.
+  kNotLeader,     // Try the group's other coordinators.
+  kNotPrimary,    // Refresh the view.
+  kUnavailable,   // This server cannot serve it, or a holder of the row is unreachable.
+  kUnknownTable,  // The table was dropped or never existed.
+  kAlreadyExists,
+  kInvalidArgument,
+  kVersionMismatch,
+  kUnwrittenRow,
+  kHistoryTooShort,  // The primary does not remember all writes after WriteRequest::since.
+};
+
+// Sent before a node closes a connection on which it received a malformed or forbidden frame.
+struct ProtocolError {
+  static constexpr MessageType kType = MessageType::kProtocolError;
+  std::string cause;
+  BATCHSTORE_FIELDS(cause)
+};
+
+inline MessageType get_message_type(Bytes frame) { return static_cast<MessageType>(frame[0]); }
+
+template <typename Message>
+void send_message(Network& network, ConnectionId connection, const Message& message) {
+  const size_t size = wire::get_encoded_size(Message::kType, message);
+  wire::encode_into(network.append_frame(connection, size), Message::kType, message);
+}
+
+// Bytes members of `message` alias `frame`.
+template <typename Message>
+[[nodiscard]] bool decode_message(Bytes frame, Message& message) {
+  return get_message_type(frame) == Message::kType && wire::decode(frame.subspan(1), message);
+}
+
+// Passes the decoded frame to `handler` and returns true, or returns false if the frame is malformed.
+template <typename Message, typename Handler>
+[[nodiscard]] bool dispatch_message(Bytes frame, Handler&& handler) {
+  Message message;
+  if (!decode_message(frame, message)) return false;
+  handler(message);
+  return true;
+}
+
+}  // namespace batchstore

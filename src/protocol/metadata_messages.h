@@ -1,0 +1,78 @@
+// Views, the table catalog and administration, from a client to a leader.
+#pragma once
+
+#include "placement/table_spec.h"
+#include "protocol/group_view.h"
+#include "protocol/message.h"
+
+namespace batchstore {
+
+inline constexpr size_t kMaxTableCount = 1024;
+
+struct ViewRequest {
+  static constexpr MessageType kType = MessageType::kViewRequest;
+  uint64_t request_id = 0;
+  BATCHSTORE_FIELDS(request_id)
+};
+
+struct ViewReply {
+  static constexpr MessageType kType = MessageType::kViewReply;
+  uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kOk;  // kOk, kRetry or kNotLeader.
+  GroupView view;
+  CommitIndex commit_index = 0;
+  BATCHSTORE_FIELDS(request_id, code, view, commit_index)
+};
+
+struct Catalog {
+  uint64_t generation = 0;  // Increases with each change.
+  TableId next_table_id = 1;
+  std::vector<TableSpec> tables;
+  BATCHSTORE_FIELDS(generation, next_table_id, tables)
+};
+
+enum class CatalogAction : uint8_t {
+  kList,
+  // Uses name, state (kCreated or kImporting), options and creation_id. Replaces an unfinished import of
+  // that name. An unfinished import is dropped when the connection that began it closes.
+  kCreate,
+  kPublish,  // Uses id: kImporting becomes kImported.
+  kDrop,     // Uses id. Succeeds if the table is already gone.
+};
+
+// Any group's leader answers. Every action can be retried.
+struct CatalogRequest {
+  static constexpr MessageType kType = MessageType::kCatalogRequest;
+  uint64_t request_id = 0;
+  CatalogAction action = CatalogAction::kList;
+  TableSpec table;
+  BATCHSTORE_FIELDS(request_id, action, table)
+};
+
+struct CatalogReply {
+  static constexpr MessageType kType = MessageType::kCatalogReply;
+  uint64_t request_id = 0;
+  // kOk, kNotLeader, kBusy, kRetry (etcd did not answer), kAlreadyExists, kUnknownTable, kInvalidArgument.
+  ReplyCode code = ReplyCode::kOk;
+  std::string cause;
+  Catalog catalog;  // With kOk: the catalog after the action, unfinished imports included.
+  BATCHSTORE_FIELDS(request_id, code, cause, catalog)
+};
+
+// Marks a server as drained or returns it to service. The leader evicts a drained server as soon as the
+// group is durable without it, and gives its position to a spare if one is available.
+struct DrainRequest {
+  static constexpr MessageType kType = MessageType::kDrainRequest;
+  ServerId server = 0;
+  bool is_drained = true;
+  BATCHSTORE_FIELDS(server, is_drained)
+};
+
+// kOk means accepted; the change is durable once GroupView::drained shows it.
+struct DrainReply {
+  static constexpr MessageType kType = MessageType::kDrainReply;
+  ReplyCode code = ReplyCode::kOk;
+  BATCHSTORE_FIELDS(code)
+};
+
+}  // namespace batchstore

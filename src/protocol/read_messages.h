@@ -1,0 +1,120 @@
+// The read path: a plan from the group's leader, then symbols from the servers that it names.
+#pragma once
+
+#include <vector>
+
+#include "protocol/message.h"
+
+namespace batchstore {
+
+// Items per PlanRequest or ReadRequest. With a read budget, plans are limited to kMaxBudgetedPlanItems.
+inline constexpr size_t kMaxPlanItems = 8192;
+inline constexpr size_t kMaxBudgetedPlanItems = 256;
+// A server answers kBusy to reads on a connection that has more than this queued for sending.
+inline constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20U;
+// PlanItem::slot of a request for a whole symbol.
+inline constexpr Slot kNoSlot = 0xffff;
+
+struct PlanItem {
+  StripeId stripe = 0;
+  Pattern pattern = 0;
+  Position position = 0;  // For a row: its plain position.
+  Slot slot = kNoSlot;
+};
+
+struct PlanRequest {
+  static constexpr MessageType kType = MessageType::kPlanRequest;
+  uint64_t request_id = 0;
+  TableId table = 0;
+  bool is_background = false;
+  // From the newest PlanReply that the cache has applied, or 0 for a client without a cache.
+  Epoch cache_term = 0;
+  uint64_t cache_cursor = 0;
+  std::vector<PlanItem> items;  // Empty to validate cache hits only; that is answered at once.
+  std::vector<Position> excluded;
+  BATCHSTORE_FIELDS(request_id, table, is_background, cache_term, cache_cursor, items, excluded)
+};
+
+struct Grant {
+  Position position = 0;
+  uint16_t round_offset = 0;
+};
+
+// The row in `slot` of the stripe of item number `item` is committed at `version`. Sorted by item.
+struct Pin {
+  uint32_t item = 0;
+  uint32_t slot = 0;
+  Version version = 0;
+};
+
+struct RowKey {
+  StripeId stripe = 0;
+  TableId table = 0;
+  uint32_t slot = 0;
+  auto operator<=>(const RowKey&) const = default;
+};
+
+template <typename Hash>
+Hash AbslHashValue(Hash hash, const RowKey& key) {  // NOLINT(readability-identifier-naming)
+  return Hash::combine(std::move(hash), key.stripe, key.table, key.slot);
+}
+
+// Replies on one connection can overtake each other, but their (term, cache_cursor) never decreases.
+struct PlanReply {
+  static constexpr MessageType kType = MessageType::kPlanReply;
+  uint64_t request_id = 0;
+  // kOk, kBusy, kRetry, kNotLeader, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
+  // are valid with kOk and kBusy, and the rest with kOk.
+  ReplyCode code = ReplyCode::kOk;
+  uint32_t retry_after_rounds = 0;
+  Epoch term = 0;
+  Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
+  CommitIndex snapshot = 0;
+  uint64_t cache_cursor = 0;
+  // If false, `changes` covers every commit between the request's cursor and this one. If true, the client
+  // must drop this group's cached rows, unless it has meanwhile applied a reply with this same cursor and
+  // term.
+  bool cache_reset = false;
+  std::vector<RowKey> changes;
+  Round round = 0;  // The current round; a grant's round is round + round_offset.
+  // Per item. 0: not decodable without the down and excluded servers, or awaiting recovery.
+  std::vector<uint16_t> set_sizes;
+  std::vector<Grant> grants;
+  std::vector<Pin> pins;
+  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, cache_cursor,
+                    cache_reset, changes, round, set_sizes, grants, pins)
+};
+
+struct ReadItem {
+  uint64_t tag = 0;  // Echoed in the reply.
+  StripeId stripe = 0;
+  Round round = 0;
+};
+
+// Each item is answered by one SymbolReply, in any order.
+struct ReadRequest {
+  static constexpr MessageType kType = MessageType::kReadRequest;
+  TableId table = 0;
+  Position position = 0;
+  bool with_versions = false;
+  Epoch term = 0;
+  CommitIndex snapshot = 0;
+  std::vector<ReadItem> items;
+  std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
+  BATCHSTORE_FIELDS(table, position, with_versions, term, snapshot, items, pins)
+};
+
+// Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has
+// already folded it. Symbols at different versions do not decode, which the row's hash detects.
+struct SymbolReply {
+  static constexpr MessageType kType = MessageType::kSymbolReply;
+  uint64_t tag = 0;
+  // kOk; kBusy or kRetry (get a new plan); kUnavailable (get one that excludes this server);
+  // kUnknownTable; kInvalidArgument.
+  ReplyCode code = ReplyCode::kOk;
+  // The XOR of the row records (see row_record.h), followed by k versions if with_versions was set.
+  Bytes symbol;
+  BATCHSTORE_FIELDS(tag, code, symbol)
+};
+
+}  // namespace batchstore

@@ -1,0 +1,80 @@
+// What a node reports to `cluster status` and to Prometheus. Counters start at 0 with the process.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/group_view.h"
+#include "protocol/message.h"
+
+namespace batchstore {
+
+// counts[i] is the number of samples in [2^(i-1), 2^i) microseconds; the last bucket has no upper bound.
+struct LatencyHistogram {
+  std::vector<uint64_t> counts = std::vector<uint64_t>(26);
+  uint64_t total_nanoseconds = 0;
+  BATCHSTORE_FIELDS(counts, total_nanoseconds)
+
+  void add_sample(Duration latency) {
+    const auto nanoseconds = static_cast<uint64_t>(std::max(latency, Duration{}).count());
+    ++counts[std::min<size_t>(std::bit_width(nanoseconds / 1000), counts.size() - 1)];
+    total_nanoseconds += nanoseconds;
+  }
+};
+
+// A server answers with ServerStatus, and a coordinator with CoordinatorStatus.
+struct StatusRequest {
+  static constexpr MessageType kType = MessageType::kStatusRequest;
+  BATCHSTORE_FIELDS()
+};
+
+struct ServerStatus {
+  static constexpr MessageType kType = MessageType::kServerStatus;
+  Epoch epoch = 0;
+  bool is_serving = false;
+  uint64_t symbols_served = 0;      // Tokens spent on ReadRequests.
+  uint64_t maintenance_tokens = 0;  // Tokens spent on folds, scrubs and a primary's own reads.
+  uint64_t busy_replies = 0;
+  uint64_t queued_reads = 0;
+  uint64_t writes_committed = 0;  // As primary.
+  uint64_t deltas_prepared = 0;
+  uint64_t retained_delta_bytes = 0;
+  uint64_t symbol_count = 0;
+  uint64_t corrupt_symbols = 0;
+  uint64_t symbols_repaired = 0;
+  uint64_t symbols_scrubbed = 0;
+  uint64_t pending_repairs = 0;
+  uint64_t unscanned_buckets = 0;  // Not yet compared with peers in the current catch-up.
+  LatencyHistogram read_latency;   // From arrival to reply.
+  LatencyHistogram write_latency;
+  BATCHSTORE_FIELDS(epoch, is_serving, symbols_served, maintenance_tokens, busy_replies, queued_reads,
+                    writes_committed, deltas_prepared, retained_delta_bytes, symbol_count, corrupt_symbols,
+                    symbols_repaired, symbols_scrubbed, pending_repairs, unscanned_buckets, read_latency,
+                    write_latency)
+};
+
+struct CoordinatorStatus {
+  static constexpr MessageType kType = MessageType::kCoordinatorStatus;
+  bool is_leader = false;
+  bool accepts_reads = false;   // Recovered, and under a valid lease.
+  bool accepts_writes = false;  // No view change is in progress.
+  GroupView view;               // The fields from here to `backlog_rounds` are set on a leader only.
+  PositionSet readable;         // The positions that plans may name.
+  uint64_t unstable_commits = 0;
+  std::vector<uint32_t> backlog_rounds;  // By position.
+  uint64_t plan_requests = 0;
+  uint64_t direct_reads = 0;
+  uint64_t coded_reads = 0;
+  uint64_t granted_tokens = 0;
+  uint64_t busy_replies = 0;
+  uint64_t commits = 0;
+  uint64_t view_changes = 0;
+  uint64_t evictions = 0;
+  uint64_t metadata_errors = 0;
+  LatencyHistogram planning_time;  // Of one round's requests together.
+  BATCHSTORE_FIELDS(is_leader, accepts_reads, accepts_writes, view, readable, unstable_commits,
+                    backlog_rounds, plan_requests, direct_reads, coded_reads, granted_tokens, busy_replies,
+                    commits, view_changes, evictions, metadata_errors, planning_time)
+};
+
+}  // namespace batchstore

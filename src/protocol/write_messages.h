@@ -1,0 +1,71 @@
+// Row writes and imports, from a client to servers.
+#pragma once
+
+#include "protocol/message.h"
+
+namespace batchstore {
+
+enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet };
+
+// Sent to the row's primary. A retry repeats request_id, and is applied at most once.
+struct WriteRequest {
+  static constexpr MessageType kType = MessageType::kWriteRequest;
+  uint64_t request_id = 0;  // Counts up from a random 64-bit value.
+  // A commit index of the group that the client saw before it sent the first attempt that is still in
+  // doubt. With no attempt in doubt, it is the newest that the client has seen.
+  CommitIndex since = 0;
+  TableId table = 0;
+  uint64_t row = 0;
+  WriteKind kind = WriteKind::kPut;
+  Version expected_version = 0;
+  uint64_t content_hash = 0;  // hash_row_content(table, row, content).
+  Bytes content;
+  BATCHSTORE_FIELDS(request_id, since, table, row, kind, expected_version, content_hash, content)
+};
+
+// An attempt is in doubt from when it is sent until a reply to it has is_in_doubt = false. kOk,
+// kVersionMismatch and kUnwrittenRow settle all attempts. After kHistoryTooShort the client retries with a
+// newer `since` if no attempt is in doubt, and reports an unknown outcome otherwise.
+struct WriteReply {
+  static constexpr MessageType kType = MessageType::kWriteReply;
+  uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kOk;
+  bool is_in_doubt = false;
+  Version version = 0;  // kOk: the version written. kVersionMismatch: the current one.
+  CommitIndex commit_index = 0;
+  BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version, commit_index)
+};
+
+// Symbols for a table in TableState::kImporting. All requests for one server and table use one connection.
+// The client keeps at most kMaxImportWindowBytes unanswered per server, or one request if that is larger.
+struct ImportRequest {
+  static constexpr MessageType kType = MessageType::kImportRequest;
+  struct Run {
+    StripeId first_stripe = 0;
+    uint64_t stripe_count = 0;  // Within one bucket.
+  };
+  TableId table = 0;
+  Position position = 0;
+  std::vector<Run> runs;
+  Bytes symbols;  // For each stripe, the XOR of its row records at kImportedVersion; unused slots are zero.
+  uint64_t symbols_hash = 0;  // hash_bytes(symbols).
+  // Set in the last request. The server answers kOk once everything is durable, provided that it has
+  // received total_stripe_count stripes on this connection.
+  bool is_last = false;
+  uint64_t total_stripe_count = 0;
+  BATCHSTORE_FIELDS(table, position, runs, symbols, symbols_hash, is_last, total_stripe_count)
+};
+
+inline constexpr size_t kMaxImportWindowBytes = size_t{4} << 20U;
+
+// One per request, in request order. kRetry: the server does not know the table or its position yet, and
+// stored nothing; an empty request tests for that. After any other error, the server is left out of the
+// import and rebuilds the table once it is published.
+struct ImportReply {
+  static constexpr MessageType kType = MessageType::kImportReply;
+  TableId table = 0;
+  ReplyCode code = ReplyCode::kOk;
+  BATCHSTORE_FIELDS(table, code)
+};
+
+}  // namespace batchstore
