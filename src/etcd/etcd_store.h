@@ -1,0 +1,20 @@
+// The production MetadataStore: etcd 3.4 or newer, through its v3 JSON gateway.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "coordinator/metadata_store.h"
+#include "io/event_loop.h"
+
+namespace batchstore {
+
+// The etcd key of `key` is `key_prefix` + `key`, with no separator added. Makes no request, so it fails only
+// for an invalid `config`. The store must be used on the thread of `loop` and destroyed before `loop`.
+absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(EventLoop& loop, const EtcdConfig& config,
+                                                                 std::string key_prefix);
+
+}  // namespace batchstore

@@ -1,0 +1,37 @@
+// The production Network: TCP with a mutual challenge-response handshake. See docs/formats/wire.md.
+#pragma once
+
+#include <memory>
+
+#include "io/event_loop.h"
+#include "io/network.h"
+#include "io/secret.h"
+
+namespace batchstore {
+
+struct TcpOptions {
+  // From connect or accept until the peer is authenticated, name resolution included.
+  Duration handshake_timeout = std::chrono::seconds(10);
+  // A connection closes when its peer's kernel has acknowledged nothing for this long.
+  Duration dead_peer_timeout = std::chrono::seconds(30);
+  // Accepted connections, authenticated or not. Further ones are refused with ResourceExhausted.
+  size_t max_accepted_connections = 16384;
+  // Output of one connection that the kernel has not accepted.
+  size_t max_queued_bytes = 4 * kMaxFrameBytes;
+  // Incomplete incoming frames of all connections together.
+  size_t max_buffered_input_bytes = 16 * kMaxFrameBytes;
+  // Threads that do the socket work of accepted connections; handlers still run on the loop's thread.
+  // Raises the message rate beyond what one core can send. Off by default because each message then
+  // crosses threads twice; turn it on for a coordinator with spare cores. See journal/transport.md.
+  uint32_t io_thread_count = 0;
+};
+
+// `secret` is the secret of `role`. Only Role::kNode can listen; it accepts both roles. The network must be
+// used on the thread of `loop`, and destroyed before `loop` but not from inside one of its own handlers.
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop, Role role, const Secret& secret,
+                                            const TcpOptions& options = {});
+
+// Raises the soft limit on open files to the hard limit, and returns the limit now in force.
+uint64_t raise_open_file_limit();
+
+}  // namespace batchstore
