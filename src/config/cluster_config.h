@@ -9,12 +9,16 @@
 
 namespace batchstore {
 
+enum class NodeRole : uint8_t { kServer, kCoordinator, kEtcd };
+
 struct NodeConfig {
   std::string name;
   std::string address;          // "host:port".
   std::string metrics_address;  // "host:port", or empty for no Prometheus endpoint.
   GroupId group = 0;
-  std::filesystem::path data_directory;  // Servers only.
+  std::filesystem::path data_directory;  // Servers and etcd members only.
+  std::string rack;                      // Optional failure domain above the host.
+  std::string peer_address;              // etcd members only.
 };
 
 struct EtcdConfig {
@@ -22,6 +26,10 @@ struct EtcdConfig {
   std::filesystem::path ca_file;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+  // The members that batchstore runs itself, and their TLS identity. Empty for an existing etcd.
+  std::vector<NodeConfig> members;
+  std::filesystem::path member_certificate_file;
+  std::filesystem::path member_key_file;
 };
 
 struct Timing {

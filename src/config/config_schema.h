@@ -1,0 +1,80 @@
+// The keys of cluster.toml and their ranges. The parser and the writer are both visitors of this schema.
+#pragma once
+
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+inline constexpr uint32_t kConfigFormatVersion = 1;
+inline constexpr uint32_t kMaxServerCount = 65536;
+inline constexpr uint32_t kMaxReadBudget = 10'000'000;
+
+enum class Presence : uint8_t { kOptional, kRequired };
+
+struct ValueRange {
+  int64_t minimum = 0;
+  int64_t maximum = 0;
+};
+
+void visit_cluster_keys(auto& visitor, auto& config) {
+  visitor.visit_value("cluster_id", config.cluster_id, Presence::kRequired);
+  visitor.visit_value("code", config.code, Presence::kRequired);
+  visitor.visit_number("read_budget", config.read_budget, {0, kMaxReadBudget}, Presence::kRequired);
+  visitor.visit_number("layout_server_count", config.layout_server_count, {1, kMaxServerCount},
+                       Presence::kRequired);
+  visitor.visit_number("group_count", config.group_count, {1, kMaxServerCount}, Presence::kRequired);
+  visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
+  visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
+  visitor.visit_value("audit_log", config.audit_log, Presence::kOptional);
+}
+
+void visit_etcd_keys(auto& visitor, auto& etcd) {
+  visitor.visit_value("endpoints", etcd.endpoints, Presence::kRequired);
+  visitor.visit_value("ca_file", etcd.ca_file, Presence::kOptional);
+  visitor.visit_value("certificate_file", etcd.certificate_file, Presence::kOptional);
+  visitor.visit_value("key_file", etcd.key_file, Presence::kOptional);
+  visitor.visit_value("member_certificate_file", etcd.member_certificate_file, Presence::kOptional);
+  visitor.visit_value("member_key_file", etcd.member_key_file, Presence::kOptional);
+}
+
+// Durations are whole milliseconds.
+void visit_timing_keys(auto& visitor, auto& timing) {
+  constexpr int64_t kMinute = 60'000;
+  constexpr int64_t kYear = kMinute * 60 * 24 * 365;
+  visitor.visit_number("heartbeat_interval_ms", timing.heartbeat_interval, {1, kMinute});
+  visitor.visit_number("eviction_timeout_ms", timing.eviction_timeout, {2, 60 * kMinute});
+  visitor.visit_number("lease_duration_ms", timing.lease_duration, {2, 10 * kMinute});
+  visitor.visit_number("delta_retention_ms", timing.delta_retention, {1, 10 * kMinute});
+  visitor.visit_number("replacement_delay_ms", timing.replacement_delay, {0, kYear});
+  visitor.visit_number("scrub_period_ms", timing.scrub_period, {1, kYear});
+}
+
+void visit_limit_keys(auto& visitor, auto& limits) {
+  constexpr ValueRange kCountRange{1, 1 << 24};
+  constexpr ValueRange kByteRange{1 << 16, int64_t{1} << 36};
+  visitor.visit_number("token_burst", limits.token_burst, {1, 16});
+  visitor.visit_number("queued_reads", limits.queued_reads, kCountRange);
+  visitor.visit_number("queued_write_bytes", limits.queued_write_bytes, kByteRange);
+  visitor.visit_number("retained_delta_bytes", limits.retained_delta_bytes, kByteRange);
+  visitor.visit_number("remembered_writes", limits.remembered_writes, kCountRange);
+  visitor.visit_number("unstable_commits", limits.unstable_commits, kCountRange);
+  visitor.visit_number("remembered_changes", limits.remembered_changes, kCountRange);
+  visitor.visit_number("checkpoint_log_bytes", limits.checkpoint_log_bytes, kByteRange);
+}
+
+void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
+  visitor.visit_value("name", node.name, Presence::kRequired);
+  visitor.visit_value("address", node.address, Presence::kRequired);
+  if (role == NodeRole::kEtcd) {
+    visitor.visit_value("peer_address", node.peer_address, Presence::kRequired);
+  } else {
+    visitor.visit_number("group", node.group, {0, kMaxServerCount}, Presence::kRequired);
+    visitor.visit_value("metrics_address", node.metrics_address, Presence::kOptional);
+  }
+  if (role != NodeRole::kCoordinator) {
+    visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
+  }
+  visitor.visit_value("rack", node.rack, Presence::kOptional);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,28 @@
+// The rules that relate the keys of a cluster configuration to each other.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string_view>
+
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+struct HostAndPort {
+  std::string host;  // Without the brackets of an IPv6 literal.
+  uint16_t port = 0;
+};
+
+// Parses "host:port" or "[IPv6]:port". Does not resolve the host.
+absl::StatusOr<HostAndPort> parse_node_address(std::string_view address);
+std::string format_node_address(std::string_view host, uint16_t port);
+
+// Returns whether `host` is a DNS name or an IPv4 or IPv6 literal.
+bool is_valid_host(std::string_view host);
+// Returns whether `name` is safe as a file name, a systemd unit name and a command-line argument.
+bool is_valid_name(std::string_view name);
+
+absl::Status validate_cluster_config(const ClusterConfig& config);
+
+}  // namespace batchstore

@@ -1,0 +1,67 @@
+#include "config/text_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace batchstore {
+namespace {
+
+bool write_fully(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t size = write(descriptor, text.data(), text.size());
+    if (size < 0) return false;
+    text.remove_prefix(static_cast<size_t>(size));
+  }
+  return true;
+}
+
+bool sync_directory(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  const absl::Cleanup close_directory = [&] { close(descriptor); };
+  return fsync(descriptor) == 0;
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
+  const std::string context = "cannot read " + path.string();
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return absl::ErrnoToStatus(errno, context);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  std::string text;
+  std::array<char, 16384> chunk{};
+  while (text.size() <= max_bytes) {
+    const ssize_t size = read(descriptor, chunk.data(), chunk.size());
+    if (size < 0) return absl::ErrnoToStatus(errno, context);
+    if (size == 0) return text;
+    text.append(chunk.data(), static_cast<size_t>(size));
+  }
+  return make_invalid_argument("{}: it is larger than the limit of {} bytes", context, max_bytes);
+}
+
+absl::Status write_text_file(const std::filesystem::path& path, std::string_view text, mode_t mode) {
+  const std::string context = "cannot write " + path.string();
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) return absl::ErrnoToStatus(errno, context);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  if (fchmod(descriptor, mode) == 0 && write_fully(descriptor, text) && fsync(descriptor) == 0 &&
+      rename(temporary_path.c_str(), path.c_str()) == 0 && sync_directory(get_parent_directory(path))) {
+    return absl::OkStatus();
+  }
+  absl::Status status = absl::ErrnoToStatus(errno, context);
+  unlink(temporary_path.c_str());
+  return status;
+}
+
+std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::absolute(path, error).parent_path();
+}
+
+}  // namespace batchstore

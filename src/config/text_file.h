@@ -1,0 +1,27 @@
+// Whole-file reads and atomic writes for small configuration files.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "config/errors.h"
+
+namespace batchstore {
+
+inline constexpr mode_t kPublicFileMode = 0644;
+inline constexpr mode_t kPrivateFileMode = 0600;
+
+// Fails if the file is larger than `max_bytes`.
+absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes);
+
+// Replaces the file atomically and durably. Its content is never readable with a wider mode than `mode`.
+absl::Status write_text_file(const std::filesystem::path& path, std::string_view text,
+                             mode_t mode = kPublicFileMode);
+
+// Returns the absolute directory that contains `path`.
+std::filesystem::path get_parent_directory(const std::filesystem::path& path);
+
+}  // namespace batchstore
