@@ -1,0 +1,75 @@
+// One flat data directory, and the background threads that block on it. PosixFileSystem and the tests'
+// SimulatedDisk implement it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+
+namespace batchstore {
+
+// The alignment of the offset and size in File::write_durably.
+inline constexpr size_t kBlockBytes = 4096;
+
+// Thread-safe. Every call but try_read may block. Holes read as zeros. A power loss keeps or loses each
+// unsynced 512-byte sector as a whole.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills `output`, with zeros past the end of the file.
+  virtual absl::Status read(uint64_t offset, MutableBytes output) = 0;
+  // Fills `output` from the page cache, or returns false and possibly starts the device read.
+  virtual bool try_read(uint64_t offset, MutableBytes output) = 0;
+  virtual absl::StatusOr<uint64_t> get_size() = 0;
+
+  virtual absl::Status write(uint64_t offset, Bytes data) = 0;
+  // Makes `data` and the file size durable. `offset` and the size are multiples of kBlockBytes.
+  virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
+  virtual absl::Status truncate(uint64_t size) = 0;
+  // Starts to write dirty pages to the device, without making them durable.
+  virtual void start_writeback() = 0;
+  // Makes the content and size durable, but not the directory entry.
+  virtual absl::Status sync() = 0;
+};
+
+enum class OpenMode : uint8_t {
+  kExisting,  // Fails with NotFound if there is no such file.
+  kCreate,    // Creates the file if there is none, and otherwise keeps its content.
+};
+
+// Jobs in different queues run concurrently.
+enum class JobQueue : uint8_t {
+  kLog,    // Runs and completes one job at a time, in order.
+  kWrite,  // Runs and completes one job at a time, in order.
+  kRead,   // Runs and completes jobs in any order.
+};
+
+using Job = absl::AnyInvocable<absl::Status()>;
+using JobCallback = absl::AnyInvocable<void(const absl::Status&)>;
+
+// Serves one store at a time, and must outlive the store and every File.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // These are thread-safe and may block.
+  virtual absl::StatusOr<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) = 0;
+  virtual absl::StatusOr<std::vector<std::string>> list_files() = 0;  // Sorted by name.
+  virtual absl::Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual absl::Status remove_file(const std::string& name) = 0;
+  // Makes all earlier creations, renames and removals durable.
+  virtual absl::Status sync_directory() = 0;
+
+  // Runs `job` off the runtime's thread, and then `on_done` on it, never inline. The caller bounds the
+  // number of jobs.
+  virtual void submit_job(JobQueue queue, Job job, JobCallback on_done) = 0;
+  // Waits for the running jobs, and discards all other jobs and all outstanding callbacks.
+  virtual void cancel_jobs() = 0;
+};
+
+}  // namespace batchstore

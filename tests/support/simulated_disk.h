@@ -1,0 +1,76 @@
+// An in-memory, sparse, deterministic disk with injectable faults. Its content outlives the processes that
+// use it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/file_system.h"
+
+namespace batchstore {
+
+// May be changed at any time. Probabilities are per operation.
+struct DiskBehavior {
+  // A job is delayed by a uniformly random time in this range.
+  Duration min_delay = std::chrono::microseconds(20);
+  Duration max_delay = std::chrono::microseconds(500);
+  double cache_miss_probability = 0.2;
+  double read_error_probability = 0;
+  // Also applies to syncs. As on Linux, a later sync does not write the data of a failed one.
+  double write_error_probability = 0;
+  bool is_full = false;       // Creations and writes fail with ResourceExhausted.
+  bool ignores_sync = false;  // File syncs succeed without effect: a planted bug that tests must detect.
+};
+
+struct SimulatedDirectory;
+struct SimulatedDiskState;
+
+// The content of a disk. Shares unchanged sectors with the disk.
+using DiskSnapshot = std::shared_ptr<const SimulatedDirectory>;
+
+class SimulatedDisk {
+ public:
+  explicit SimulatedDisk(uint64_t seed);
+
+  // Starts a process's use of the disk, and crashes the previous one. Completions run on `runtime`, which
+  // must outlive the result. Destroying the result is a process crash.
+  std::unique_ptr<FileSystem> open_file_system(Runtime& runtime);
+
+  DiskBehavior& get_behavior();
+  // Delays all jobs of the open FileSystem until `duration` from now.
+  void stall_jobs(Duration duration);
+
+  // Each of these four calls ends the open FileSystem, if any: its running jobs stop at a random operation,
+  // none completes, and its later operations fail. The store may be destroyed before or after the call.
+  //
+  // Keeps the page cache, so that unsynced changes stay visible and unsynced.
+  void crash_process();
+  // Keeps or loses, independently, each unsynced sector, size change, creation, rename and removal.
+  void lose_power();
+  // Replaces the content by a snapshot, all of it durable.
+  void restore_snapshot(const DiskSnapshot& snapshot);
+  void wipe();
+
+  // Copies the content as a process sees it, unsynced changes included.
+  DiskSnapshot take_snapshot() const;
+
+  // Each of these damages a random file at once and durably, also under a running process. It considers
+  // only names that start with `name_prefix`, and returns false if there is nothing to damage. A store's
+  // prefixes are "symbols-" (damage yields kCorrupt), and "log-" and "checkpoint" (damage yields DataLoss).
+  bool flip_random_bit(const std::string& name_prefix = "");
+  bool zero_random_range(const std::string& name_prefix = "");
+  bool truncate_random_file(const std::string& name_prefix = "");
+  bool remove_random_file(const std::string& name_prefix = "");
+
+  std::vector<std::string> list_files(const std::string& name_prefix = "") const;
+  // Returns the total size of the sectors that are not all zero.
+  uint64_t get_used_bytes() const;
+  // Returns the number of file syncs and durable writes so far.
+  uint64_t get_sync_count() const;
+
+ private:
+  std::shared_ptr<SimulatedDiskState> state_;
+};
+
+}  // namespace batchstore
