@@ -1,0 +1,2 @@
+add_module(simulated_world batchstore_common)
+target_include_directories(batchstore_simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)

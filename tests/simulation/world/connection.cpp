@@ -1,0 +1,185 @@
+#include "simulation/world/connection.h"
+
+#include "common/bytes.h"
+#include "common/check.h"
+
+namespace batchstore::simulation {
+
+ConnectionId Connection::open(SimulatedNetwork& network, const std::string& address,
+                              NetworkHandler& handler) {
+  const auto self = std::make_shared<Connection>();
+  Links& links = network.links_;
+  Host& server_host = links.get_host(address.substr(0, address.rfind(':')));
+  self->links_ = &links;
+  self->address_ = address;
+  self->client_role_ = network.role_;
+  self->endpoints_[0] = {&network.host_, &network, &handler, network.add_socket({self, 0}), true};
+  self->endpoints_[1].host = &server_host;
+  links.get_events().schedule_after(2 * links.draw_delay(network.host_, server_host),
+                                    [self] { self->attempt_handshake(); });
+  return self->endpoints_[0].id;
+}
+
+void Connection::attempt_handshake() {
+  auto& [client, server] = endpoints_;
+  if (client.network == nullptr || is_reset_) return;
+  if (!links_->can_reach(*client.host, *server.host) || !links_->can_reach(*server.host, *client.host)) {
+    start_stall_timeout(0);
+    return links_->wait_for_retry([self = shared_from_this()] { self->attempt_handshake(); });
+  }
+  const auto listener = server.host->listeners.find(address_);
+  if (listener == server.host->listeners.end()) return reset(absl::UnavailableError("connection refused"));
+  server.network = listener->second;
+  server.handler = server.network->listen_handlers_.at(address_);
+  server.id = server.network->add_socket({shared_from_this(), 1});
+  is_established_ = true;
+  client.is_stalled = false;
+  schedule_delivery(0);
+}
+
+std::byte* Connection::append_frame(size_t side, size_t size) {
+  BATCHSTORE_CHECK(size != 0 && size <= kMaxFrameBytes);
+  if (get_unsent_bytes(side) + size > links_->get_options().max_queued_bytes) {
+    reset(absl::ResourceExhaustedError("the send queue exceeds max_queued_bytes"));
+  }
+  push_segment(side, Buffer(size));
+  return endpoints_[side].segments.back().frame.data();
+}
+
+void Connection::push_segment(size_t side, Buffer frame) {
+  Endpoint& sender = endpoints_[side];
+  const Duration delay = links_->draw_delay(*sender.host, *endpoints_[1 - side].host);
+  sender.unsent_bytes += frame.size();
+  sender.segments.push_back({links_->get_events().get_time() + delay, std::move(frame)});
+  schedule_delivery(side);
+}
+
+void Connection::truncate_segments(size_t side, size_t byte_limit) {
+  Endpoint& sender = endpoints_[side];
+  while (sender.unsent_bytes > byte_limit) {
+    sender.unsent_bytes -= sender.segments.back().frame.size();
+    sender.segments.pop_back();
+  }
+}
+
+void Connection::close(size_t side) {
+  const auto self = shared_from_this();
+  detach_endpoint(side);
+  truncate_segments(side, links_->get_options().socket_buffer_bytes);
+  push_segment(side, {});
+}
+
+void Connection::abort(size_t side, bool is_silent) {
+  const auto self = shared_from_this();
+  detach_endpoint(side);
+  truncate_segments(side, links_->get_events().get_random().draw_integer(0, 2 * get_unsent_bytes(side)));
+  if (!is_silent) push_segment(side, {});
+}
+
+void Connection::reset(const absl::Status& cause) {
+  if (std::exchange(is_reset_, true)) return;
+  for (size_t side = 0; side < 2; ++side) {
+    const Endpoint& endpoint = endpoints_[side];
+    if (endpoint.network == nullptr) continue;
+    endpoint.network->runtime_->schedule_after(
+        links_->draw_delay(*endpoints_[1 - side].host, *endpoint.host),
+        [self = shared_from_this(), side, cause] { self->report_disconnect(side, cause); });
+  }
+}
+
+void Connection::schedule_delivery(size_t side) {
+  Endpoint& sender = endpoints_[side];
+  if (!is_established_ || is_reset_ || sender.is_delivery_pending || sender.segments.empty()) return;
+  sender.is_delivery_pending = true;
+  EventQueue& events = links_->get_events();
+  events.schedule_after(std::max(sender.segments.front().arrival_time - events.get_time(), Duration{}),
+                        [self = shared_from_this(), side] { self->deliver_segments(side); });
+}
+
+void Connection::deliver_segments(size_t side) {
+  Endpoint& sender = endpoints_[side];
+  while (!is_reset_ && !sender.segments.empty() &&
+         sender.segments.front().arrival_time <= links_->get_events().get_time()) {
+    if (!deliver_first_segment(side)) return;
+  }
+  sender.is_delivery_pending = false;
+  schedule_delivery(side);
+}
+
+bool Connection::deliver_first_segment(size_t side) {
+  Endpoint& sender = endpoints_[side];
+  Endpoint& receiver = endpoints_[1 - side];
+  const bool needs_reset = receiver.network == nullptr;
+  if (!links_->can_reach(*sender.host, *receiver.host) ||
+      (needs_reset && !links_->can_reach(*receiver.host, *sender.host))) {
+    hold_segments(side, /*is_partitioned=*/true);
+    return false;
+  }
+  sender.is_stalled = false;
+  if (needs_reset) {
+    // Frames that the closed side sent before it closed still arrive, followed by the end of the stream.
+    push_segment(1 - side, {});
+    return false;
+  }
+  const std::shared_ptr<SimulatedRuntime> runtime = receiver.network->runtime_;
+  if (runtime->is_paused()) {
+    runtime->schedule_after({}, [self = shared_from_this(), side] { self->deliver_segments(side); });
+    return false;
+  }
+  if (sender.segments.front().frame.empty()) {
+    runtime->try_run([&] { report_disconnect(1 - side, absl::UnavailableError("closed by the peer")); });
+    return false;
+  }
+  const FrameAction action =
+      links_->inspect_frame({sender.host->name, receiver.host->name, sender.segments.front().frame});
+  if (action == FrameAction::kHold) hold_segments(side, /*is_partitioned=*/false);
+  if (action == FrameAction::kReset) reset(absl::UnavailableError("connection reset"));
+  if (action != FrameAction::kDeliver) return false;
+
+  const Buffer frame = std::move(sender.segments.front().frame);
+  sender.segments.pop_front();
+  sender.unsent_bytes -= frame.size();
+  links_->get_events().update_digest(hash_bytes(frame));
+  receiver.is_known_to_handler = true;
+  runtime->try_run(
+      [&] { receiver.handler->on_frame(receiver.id, side == 0 ? client_role_ : Role::kNode, frame); });
+  return true;
+}
+
+void Connection::hold_segments(size_t side, bool is_partitioned) {
+  if (is_partitioned) start_stall_timeout(side);
+  links_->wait_for_retry([self = shared_from_this(), side, is_partitioned] {
+    Links& links = *self->links_;
+    if (is_partitioned && links.can_reach(*self->endpoints_[side].host, *self->endpoints_[1 - side].host) &&
+        links.get_events().get_random().draw_boolean(links.get_options().reset_probability)) {
+      self->reset(absl::UnavailableError("connection reset"));
+    }
+    self->deliver_segments(side);
+  });
+}
+
+void Connection::start_stall_timeout(size_t side) {
+  if (std::exchange(endpoints_[side].is_stalled, true)) return;
+  links_->get_events().schedule_after(
+      links_->get_options().stall_timeout,
+      [self = shared_from_this(), side, stall_count = ++endpoints_[side].stall_count] {
+        const Endpoint& sender = self->endpoints_[side];
+        if (sender.is_stalled && sender.stall_count == stall_count) {
+          self->reset(absl::UnavailableError("connection timed out"));
+        }
+      });
+}
+
+void Connection::detach_endpoint(size_t side) {
+  Endpoint& endpoint = endpoints_[side];
+  std::exchange(endpoint.network, nullptr)->sockets_.erase(endpoint.id);
+}
+
+void Connection::report_disconnect(size_t side, const absl::Status& cause) {
+  const Endpoint& endpoint = endpoints_[side];
+  if (endpoint.network == nullptr) return;
+  detach_endpoint(side);
+  if (endpoint.is_known_to_handler) endpoint.handler->on_disconnect(endpoint.id, cause);
+}
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,67 @@
+// One simulated TCP connection. Side 0 connected and side 1 accepted.
+#pragma once
+
+#include <array>
+#include <list>
+
+#include "simulation/world/simulated_network.h"
+
+namespace batchstore::simulation {
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Starts the handshake and returns the connection's id in `network`.
+  static ConnectionId open(SimulatedNetwork& network, const std::string& address, NetworkHandler& handler);
+
+  std::byte* append_frame(size_t side, size_t size);
+  size_t get_unsent_bytes(size_t side) const { return endpoints_[side].unsent_bytes; }
+
+  // The peer sees on_disconnect after the frames that fit in the socket buffer.
+  void close(size_t side);
+  // See SimulatedNetwork::abort_connections.
+  void abort(size_t side, bool is_silent);
+  // Drops the frames in transit. Both sides see on_disconnect.
+  void reset(const absl::Status& cause);
+
+ private:
+  struct Segment {
+    Duration arrival_time{};
+    Buffer frame;  // Empty for the end of the stream.
+  };
+
+  struct Endpoint {
+    Host* host = nullptr;
+    SimulatedNetwork* network = nullptr;  // Null before the accept and after the close.
+    NetworkHandler* handler = nullptr;
+    ConnectionId id = 0;
+    bool is_known_to_handler = false;
+
+    // What this side sends.
+    std::list<Segment> segments;
+    size_t unsent_bytes = 0;
+    bool is_delivery_pending = false;  // An event or a retry will call deliver_segments.
+    bool is_stalled = false;
+    uint64_t stall_count = 0;
+  };
+
+  void attempt_handshake();
+  void push_segment(size_t side, Buffer frame);
+  void truncate_segments(size_t side, size_t byte_limit);
+  void schedule_delivery(size_t side);
+  void deliver_segments(size_t side);
+  // Returns false if delivery in this direction is suspended or over.
+  bool deliver_first_segment(size_t side);
+  void hold_segments(size_t side, bool is_partitioned);
+  void start_stall_timeout(size_t side);
+  void detach_endpoint(size_t side);
+  void report_disconnect(size_t side, const absl::Status& cause);
+
+  Links* links_ = nullptr;
+  std::string address_;
+  Role client_role_ = Role::kClient;
+  bool is_established_ = false;
+  bool is_reset_ = false;
+  std::array<Endpoint, 2> endpoints_;
+};
+
+}  // namespace batchstore::simulation

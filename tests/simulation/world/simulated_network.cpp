@@ -1,0 +1,61 @@
+#include "simulation/world/simulated_network.h"
+
+#include "simulation/world/connection.h"
+
+namespace batchstore::simulation {
+
+absl::Status SimulatedNetwork::listen(const std::string& address, NetworkHandler& handler) {
+  if (!address.starts_with(host_.name + ":")) {
+    return absl::InvalidArgumentError("address " + address + " is not on host " + host_.name);
+  }
+  if (!host_.listeners.emplace(address, this).second) {
+    return absl::AlreadyExistsError("address " + address + " is in use");
+  }
+  listen_handlers_.emplace(address, &handler);
+  return absl::OkStatus();
+}
+
+ConnectionId SimulatedNetwork::connect(const std::string& address, NetworkHandler& handler) {
+  return runtime_->is_crashed() ? ++last_connection_id_ : Connection::open(*this, address, handler);
+}
+
+std::byte* SimulatedNetwork::append_frame(ConnectionId connection, size_t size) {
+  const auto socket = sockets_.find(connection);
+  if (socket != sockets_.end()) return socket->second.connection->append_frame(socket->second.side, size);
+  discarded_frame_.resize(size);
+  return discarded_frame_.data();
+}
+
+size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) {
+  const auto socket = sockets_.find(connection);
+  if (socket == sockets_.end()) return 0;
+  const size_t unsent_bytes = socket->second.connection->get_unsent_bytes(socket->second.side);
+  return unsent_bytes - std::min(unsent_bytes, links_.get_options().socket_buffer_bytes);
+}
+
+void SimulatedNetwork::close(ConnectionId connection) {
+  const auto socket = sockets_.find(connection);
+  if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);
+}
+
+void SimulatedNetwork::abort_connections(bool is_silent) {
+  for (const auto& [address, handler] : std::exchange(listen_handlers_, {})) host_.listeners.erase(address);
+  for (const auto& [id, socket] : std::exchange(sockets_, {})) {
+    socket.connection->abort(socket.side, is_silent);
+  }
+}
+
+void SimulatedNetwork::reset_connections(double probability) {
+  for (const auto& [id, socket] : sockets_) {
+    if (links_.get_events().get_random().draw_boolean(probability)) {
+      socket.connection->reset(absl::UnavailableError("connection reset"));
+    }
+  }
+}
+
+ConnectionId SimulatedNetwork::add_socket(Socket socket) {
+  sockets_.emplace(++last_connection_id_, std::move(socket));
+  return last_connection_id_;
+}
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,54 @@
+// One process's connections, with the semantics of TCP: frames arrive in order, and the receiver gets a
+// prefix of what was sent.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/network.h"
+#include "simulation/world/links.h"
+#include "simulation/world/simulated_runtime.h"
+
+namespace batchstore::simulation {
+
+class Connection;
+
+class SimulatedNetwork final : public Network {
+ public:
+  // `role` is what the peers of outgoing connections see.
+  SimulatedNetwork(Links& links, Host& host, std::shared_ptr<SimulatedRuntime> runtime, Role role)
+      : links_(links), host_(host), runtime_(std::move(runtime)), role_(role) {}
+
+  absl::Status listen(const std::string& address, NetworkHandler& handler) override;
+  ConnectionId connect(const std::string& address, NetworkHandler& handler) override;
+  std::byte* append_frame(ConnectionId connection, size_t size) override;
+  size_t get_queued_bytes(ConnectionId connection) override;
+  void close(ConnectionId connection) override;
+
+  // Ends all connections after a crash of the runtime. Each peer receives a random prefix of the frames in
+  // transit and then a reset; with `is_silent`, it gets the reset only in response to a later frame.
+  void abort_connections(bool is_silent);
+  // Resets each connection with `probability`. Both ends see on_disconnect.
+  void reset_connections(double probability);
+
+ private:
+  friend class Connection;
+
+  struct Socket {
+    std::shared_ptr<Connection> connection;
+    size_t side = 0;
+  };
+
+  ConnectionId add_socket(Socket socket);
+
+  Links& links_;
+  Host& host_;
+  std::shared_ptr<SimulatedRuntime> runtime_;
+  Role role_;
+  std::map<std::string, NetworkHandler*> listen_handlers_;
+  std::map<ConnectionId, Socket> sockets_;
+  ConnectionId last_connection_id_ = 0;
+  Buffer discarded_frame_;
+};
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,1 @@
+add_module_test(simulated_world batchstore_simulated_world)
