@@ -1,0 +1,104 @@
+#include "tensor_file/safetensors_format.h"
+
+#include <algorithm>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+namespace batchstore {
+namespace {
+
+using nlohmann::json;
+
+constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // The format's own limit.
+constexpr size_t kMaxListedNames = 20;
+constexpr const char* kMetadataKey = "__metadata__";
+
+std::string list_tensor_names(const json& header) {
+  std::vector<std::string> names;
+  for (const auto& entry : header.items()) {
+    names.push_back(names.size() == kMaxListedNames ? "..." : json(entry.key()).dump());
+    if (names.size() > kMaxListedNames) break;
+  }
+  return fmt::format("[{}]", fmt::join(names, ", "));
+}
+
+std::optional<std::vector<uint64_t>> get_integer_list(const json& entry, const char* key) {
+  const auto list = entry.find(key);
+  if (list == entry.end() || !list->is_array()) return std::nullopt;
+  if (!std::all_of(list->begin(), list->end(), [](const json& item) { return item.is_number_unsigned(); })) {
+    return std::nullopt;
+  }
+  return list->get<std::vector<uint64_t>>();
+}
+
+absl::StatusOr<TensorLayout> parse_entry(const json& entry, uint64_t data_start, uint64_t file_bytes) {
+  const auto shape = get_integer_list(entry, "shape");
+  const auto offsets = get_integer_list(entry, "data_offsets");
+  const auto code = entry.find("dtype");
+  if (!shape || !offsets || offsets->size() != 2 || code == entry.end() || !code->is_string()) {
+    return make_input_error("the tensor's header entry needs a valid dtype, shape and data_offsets");
+  }
+  const auto* element =
+      std::find_if(std::begin(kElementTypes), std::end(kElementTypes), [&](const ElementType& candidate) {
+        return candidate.safetensors_code == code->get_ref<const std::string&>();
+      });
+  if (element == std::end(kElementTypes)) return make_input_error("dtype {} is not supported", code->dump());
+
+  const uint64_t begin = offsets->front();
+  const uint64_t end = offsets->back();
+  if (end > file_bytes - data_start) {
+    return make_input_error("the file is truncated: the tensor ends at data byte {}, but the file has {}",
+                            end, file_bytes - data_start);
+  }
+  TensorLayout layout{.element = *element, .shape = *shape, .data_offset = data_start + begin};
+  if (begin > end || get_data_bytes(layout) != end - begin) {
+    return make_input_error("data_offsets [{}, {}] do not match shape {} of {}", begin, end,
+                            format_shape(*shape), element->name);
+  }
+  return layout;
+}
+
+}  // namespace
+
+absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name) {
+  uint64_t header_bytes = 0;
+  if (file.size() < sizeof header_bytes) return make_input_error("the file is truncated inside its header");
+  std::memcpy(&header_bytes, file.data(), sizeof header_bytes);
+  if (header_bytes > kMaxHeaderBytes) {
+    return make_input_error("not a .safetensors file: its header length {} exceeds {}", header_bytes,
+                            kMaxHeaderBytes);
+  }
+  const uint64_t data_start = sizeof header_bytes + header_bytes;
+  if (data_start > file.size()) return make_input_error("the file is truncated inside its header");
+
+  const auto* text = reinterpret_cast<const char*>(file.data());
+  json header = json::parse(text + sizeof header_bytes, text + data_start, nullptr, false);
+  if (!header.is_object()) return make_input_error("not a .safetensors file: the header is no JSON object");
+  header.erase(kMetadataKey);
+  if (tensor_name.empty() && header.size() != 1) {
+    return make_input_error("the file has {} tensors; choose one of {} with --tensor", header.size(),
+                            list_tensor_names(header));
+  }
+  const auto entry = tensor_name.empty() ? header.begin() : header.find(std::string(tensor_name));
+  if (entry == header.end()) {
+    return make_input_error("no tensor is named \"{}\"; the file has {}", tensor_name,
+                            list_tensor_names(header));
+  }
+  return parse_entry(*entry, data_start, file.size());
+}
+
+absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,
+                                                    uint64_t row_count, uint32_t dimension) {
+  if (tensor_name == kMetadataKey) return make_input_error("the tensor name {} is reserved", kMetadataKey);
+  const ElementType& element = get_element_type(data_type);
+  json header;
+  header[std::string(tensor_name)] = {{"dtype", element.safetensors_code},
+                                      {"shape", {row_count, dimension}},
+                                      {"data_offsets", {0, row_count * dimension * element.bytes}}};
+  std::string text = header.dump(-1, ' ', false, json::error_handler_t::replace);
+  text.append(-text.size() % 8, ' ');
+  const uint64_t header_bytes = text.size();
+  return std::string(reinterpret_cast<const char*>(&header_bytes), sizeof header_bytes) + text;
+}
+
+}  // namespace batchstore

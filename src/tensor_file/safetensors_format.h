@@ -1,0 +1,19 @@
+// The .safetensors format: a 64-bit length, a JSON header, and little-endian tensors in C order.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "common/types.h"
+#include "tensor_file/tensor_layout.h"
+
+namespace batchstore {
+
+// Finds a tensor in the whole `file`, and checks that its data is present. Reads no data.
+// An empty `tensor_name` selects the file's only tensor.
+absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name = {});
+
+// Returns the bytes that precede the data of a file with one matrix.
+absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,
+                                                    uint64_t row_count, uint32_t dimension);
+
+}  // namespace batchstore

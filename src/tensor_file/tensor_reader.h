@@ -1,0 +1,73 @@
+// Reads the rows of a tensor file, or a file of ids, in bounded memory. Errors name the file.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "common/types.h"
+#include "tensor_file/tensor_layout.h"
+
+namespace batchstore {
+
+enum class FileFormat : uint8_t { kNpy, kSafetensors, kRaw };
+
+// Returns the format that the extension .npy or .safetensors names.
+std::optional<FileFormat> find_format_by_extension(const std::filesystem::path& path);
+
+struct TensorSelection {
+  std::string tensor_name;  // For .safetensors; empty selects the file's only tensor.
+  // The element type of a raw file. For other formats it must equal the file's, except that bfloat16
+  // reinterprets a 2-byte void or integer type.
+  std::optional<DataType> data_type;
+  // Nonzero: the file is raw little-endian rows of this many elements. Otherwise a file is .safetensors if
+  // its extension says so, and else .npy.
+  uint32_t raw_dimension = 0;
+};
+
+struct FileCloser {
+  void operator()(std::FILE* file) const { static_cast<void>(std::fclose(file)); }
+};
+using FileHandle = std::unique_ptr<std::FILE, FileCloser>;
+
+// The const methods are thread-safe.
+class TensorReader {
+ public:
+  // Requires a non-empty 2-D tensor of a DataType.
+  static absl::StatusOr<TensorReader> open_matrix(const std::filesystem::path& path,
+                                                  const TensorSelection& selection);
+  // Requires an integer .npy array with at most one axis longer than 1. Its shape becomes (count, 1).
+  static absl::StatusOr<TensorReader> open_ids(const std::filesystem::path& path);
+
+  const TensorLayout& get_layout() const { return layout_; }
+  uint64_t get_row_count() const { return layout_.shape[0]; }
+
+  // Transposes a matrix in Fortran order into an unlinked file in the temporary directory; otherwise does
+  // nothing. Fails with kCancelled once `should_continue` returns false.
+  absl::Status convert_to_c_order(const std::function<bool()>& should_continue);
+
+  // Fills `rows` with little-endian rows from `first_row` on. Requires C order.
+  absl::Status read_rows(uint64_t first_row, MutableBytes rows) const;
+
+  // Fills `ids` from `first_index` on, and checks that each is in [0, table_row_count).
+  absl::Status read_ids(uint64_t first_index, std::span<int64_t> ids, uint64_t table_row_count) const;
+
+ private:
+  TensorReader(std::filesystem::path path, FileHandle file, TensorLayout layout);
+
+  static absl::StatusOr<TensorReader> open_tensor(const std::filesystem::path& path,
+                                                  const TensorSelection& selection);
+  absl::Status read_elements(uint64_t first_element, MutableBytes elements) const;
+
+  std::filesystem::path path_;
+  FileHandle file_;
+  TensorLayout layout_;
+};
+
+// Returns "<path>: <action>: <description of errno>".
+absl::Status make_file_error(const std::filesystem::path& path, std::string_view action);
+
+}  // namespace batchstore

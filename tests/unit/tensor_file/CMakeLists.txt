@@ -1,0 +1,1 @@
+add_module_test(tensor_file batchstore_tensor_file)
