@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "code/layout.h"
+#include "placement/divisor.h"
 #include "placement/table_spec.h"
 
 namespace batchstore {
@@ -19,11 +20,15 @@ struct RowLocation {
 };
 
 // Stripes are numbered from 0 over the whole table. A bucket is a run of get_bucket_stripes() consecutive
-// stripes (the last may be shorter) with one group and one pattern. A shard is a run of buckets.
+// stripes with one group and one pattern. A shard is a run of buckets. The stripe count is rounded up to
+// give every pattern of every group equally many, so a stripe may hold fewer than k rows, or none.
+// docs/formats/placement.md defines the mapping.
 class Placement {
  public:
+  // Requires 1 <= table.options.row_count <= kMaxRowCount and a non-empty table.shard_groups.
   Placement(const TableSpec& table, const LayoutParameters& layout);
 
+  // Requires row < the table's row count.
   RowLocation locate_row(uint64_t row) const;
   // The inverse of locate_row. Returns nullopt for a slot that no row uses.
   std::optional<uint64_t> find_row(StripeId stripe, Slot slot) const;
@@ -33,6 +38,24 @@ class Placement {
   uint64_t get_bucket_count() const;
   GroupId get_group(StripeId stripe) const;
   Pattern get_pattern(StripeId stripe) const;
+
+ private:
+  uint64_t get_rotation(uint64_t key, const Divisor& modulus) const;
+  GroupId get_bucket_group(uint64_t bucket) const;
+  Pattern get_cell_pattern(uint64_t cell) const;
+
+  uint64_t row_count_;
+  uint64_t seed_;
+  uint32_t slot_count_;
+  uint32_t pattern_count_;
+  uint32_t first_pattern_;
+  Divisor lane_count_;  // The group count when the table was created.
+  Divisor cell_count_;  // The patterns that the table uses: all, unless it has too few rows.
+  Divisor cell_stripes_;
+  Divisor bucket_stripes_;
+  Divisor lane_buckets_;
+  Divisor bucket_count_;
+  std::vector<GroupId> shard_groups_;
 };
 
 // Returns TableSpec::shard_groups for a new table.

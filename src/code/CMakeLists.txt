@@ -1,0 +1,1 @@
+add_module(code batchstore_common)
