@@ -3,29 +3,21 @@
 
 #include <memory>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "code/layout.h"
-#include "protocol/read_messages.h"
+#include "scheduler/budgeted_planner.h"
+#include "scheduler/calendar.h"
+#include "scheduler/plan_job.h"
+#include "scheduler/unbudgeted_planner.h"
 
 namespace batchstore {
 
 struct SchedulerOptions {
   // False when servers have no read budget: there is no calendar, every round offset is 0, nothing is
-  // refused, and each request gets a smallest recovery set.
+  // refused, and each request gets a smallest recovery set unless its position is far hotter than the others.
   bool has_budget = true;
-};
-
-// One PlanRequest and its result. The vectors are cleared and refilled, so callers can reuse them.
-struct PlanJob {
-  std::vector<SymbolRequest> requests;
-  PositionSet excluded;        // Avoided for this job only.
-  bool is_background = false;  // Repair: refused at a shorter backlog than lookups, but never starved.
-
-  // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
-  uint32_t retry_after_rounds = 0;
-  std::vector<uint16_t> set_sizes;  // Per request; 0 if its symbol is not decodable.
-  std::vector<Grant> grants;        // The recovery sets, concatenated. Offsets count from `round`.
 };
 
 class RoundScheduler {
@@ -49,6 +41,14 @@ class RoundScheduler {
 
   // Returns how many rounds a new request for `position` would wait.
   uint32_t get_backlog(Position position, Round round) const;
+
+ private:
+  // Drops the members of `positions` that the layout does not have.
+  PositionSet clip_positions(const PositionSet& positions) const { return positions & all_positions_; }
+
+  PositionSet all_positions_;
+  Calendar calendar_;
+  std::variant<BudgetedPlanner, UnbudgetedPlanner> planner_;
 };
 
 }  // namespace batchstore

@@ -1,0 +1,1 @@
+add_module(scheduler batchstore_code)

@@ -1,0 +1,40 @@
+// Decides how far ahead a job's grants may lie before the job is refused. See docs/scheduler.md.
+#pragma once
+
+#include "scheduler/plan_job.h"
+
+namespace batchstore {
+
+// Every lookup whose grants are at most this many rounds ahead is admitted.
+inline constexpr uint32_t kHorizonRounds = 42;
+// One job at a time may pass the horizon up to this offset, so that small jobs cannot starve large ones.
+// With the wait for its planning round and the last grant's own round, it still ends within 50 rounds.
+inline constexpr uint32_t kExtendedHorizonRounds = 47;
+// The horizon of background jobs that have used up their share.
+inline constexpr uint32_t kBackgroundHorizonRounds = 8;
+// The fraction of the group's tokens for which background jobs go before lookups.
+inline constexpr double kBackgroundShare = 0.03;
+
+class AdmissionControl {
+ public:
+  explicit AdmissionControl(uint32_t position_count) : position_count_(position_count) {}
+
+  void start_round(Round round, uint32_t max_backlog);
+
+  bool has_background_credit() const { return background_credit_ >= 0; }
+
+  // Returns the highest offset that `job` may be granted.
+  uint32_t get_offset_limit(const PlanJob& job) const;
+
+  void record_admission(const PlanJob& job, uint32_t last_offset);
+
+ private:
+  uint32_t position_count_;
+  Round round_ = 0;
+  uint32_t max_backlog_ = 0;
+  Round extension_end_ = 0;            // From this round on, every grant is within the horizon again.
+  uint64_t jobs_since_oversized_ = 0;  // Admitted since the last job that passed the extended horizon.
+  double background_credit_ = 0;       // In tokens.
+};
+
+}  // namespace batchstore

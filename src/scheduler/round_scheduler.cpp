@@ -1,0 +1,76 @@
+#include "scheduler/round_scheduler.h"
+
+#include <algorithm>
+
+namespace batchstore {
+namespace {
+
+// Leaves the rest of the calendar to a largest job behind a fully reserved interval.
+constexpr uint32_t kMaxReservationInterval = Calendar::kMaxOffset / 2;
+
+std::variant<BudgetedPlanner, UnbudgetedPlanner> make_planner(std::shared_ptr<const Layout> layout,
+                                                              const SchedulerOptions& options) {
+  if (options.has_budget) return BudgetedPlanner(std::move(layout));
+  return UnbudgetedPlanner(layout);
+}
+
+}  // namespace
+
+RoundScheduler::RoundScheduler(std::shared_ptr<const Layout> layout, SchedulerOptions options)
+    : calendar_(layout->get_parameters().position_count), planner_(make_planner(std::move(layout), options)) {
+  for (size_t position = 0; position < calendar_.get_backlogs().size(); ++position)
+    all_positions_.insert(position);
+}
+
+void RoundScheduler::set_down_positions(const PositionSet& down) {
+  std::visit([&](auto& planner) { planner.set_down_positions(clip_positions(down)); }, planner_);
+}
+
+void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
+  for (PlanJob* job : jobs) job->excluded = clip_positions(job->excluded);
+  if (auto* planner = std::get_if<UnbudgetedPlanner>(&planner_)) {
+    for (PlanJob* job : jobs) planner->plan_job(*job);
+    return;
+  }
+  calendar_.advance_to(round);
+  std::get<BudgetedPlanner>(planner_).plan_jobs(calendar_, jobs);
+  // A maintenance call may already have advanced the calendar past `round`.
+  const auto lag = static_cast<uint16_t>(calendar_.get_round() - round);
+  if (lag == 0) return;
+  for (PlanJob* job : jobs) {
+    for (Grant& grant : job->grants) grant.round_offset += lag;
+  }
+}
+
+void RoundScheduler::claim_idle_rounds(Position position, Round round, uint32_t count,
+                                       std::vector<Round>& rounds) {
+  calendar_.advance_to(round);
+  const size_t first = rounds.size();
+  const Round max_age = std::min<Round>(round, Calendar::kPastRounds);
+  for (Round age = 1; age <= max_age && rounds.size() - first < count; ++age) {
+    if (calendar_.try_take_round(position, round - age)) rounds.push_back(round - age);
+  }
+  std::ranges::reverse(std::span(rounds).subspan(first));
+}
+
+void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t count, uint32_t interval,
+                                    std::vector<Round>& rounds) {
+  calendar_.advance_to(round);
+  const Round start = calendar_.get_round();
+  interval = std::clamp(interval, 1U, kMaxReservationInterval);
+  // Heartbeats go to all servers at once; a phase per position keeps their reserved rounds apart.
+  const uint64_t phase = mix_bits(mix_bits(start) + position) % interval;
+  for (uint64_t i = 0; i < count; ++i) {
+    const Round reserved = calendar_.find_free_round(position, start + (i * interval + phase) / count);
+    if (reserved > start + interval + kExtendedHorizonRounds) break;
+    calendar_.try_take_round(position, reserved);
+    rounds.push_back(reserved);
+  }
+}
+
+uint32_t RoundScheduler::get_backlog(Position position, Round round) const {
+  const Round start = std::max(round, calendar_.get_round());
+  return static_cast<uint32_t>(calendar_.find_free_round(position, start) - start);
+}
+
+}  // namespace batchstore

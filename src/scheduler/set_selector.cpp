@@ -1,0 +1,101 @@
+#include "scheduler/set_selector.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace batchstore {
+namespace {
+
+// (price bits << 32 | index). Positive floats order as their bits do, so one integer minimum finds the
+// cheapest candidate without a branch.
+uint64_t make_candidate(float price, size_t index) {
+  return uint64_t{std::bit_cast<uint32_t>(price)} << 32U | index;
+}
+float get_candidate_price(uint64_t candidate) {
+  return std::bit_cast<float>(static_cast<uint32_t>(candidate >> 32U));
+}
+uint32_t get_candidate_index(uint64_t candidate) { return static_cast<uint32_t>(candidate); }
+
+// Inlined so that a constant `set_size` unrolls the inner loop.
+[[gnu::always_inline]] inline uint64_t scan_sets(std::span<const Position> members, size_t set_size,
+                                                 const float* prices) {
+  uint64_t best = make_candidate(kUnavailablePrice, 0);
+  for (size_t start = 0; start < members.size(); start += set_size) {
+    float price = prices[members[start]];
+#pragma GCC unroll 4
+    for (size_t i = 1; i < set_size; ++i) price += prices[members[start + i]];
+    best = std::min(best, make_candidate(price, start));
+  }
+  return best;
+}
+
+uint64_t find_cheapest_set(std::span<const Position> members, size_t set_size, const float* prices) {
+  if (set_size == 2) return scan_sets(members, 2, prices);
+  if (set_size == 4) return scan_sets(members, 4, prices);
+  return scan_sets(members, set_size, prices);
+}
+
+}  // namespace
+
+SetSelector::SetSelector(std::shared_ptr<const Layout> layout)
+    : layout_(std::move(layout)), is_replicated_(layout_->get_parameters().is_replicated) {
+  if (is_replicated_) return;
+  const uint32_t position_count = layout_->get_parameters().position_count;
+  size_classes_.resize(position_count);
+  unlisted_sets_.resize(position_count);
+  for (Position position = 0; position < position_count; ++position) {
+    layout_->list_recovery_sets({.position = position}, listed_sets_);
+    std::vector<SizeClass>& classes = size_classes_[position];
+    for (const std::span<const Position> set : std::span(listed_sets_).subspan(1)) {
+      if (classes.empty() || classes.back().set_size != set.size()) {
+        classes.push_back({.set_size = static_cast<uint32_t>(set.size())});
+      }
+      classes.back().members.insert(classes.back().members.end(), set.begin(), set.end());
+      min_coded_size_ = std::min(min_coded_size_, static_cast<float>(set.size()));
+    }
+  }
+}
+
+std::span<const Position> SetSelector::search_sets(SymbolRequest request, std::span<const float> prices,
+                                                   float min_price) {
+  if (is_replicated_) return select_replica(request, prices);
+  direct_set_ = request.position;
+  std::span<const Position> best_set(&direct_set_, 1);
+  float best_price = prices[request.position];
+  for (const SizeClass& size_class : size_classes_[request.position]) {
+    if (best_price <= static_cast<float>(size_class.set_size) * min_price) break;
+    const uint64_t candidate = find_cheapest_set(size_class.members, size_class.set_size, prices.data());
+    if (get_candidate_price(candidate) < best_price) {
+      best_price = get_candidate_price(candidate);
+      best_set = std::span(size_class.members).subspan(get_candidate_index(candidate), size_class.set_size);
+    }
+  }
+  return best_price < kUnavailablePrice ? best_set : find_unlisted_set(request, prices);
+}
+
+std::span<const Position> SetSelector::select_replica(SymbolRequest request, std::span<const float> prices) {
+  layout_->list_recovery_sets(request, listed_sets_);
+  uint64_t best = make_candidate(kUnavailablePrice, 0);
+  for (size_t i = 0; i < listed_sets_.size(); ++i) {
+    best = std::min(best, make_candidate(prices[listed_sets_[i][0]], i));
+  }
+  if (get_candidate_price(best) == kUnavailablePrice) return {};
+  return listed_sets_[get_candidate_index(best)];
+}
+
+std::span<const Position> SetSelector::find_unlisted_set(SymbolRequest request,
+                                                         std::span<const float> prices) {
+  PositionSet unavailable;
+  for (size_t position = 0; position < prices.size(); ++position) {
+    if (prices[position] == kUnavailablePrice) unavailable.insert(position);
+  }
+  UnlistedSet& cached = unlisted_sets_[request.position];
+  if (cached.unavailable != unavailable) {
+    cached = {.unavailable = unavailable};
+    const PositionSet set = layout_->find_recovery_set(request, unavailable).value_or(PositionSet{});
+    for (const Position position : set) cached.members.push_back(position);
+  }
+  return cached.members;
+}
+
+}  // namespace batchstore
