@@ -73,7 +73,8 @@ void Connection::abort(size_t side, bool is_silent) {
   const auto self = shared_from_this();
   detach_endpoint(side);
   truncate_segments(side, links_->get_events().get_random().draw_integer(0, 2 * get_unsent_bytes(side)));
-  if (!is_silent) push_segment(side, {});
+  if (!is_silent) return push_segment(side, {});
+  start_keepalive_timeout();
 }
 
 void Connection::reset(const absl::Status& cause) {
@@ -164,10 +165,24 @@ void Connection::start_stall_timeout(size_t side) {
       links_->get_options().stall_timeout,
       [self = shared_from_this(), side, stall_count = ++endpoints_[side].stall_count] {
         const Endpoint& sender = self->endpoints_[side];
-        if (sender.is_stalled && sender.stall_count == stall_count) {
-          self->reset(absl::UnavailableError("connection timed out"));
-        }
+        if (sender.is_stalled && sender.stall_count == stall_count) self->abandon_stalled_side(side);
       });
+}
+
+// The peer is not told, so its side stays half open.
+void Connection::abandon_stalled_side(size_t side) {
+  start_keepalive_timeout();
+  if (endpoints_[side].network == nullptr) return truncate_segments(side, 0);
+  endpoints_[side].network->runtime_->schedule_after({}, [self = shared_from_this(), side] {
+    self->truncate_segments(side, 0);
+    self->report_disconnect(side, absl::UnavailableError("connection timed out"));
+  });
+}
+
+void Connection::start_keepalive_timeout() {
+  links_->get_events().schedule_after(links_->get_options().stall_timeout, [self = shared_from_this()] {
+    self->reset(absl::UnavailableError("connection timed out"));
+  });
 }
 
 void Connection::detach_endpoint(size_t side) {

@@ -53,6 +53,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool deliver_first_segment(size_t side);
   void hold_segments(size_t side, bool is_partitioned);
   void start_stall_timeout(size_t side);
+  void abandon_stalled_side(size_t side);
+  void start_keepalive_timeout();
   void detach_endpoint(size_t side);
   void report_disconnect(size_t side, const absl::Status& cause);
 

@@ -30,7 +30,8 @@ struct NetworkOptions {
   Duration max_spike_delay = std::chrono::milliseconds(200);
   // A connection with frames that a partition held is reset with this probability when the partition ends.
   double reset_probability = 0;
-  // A connection that cannot be established, or cannot deliver a frame, fails after this long.
+  // A connection that cannot be established, cannot deliver a frame, or has lost its peer fails after this
+  // long.
   Duration stall_timeout = std::chrono::seconds(10);
   size_t socket_buffer_bytes = size_t{256} << 10U;  // Not counted by Network::get_queued_bytes.
   size_t max_queued_bytes = size_t{64} << 20U;      // A connection that exceeds it is reset.
