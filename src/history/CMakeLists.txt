@@ -1,0 +1,1 @@
+add_module(history batchstore_common)

@@ -1,0 +1,1 @@
+add_module_test(history batchstore_history batchstore_protocol)
