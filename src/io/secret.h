@@ -7,15 +7,20 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "common/types.h"
+
 namespace batchstore {
 
 struct Secret {
   std::array<uint8_t, 32> bytes{};
-  bool operator==(const Secret&) const = default;
+  bool operator==(const Secret& other) const;  // Takes constant time.
 };
 
 // Draws a secret from the operating system's random number generator.
 Secret generate_node_secret();
+
+// Returns the HMAC-SHA-256 of `message` under `key`.
+Secret compute_hmac(const Secret& key, Bytes message);
 
 // One-way: the result reveals nothing about `node_secret`.
 Secret derive_client_secret(const Secret& node_secret);

@@ -12,13 +12,16 @@ namespace batchstore {
 struct TcpOptions {
   // From connect or accept until the peer is authenticated, name resolution included.
   Duration handshake_timeout = std::chrono::seconds(10);
-  // A connection closes when its peer's kernel has acknowledged nothing for this long.
-  Duration dead_peer_timeout = std::chrono::seconds(30);
+  // A connection closes when output stays unacknowledged, or the peer's window closed, for this long. An
+  // idle connection is probed once a minute.
+  Duration dead_peer_timeout = std::chrono::seconds(10);
   // Accepted connections, authenticated or not. Further ones are refused with ResourceExhausted.
   size_t max_accepted_connections = 16384;
   // Output of one connection that the kernel has not accepted.
   size_t max_queued_bytes = 4 * kMaxFrameBytes;
-  // Incomplete incoming frames of all connections together.
+  // Totals of the output of accepted connections, and of the incomplete input frames of all connections.
+  // Above either limit, the connection with the largest share is disconnected. Each applies per thread.
+  size_t max_total_queued_bytes = 16 * kMaxFrameBytes;
   size_t max_buffered_input_bytes = 16 * kMaxFrameBytes;
   // Threads that do the socket work of accepted connections; handlers still run on the loop's thread.
   // Raises the message rate beyond what one core can send. Off by default because each message then

@@ -1,0 +1,158 @@
+#include "etcd/etcd_store.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <nlohmann/json.hpp>
+
+#include "etcd/gateway_client.h"
+
+namespace batchstore {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxPendingRequests = 64;
+
+// Returns null if `pointer` is absent. The gateway omits zero, false and empty members.
+const Json& find_member(const Json& root, const char* pointer) {
+  static const Json null_value;
+  const Json::json_pointer path(pointer);
+  return root.contains(path) ? root[path] : null_value;
+}
+
+// The gateway encodes 64-bit integers as strings.
+bool parse_revision(const Json& member, int64_t& revision) {
+  return member.is_string() && absl::SimpleAtoi(member.get<std::string>(), &revision) && revision > 0;
+}
+
+absl::Status make_malformed_error() {
+  return absl::UnknownError("the response is not that of etcd's v3 API");
+}
+
+absl::StatusOr<MetadataEntry> parse_range_response(const Json& response) {
+  MetadataEntry entry;
+  if (find_member(response, "/kvs/0").is_null()) return entry;
+  const Json& encoded_value = find_member(response, "/kvs/0/value");
+  std::string value;
+  if (!parse_revision(find_member(response, "/kvs/0/mod_revision"), entry.revision) ||
+      !(encoded_value.is_null() ||
+        (encoded_value.is_string() && absl::Base64Unescape(encoded_value.get<std::string>(), &value)))) {
+    return make_malformed_error();
+  }
+  const Bytes bytes = std::as_bytes(std::span(value));
+  entry.value.assign(bytes.begin(), bytes.end());
+  return entry;
+}
+
+absl::StatusOr<int64_t> parse_transaction_response(const Json& response) {
+  if (find_member(response, "/succeeded") != true) {
+    return absl::AbortedError("the key's revision is not the expected one");
+  }
+  int64_t revision = 0;
+  if (!parse_revision(find_member(response, "/header/revision"), revision)) return make_malformed_error();
+  return revision;
+}
+
+// Requires etcd's response header, so that another service's "{}" is not read as a missing key.
+absl::StatusOr<Json> parse_response(const absl::StatusOr<std::string>& body) {
+  if (!body.ok()) return body.status();
+  Json response = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  int64_t revision = 0;
+  if (!parse_revision(find_member(response, "/header/revision"), revision)) return make_malformed_error();
+  return response;
+}
+
+class EtcdStore final : public MetadataStore {
+ public:
+  EtcdStore(EventLoop& loop, EtcdConfig config, std::string key_prefix)
+      : loop_(loop), key_prefix_(std::move(key_prefix)), client_(std::move(config)) {}
+
+  // Range requests are linearizable unless they set "serializable".
+  void read_key(const std::string& key,
+                absl::AnyInvocable<void(absl::StatusOr<MetadataEntry>)> on_result) override {
+    const Json range = {{"key", encode_key(key)}};
+    send_request({.path = "/v3/kv/range", .body = range.dump(), .is_idempotent = true}, parse_range_response,
+                 std::move(on_result));
+  }
+
+  void compare_and_swap(const std::string& key, int64_t expected_revision, Buffer value,
+                        absl::AnyInvocable<void(absl::StatusOr<int64_t>)> on_result) override {
+    const Json comparison = {{"key", encode_key(key)},
+                             {"target", "MOD"},
+                             {"result", "EQUAL"},
+                             {"mod_revision", std::to_string(expected_revision)}};
+    const Json put = {
+        {"key", encode_key(key)},
+        {"value", absl::Base64Escape({reinterpret_cast<const char*>(value.data()), value.size()})}};
+    const Json transaction = {{"compare", Json::array({comparison})},
+                              {"success", Json::array({Json::object({{"request_put", put}})})}};
+    send_request({.path = "/v3/kv/txn", .body = transaction.dump()}, parse_transaction_response,
+                 std::move(on_result));
+  }
+
+ private:
+  std::string encode_key(const std::string& key) const { return absl::Base64Escape(key_prefix_ + key); }
+
+  template <typename Value>
+  void send_request(GatewayRequest request, absl::StatusOr<Value> (*parse_value)(const Json&),
+                    absl::AnyInvocable<void(absl::StatusOr<Value>)> on_result) {
+    // Runs on the client's thread, which `loop_` outlives.
+    request.on_response = [&loop = loop_, parse_value, weak_count = std::weak_ptr(pending_count_),
+                           on_result = std::move(on_result)](absl::StatusOr<std::string> body) mutable {
+      const absl::StatusOr<Json> response = parse_response(body);
+      absl::StatusOr<Value> result = response.ok() ? parse_value(*response) : response.status();
+      loop.post([weak_count, result = std::move(result), on_result = std::move(on_result)]() mutable {
+        if (weak_count.expired()) return;
+        --*weak_count.lock();
+        on_result(std::move(result));
+      });
+    };
+    if (++*pending_count_ <= kMaxPendingRequests) return client_.send_request(std::move(request));
+    request.on_response(absl::ResourceExhaustedError(
+        fmt::format("more than {} etcd requests are in progress", kMaxPendingRequests)));
+  }
+
+  EventLoop& loop_;
+  const std::string key_prefix_;
+  // Used on the loop's thread. Its expiry tells posted callbacks that the store is destroyed.
+  std::shared_ptr<size_t> pending_count_ = std::make_shared<size_t>(0);
+  GatewayClient client_;
+};
+
+absl::Status validate_config(const EtcdConfig& config) {
+  if (config.endpoints.empty()) return absl::InvalidArgumentError("etcd needs at least one endpoint");
+  if (config.certificate_file.empty() != config.key_file.empty()) {
+    return absl::InvalidArgumentError("etcd's certificate_file and key_file must be set together");
+  }
+  const bool has_tls_files = !config.ca_file.empty() || !config.key_file.empty();
+  for (const std::string& endpoint : config.endpoints) {
+    if (endpoint.starts_with("https://") || (endpoint.starts_with("http://") && !has_tls_files)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("etcd endpoint {} must start with {}", endpoint,
+                    has_tls_files ? "https://, because TLS files are set" : "http:// or https://"));
+  }
+  for (const std::filesystem::path& path : {config.ca_file, config.certificate_file, config.key_file}) {
+    if (path.empty() || access(path.c_str(), R_OK) == 0) continue;
+    const int error_number = errno;
+    return absl::ErrnoToStatus(error_number, "cannot read etcd TLS file " + path.string());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(EventLoop& loop, const EtcdConfig& config,
+                                                                 std::string key_prefix) {
+  if (absl::Status status = validate_config(config); !status.ok()) return status;
+  EtcdConfig normalized_config = config;
+  for (std::string& endpoint : normalized_config.endpoints) {
+    if (endpoint.ends_with('/')) endpoint.pop_back();
+  }
+  return std::make_unique<EtcdStore>(loop, std::move(normalized_config), std::move(key_prefix));
+}
+
+}  // namespace batchstore

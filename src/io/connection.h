@@ -1,0 +1,101 @@
+// One TCP connection: its handshake, its incomplete input frame and its output queue.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "io/frame.h"
+#include "io/handshake.h"
+#include "io/output_queue.h"
+#include "io/socket.h"
+#include "io/tcp_network.h"
+
+namespace batchstore {
+
+class Connection;
+
+// Counts the bytes that a connection has sent, for another thread to read.
+using SentByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
+
+// What the connections of one thread share.
+struct ConnectionContext {
+  static constexpr size_t kReadBufferBytes = size_t{256} << 10U;
+
+  EventLoop& loop;
+  const Role role;
+  const Secret secret;
+  const TcpOptions options;
+  std::unique_ptr<Timer> flush_timer;  // Set whenever one of the two lists below grows.
+  std::vector<Connection*> unflushed_connections;
+  std::vector<std::pair<ConnectionId, absl::Status>> failures;
+  ChunkPool pool;
+  ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
+  size_t buffered_input_bytes = 0;
+  size_t accepted_output_bytes = 0;
+  Duration next_warning_time{};
+};
+
+// A failure closes the socket and is appended to ConnectionContext::failures. Only on_frame is called from
+// here; the owner reports disconnections, and destroys connections outside their own calls.
+class Connection final : private DescriptorHandler {
+ public:
+  Connection(ConnectionContext& context, ConnectionId id, NetworkHandler& handler);
+  ~Connection() override;
+
+  // An outgoing connection starts with prepare_outgoing, and gets its socket later.
+  void prepare_outgoing(const std::string& address);
+  void start_outgoing(absl::StatusOr<FileDescriptor> socket);
+  // With a `sent_bytes` counter, the handler is taken to know the connection before its first frame.
+  void start_accepted(FileDescriptor socket, SentByteCounter sent_bytes);
+
+  // Returns null if the frame is to be discarded.
+  std::byte* append_frame(size_t size);
+  // Makes one attempt to send the queued output, if the connection is authenticated.
+  void flush_output();
+  // Also tries to tell the peer the cause.
+  void abort_connection(const absl::Status& cause);
+  void close_socket();
+
+  NetworkHandler& get_handler() const { return handler_; }
+  size_t get_queued_bytes() const { return output_.size(); }
+  size_t get_buffered_input_bytes() const { return is_closed() ? 0 : reader_.get_buffered_bytes(); }
+  bool is_accepted() const { return is_accepted_; }
+  bool is_known_to_handler() const { return is_known_to_handler_; }
+  bool is_closed() const { return state_ == State::kClosed; }
+
+ private:
+  enum class State : uint8_t { kConnecting, kAuthenticating, kOpen, kClosed };
+  struct Setup;
+
+  void begin_setup(const Handshake& handshake, std::string address);
+  void attach_socket(FileDescriptor socket, uint32_t events);
+  void on_ready(uint32_t events) override;
+  void send_hello();
+  void read_input();
+  void dispatch_frames(Bytes input);
+  void advance_handshake(Bytes payload);
+  void schedule_flush();
+  void discard_output(size_t size);
+  void report_failure(const absl::Status& cause);
+
+  ConnectionContext& context_;
+  NetworkHandler& handler_;
+  const ConnectionId id_;
+  FileDescriptor socket_;
+  State state_ = State::kConnecting;
+  Role peer_role_ = Role::kNode;
+  bool is_accepted_ = false;
+  bool is_known_to_handler_ = true;
+  bool is_flush_scheduled_ = false;
+  bool is_awaiting_writable_ = false;
+  FrameReader reader_;
+  OutputQueue output_;
+  std::unique_ptr<Setup> setup_;  // Null once authenticated.
+  SentByteCounter sent_bytes_;
+};
+
+// Checks that a frame of `frame_size` bytes may be appended to `queued_bytes` of output.
+absl::Status check_output_limits(size_t frame_size, size_t queued_bytes, const TcpOptions& options);
+
+}  // namespace batchstore

@@ -1,0 +1,80 @@
+#include "io/connection_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace batchstore {
+
+ConnectionTable::ConnectionTable(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options)
+    : context_{.loop = loop,
+               .role = role,
+               .secret = secret,
+               .options = options,
+               .flush_timer = loop.create_flush_timer([this] { finish_turn(); })} {}
+
+Connection& ConnectionTable::add_connection(ConnectionId id, NetworkHandler& handler) {
+  return *(connections_[id] = std::make_unique<Connection>(context_, id, handler));
+}
+
+void ConnectionTable::add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket,
+                                   SentByteCounter sent_bytes) {
+  ++accepted_count_;
+  add_connection(id, handler).start_accepted(std::move(socket), std::move(sent_bytes));
+}
+
+Connection* ConnectionTable::find_connection(ConnectionId id) {
+  const auto entry = connections_.find(id);
+  return entry == connections_.end() ? nullptr : entry->second.get();
+}
+
+void ConnectionTable::close_connection(ConnectionId id) {
+  auto node = connections_.extract(id);
+  if (node.empty()) return;
+  Connection& connection = *closed_connections_.emplace_back(std::move(node.mapped()));
+  if (connection.is_accepted()) --accepted_count_;
+  connection.flush_output();
+  connection.close_socket();
+  context_.flush_timer->set_deadline({});
+}
+
+void ConnectionTable::finish_turn() {
+  report_failures();
+  for (Connection* connection : context_.unflushed_connections) connection->flush_output();
+  context_.unflushed_connections.clear();
+  closed_connections_.clear();
+  enforce_limit(context_.buffered_input_bytes, context_.options.max_buffered_input_bytes, "buffered input",
+                [](const Connection& connection) { return connection.get_buffered_input_bytes(); });
+  enforce_limit(context_.accepted_output_bytes, context_.options.max_total_queued_bytes, "queued output",
+                [](const Connection& connection) {
+                  return connection.is_accepted() ? connection.get_queued_bytes() : 0;
+                });
+}
+
+// Failures that the handlers cause wait for the next turn, so that a reconnecting handler cannot starve I/O.
+void ConnectionTable::report_failures() {
+  for (const auto& [id, cause] : std::exchange(context_.failures, {})) {
+    const Connection* connection = find_connection(id);
+    if (connection == nullptr) continue;
+    close_connection(id);
+    if (connection->is_known_to_handler()) connection->get_handler().on_disconnect(id, cause);
+  }
+}
+
+// Disconnecting the largest consumer keeps one peer from using up the allowance of the others.
+void ConnectionTable::enforce_limit(const size_t& total, size_t limit, std::string_view name,
+                                    MemoryGetter get_bytes) {
+  while (total > limit) {
+    const auto largest =
+        std::max_element(connections_.begin(), connections_.end(), [&](const auto& left, const auto& right) {
+          return get_bytes(*left.second) < get_bytes(*right.second);
+        });
+    BATCHSTORE_CHECK(largest != connections_.end() && get_bytes(*largest->second) > 0);
+    largest->second->abort_connection(absl::ResourceExhaustedError(
+        fmt::format("{} of all connections exceeds the limit of {} bytes", name, limit)));
+  }
+}
+
+}  // namespace batchstore

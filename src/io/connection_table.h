@@ -1,0 +1,38 @@
+// The connections of one thread: their lifetime, their flushing and the limits on their total memory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/connection.h"
+
+namespace batchstore {
+
+class ConnectionTable {
+ public:
+  ConnectionTable(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options);
+
+  // Adds a connection whose setup is still to be started. `id` must be new.
+  Connection& add_connection(ConnectionId id, NetworkHandler& handler);
+  void add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket,
+                    SentByteCounter sent_bytes);
+  // Returns null once the connection was closed or its failure was reported.
+  Connection* find_connection(ConnectionId id);
+  // Has the contract of Network::close.
+  void close_connection(ConnectionId id);
+
+  size_t get_accepted_count() const { return accepted_count_; }
+
+ private:
+  using MemoryGetter = size_t (*)(const Connection&);
+
+  void finish_turn();
+  void report_failures();
+  void enforce_limit(const size_t& total, size_t limit, std::string_view name, MemoryGetter get_bytes);
+
+  ConnectionContext context_;
+  absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  std::vector<std::unique_ptr<Connection>> closed_connections_;  // Destroyed at the end of the turn.
+  size_t accepted_count_ = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,163 @@
+#include "io/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+#include <sys/timerfd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <mutex>
+
+#include "common/check.h"
+#include "io/file_descriptor.h"
+#include "io/timer_queue.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxEventsPerTurn = 256;
+
+class EpollLoop final : public EventLoop {
+ public:
+  absl::Status initialize() {
+    // Edge-triggered, so that neither descriptor ever needs a read.
+    if (!epoll_.is_open() || !wakeup_.is_open() || !alarm_.is_open() ||
+        !control_descriptor(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN | EPOLLET, nullptr) ||
+        !control_descriptor(EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET, nullptr) ||
+        getrandom(&random_state_, sizeof random_state_, 0) < 0) {
+      return absl::ErrnoToStatus(errno, "cannot create an event loop");
+    }
+    return absl::OkStatus();
+  }
+
+  Duration get_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+
+  uint64_t generate_random() override { return mix_bits(random_state_ += 0x9e3779b97f4a7c15ULL); }
+
+  std::unique_ptr<Timer> create_timer(Callback callback) override {
+    return timers_.create_timer(std::move(callback));
+  }
+
+  std::unique_ptr<Timer> create_flush_timer(Callback callback) override {
+    return flush_timers_.create_timer(std::move(callback));
+  }
+
+  void run() override {
+    do {
+      dispatch_descriptors(prepare_wait());
+      run_posted_callbacks();
+      const Duration now = get_time();
+      timers_.fire_due_timers(now);
+      flush_timers_.fire_due_timers(now);
+    } while (!is_stopping_.load());
+    is_stopping_.store(false);
+  }
+
+  void stop() override {
+    is_stopping_.store(true);
+    eventfd_write(wakeup_.get(), 1);
+  }
+
+  void post(Callback callback) override {
+    {
+      const std::scoped_lock lock(mutex_);
+      posted_callbacks_.push_back(std::move(callback));
+      if (has_posted_callbacks_.exchange(true)) return;
+    }
+    eventfd_write(wakeup_.get(), 1);
+  }
+
+  absl::Status watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override {
+    if (control_descriptor(EPOLL_CTL_ADD, descriptor, events, &handler)) return absl::OkStatus();
+    return absl::ErrnoToStatus(errno, "cannot watch a file descriptor");
+  }
+
+  void set_watched_events(int descriptor, uint32_t events, DescriptorHandler& handler) override {
+    BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, events, &handler));
+  }
+
+  void unwatch_descriptor(int descriptor, DescriptorHandler& handler) override {
+    BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr));
+    for (epoll_event& event : ready_events_) {
+      if (event.data.ptr == &handler) event.data.ptr = nullptr;
+    }
+  }
+
+ private:
+  bool control_descriptor(int operation, int descriptor, uint32_t events, DescriptorHandler* handler) {
+    epoll_event event{.events = events, .data = {.ptr = handler}};
+    return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
+  }
+
+  // Returns the timeout for epoll_wait. An alarm that rings too early is left alone: one idle turn is
+  // cheaper than a system call each time a deadline is postponed.
+  int prepare_wait() {
+    const Duration deadline = std::min(timers_.find_next_deadline(), flush_timers_.find_next_deadline());
+    const Duration now = get_time();
+    if (deadline <= now || is_stopping_.load()) return 0;
+    if (alarm_time_ <= now) alarm_time_ = TimerQueue::kNever;
+    if (deadline < alarm_time_) {
+      const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline);
+      const itimerspec setting{.it_value = {seconds.count(), (deadline - seconds).count()}};
+      BATCHSTORE_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+      alarm_time_ = deadline;
+    }
+    return -1;
+  }
+
+  void dispatch_descriptors(int timeout) {
+    int event_count = epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerTurn, timeout);
+    // After SIGSTOP and SIGCONT, the input that arrived meanwhile must precede the overdue timers.
+    while (event_count < 0 && errno == EINTR) {
+      event_count = epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerTurn, 0);
+    }
+    BATCHSTORE_CHECK(event_count >= 0);
+    ready_events_ = std::span(events_).first(static_cast<size_t>(event_count));
+    for (const epoll_event& event : ready_events_) {
+      if (event.data.ptr != nullptr) static_cast<DescriptorHandler*>(event.data.ptr)->on_ready(event.events);
+    }
+    ready_events_ = {};
+  }
+
+  void run_posted_callbacks() {
+    if (!has_posted_callbacks_.load()) return;
+    {
+      const std::scoped_lock lock(mutex_);
+      running_callbacks_.swap(posted_callbacks_);
+      has_posted_callbacks_.store(false);
+    }
+    for (Callback& callback : running_callbacks_) callback();
+    running_callbacks_.clear();
+  }
+
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  FileDescriptor wakeup_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  FileDescriptor alarm_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)};
+  Duration alarm_time_ = TimerQueue::kNever;
+  uint64_t random_state_ = 0;
+  TimerQueue timers_;
+  TimerQueue flush_timers_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_posted_callbacks_ = false;
+  std::span<epoll_event> ready_events_;
+  std::vector<Callback> running_callbacks_;
+  std::mutex mutex_;
+  std::vector<Callback> posted_callbacks_;  // Guarded by mutex_.
+  std::array<epoll_event, kMaxEventsPerTurn> events_{};
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::create() {
+  auto loop = std::make_unique<EpollLoop>();
+  if (absl::Status status = loop->initialize(); !status.ok()) return status;
+  return loop;
+}
+
+}  // namespace batchstore

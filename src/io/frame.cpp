@@ -1,0 +1,84 @@
+#include "io/frame.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace batchstore {
+namespace {
+
+Buffer prepend_header(FrameHeader flags, Bytes payload) {
+  const FrameHeader header = flags | static_cast<FrameHeader>(payload.size());
+  Buffer frame(sizeof header + payload.size());
+  std::memcpy(frame.data(), &header, sizeof header);
+  std::ranges::copy(payload, frame.begin() + sizeof header);
+  return frame;
+}
+
+// The peer may be unauthenticated, so its text is escaped and its code is range-checked.
+absl::Status decode_error_payload(Bytes payload) {
+  auto code = static_cast<absl::StatusCode>(payload[0]);
+  if (code == absl::StatusCode::kOk || code > absl::StatusCode::kUnauthenticated) {
+    code = absl::StatusCode::kUnknown;
+  }
+  const absl::string_view text(reinterpret_cast<const char*>(payload.data()) + 1, payload.size() - 1);
+  return {code, "closed by the peer: " + absl::CHexEscape(text)};
+}
+
+// Moves up to `size` bytes from `input` to `output`, and returns their count.
+size_t move_bytes(Bytes& input, std::byte* output, size_t size) {
+  size = std::min(size, input.size());
+  std::copy_n(input.data(), size, output);
+  input = input.subspan(size);
+  return size;
+}
+
+}  // namespace
+
+absl::Status make_frame_size_error(size_t size, size_t max_size) {
+  return absl::InvalidArgumentError(
+      fmt::format("frame size {} is outside the limits of 1 to {} bytes", size, max_size));
+}
+
+Buffer encode_frame(Bytes payload) { return prepend_header(0, payload); }
+
+Buffer encode_error_frame(const absl::Status& cause) {
+  const std::string payload =
+      static_cast<char>(cause.code()) + std::string(cause.message().substr(0, kMaxControlFrameBytes - 1));
+  return prepend_header(kErrorFrameFlag, std::as_bytes(std::span(payload)));
+}
+
+absl::StatusOr<Bytes> FrameReader::read_frame(Bytes& input, size_t max_size, ChunkPool& pool) {
+  if (header_size_ < sizeof header_) {
+    partial_payload_.reset();
+    header_size_ += static_cast<uint8_t>(move_bytes(
+        input, reinterpret_cast<std::byte*>(&header_) + header_size_, sizeof header_ - header_size_));
+    if (header_size_ < sizeof header_) return Bytes();
+  }
+  const size_t size = header_ & ~kErrorFrameFlag;
+  if (has_error_frame()) max_size = kMaxControlFrameBytes;
+  if (size == 0 || size > max_size) {
+    header_ = 0;
+    return make_frame_size_error(size, max_size);
+  }
+  const Bytes payload = read_payload(input, size, pool);
+  if (payload.empty()) return payload;
+  header_size_ = 0;
+  if (has_error_frame()) return decode_error_payload(payload);
+  return payload;
+}
+
+Bytes FrameReader::read_payload(Bytes& input, size_t size, ChunkPool& pool) {
+  if (!partial_payload_) {
+    if (input.size() >= size) return std::exchange(input, input.subspan(size)).first(size);
+    partial_payload_ = pool.allocate_chunk(size);
+  }
+  Chunk& chunk = *partial_payload_;
+  chunk.end += static_cast<uint32_t>(move_bytes(input, chunk.get_data() + chunk.end, size - chunk.end));
+  return chunk.end == size ? Bytes(chunk.get_data(), size) : Bytes();
+}
+
+}  // namespace batchstore

@@ -1,0 +1,43 @@
+// Framing of a TCP stream: a 32-bit header, then the payload. See docs/formats/wire.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "io/chunk_pool.h"
+
+namespace batchstore {
+
+// The payload's size, plus kErrorFrameFlag if the frame carries the cause for closing the connection.
+using FrameHeader = uint32_t;
+inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;
+
+// The payload limit of error frames, and of all frames before authentication.
+inline constexpr size_t kMaxControlFrameBytes = 256;
+
+absl::Status make_frame_size_error(size_t size, size_t max_size);
+
+Buffer encode_frame(Bytes payload);
+// Truncates the message of `cause` to fit.
+Buffer encode_error_frame(const absl::Status& cause);
+
+// Splits a stream into frames. It copies, and holds memory for, only a frame that spans several inputs.
+class FrameReader {
+ public:
+  // Consumes `input` up to the end of the next frame and returns its payload, which is valid until the next
+  // call. Returns an empty span once `input` is exhausted. Fails on an error frame, an empty frame or a
+  // payload above `max_size`; the reader is unusable afterwards.
+  absl::StatusOr<Bytes> read_frame(Bytes& input, size_t max_size, ChunkPool& pool);
+
+  size_t get_buffered_bytes() const { return partial_payload_ ? partial_payload_->capacity : 0; }
+  // Whether the failure of read_frame was an error frame.
+  bool has_error_frame() const { return (header_ & kErrorFrameFlag) != 0; }
+
+ private:
+  Bytes read_payload(Bytes& input, size_t size, ChunkPool& pool);
+
+  ChunkPointer partial_payload_;
+  FrameHeader header_ = 0;
+  uint8_t header_size_ = 0;  // Bytes of header_ received so far.
+};
+
+}  // namespace batchstore

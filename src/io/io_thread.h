@@ -1,0 +1,53 @@
+// A thread that does the socket work of some accepted connections on behalf of the main loop.
+#pragma once
+
+#include <thread>
+
+#include "io/connection_table.h"
+#include "io/mailbox.h"
+
+namespace batchstore {
+
+// All public methods, and the connections' handlers, run on the thread of `main_loop`.
+class IoThread final : private NetworkHandler {
+ public:
+  IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, const Secret& node_secret,
+           const TcpOptions& options);
+  ~IoThread() override;
+
+  void add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket);
+  // Returns null if the frame is to be discarded.
+  std::byte* append_frame(ConnectionId id, size_t size);
+  size_t get_queued_bytes(ConnectionId id) const;
+  void close_connection(ConnectionId id);
+  size_t get_accepted_count() const { return proxies_.size(); }
+
+ private:
+  // The main thread's view of a connection.
+  struct Proxy {
+    size_t get_queued_bytes() const { return appended_bytes - sent_bytes->load(std::memory_order_relaxed); }
+
+    NetworkHandler* handler = nullptr;
+    SentByteCounter sent_bytes;
+    uint64_t appended_bytes = 0;
+    bool is_known_to_handler = false;
+    bool is_aborted = false;
+  };
+
+  void handle_inbound_event(const Mailbox::Event& event, Bytes payload);
+
+  // These three run on the I/O thread.
+  void handle_outbound_event(const Mailbox::Event& event, Bytes payload);
+  void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
+  void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
+
+  const TcpOptions options_;
+  std::unique_ptr<EventLoop> io_loop_;
+  ConnectionTable connections_;  // The I/O thread's.
+  absl::flat_hash_map<ConnectionId, Proxy> proxies_;
+  Mailbox inbound_;
+  Mailbox outbound_;
+  std::thread thread_;
+};
+
+}  // namespace batchstore

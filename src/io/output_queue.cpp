@@ -1,0 +1,52 @@
+#include "io/output_queue.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxChunksPerSend = 32;
+
+}  // namespace
+
+std::byte* OutputQueue::append_bytes(ChunkPool& pool, size_t size) {
+  if (tail_ == nullptr || tail_->capacity - tail_->end < size) {
+    // Capacities grow geometrically, so that a long queue is few chunks and is never copied.
+    const size_t grown_capacity = std::min(2 * size_, ChunkPool::kMaxPooledChunkBytes);
+    Chunk* chunk = pool.allocate_chunk(std::max(size, grown_capacity)).release();
+    (tail_ == nullptr ? head_ : tail_->next) = chunk;
+    tail_ = chunk;
+  }
+  std::byte* data = tail_->get_data() + tail_->end;
+  tail_->end += static_cast<uint32_t>(size);
+  size_ += size;
+  return data;
+}
+
+ssize_t OutputQueue::send_bytes(int socket) const {
+  if (head_ == tail_) return send(socket, head_->get_data() + head_->begin, size_, MSG_NOSIGNAL);
+  std::array<iovec, kMaxChunksPerSend> pieces{};
+  msghdr message{.msg_iov = pieces.data()};
+  for (Chunk* chunk = head_; chunk != nullptr && message.msg_iovlen < pieces.size(); chunk = chunk->next) {
+    pieces[message.msg_iovlen++] = {chunk->get_data() + chunk->begin, chunk->end - chunk->begin};
+  }
+  return sendmsg(socket, &message, MSG_NOSIGNAL);
+}
+
+void OutputQueue::discard_bytes(size_t size) {
+  size_ -= size;
+  while (head_ != nullptr && size >= head_->end - head_->begin) {
+    size -= head_->end - head_->begin;
+    ChunkDeleter()(std::exchange(head_, head_->next));
+  }
+  if (head_ == nullptr) {
+    tail_ = nullptr;
+  } else {
+    head_->begin += static_cast<uint32_t>(size);
+  }
+}
+
+}  // namespace batchstore

@@ -1,0 +1,34 @@
+// The bytes waiting to be sent on one connection. An empty queue holds no memory.
+#pragma once
+
+#include <sys/types.h>
+
+#include "io/chunk_pool.h"
+
+namespace batchstore {
+
+class OutputQueue {
+ public:
+  OutputQueue() = default;
+  OutputQueue(const OutputQueue&) = delete;
+  OutputQueue& operator=(const OutputQueue&) = delete;
+  ~OutputQueue() { discard_bytes(size_); }
+
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  // Appends `size` contiguous, uninitialized bytes and returns them.
+  std::byte* append_bytes(ChunkPool& pool, size_t size);
+  // Offers the start of the queue to `socket` in one system call, and returns its result. The queue must
+  // not be empty, and is left unchanged.
+  ssize_t send_bytes(int socket) const;
+  // Removes the first `size` bytes.
+  void discard_bytes(size_t size);
+
+ private:
+  Chunk* head_ = nullptr;
+  Chunk* tail_ = nullptr;
+  size_t size_ = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,71 @@
+#include "io/resolver.h"
+
+#include <deque>
+#include <mutex>
+
+#include "io/background_thread.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kCacheDuration = std::chrono::seconds(10);
+constexpr size_t kMaxThreadCount = 8;
+
+}  // namespace
+
+// Shared with detached threads, because getaddrinfo cannot be interrupted.
+struct Resolver::QueryQueue {
+  std::mutex mutex;
+  Resolver* resolver = nullptr;  // Null once it is destroyed. Written only on the loop's thread.
+  std::deque<std::string> hosts;
+  size_t thread_count = 0;
+};
+
+Resolver::Resolver(EventLoop& loop) : loop_(loop), queue_(std::make_shared<QueryQueue>()) {
+  queue_->resolver = this;
+}
+
+Resolver::~Resolver() {
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->resolver = nullptr;
+}
+
+void Resolver::find_address(const std::string& host, ResultCallback on_result) {
+  if (const std::optional<IpAddress> address = parse_ip_address(host)) return on_result(*address);
+  Host& entry = hosts_[host];
+  if (loop_.get_time() < entry.expiry_time) return on_result(entry.address);
+  entry.callbacks.push_back(std::move(on_result));
+  if (entry.callbacks.size() > 1) return;
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->hosts.push_back(host);
+  if (queue_->thread_count == kMaxThreadCount) return;
+  ++queue_->thread_count;
+  start_background_thread("resolver", [queue = queue_] { run_queries(queue); }).detach();
+}
+
+void Resolver::run_queries(const std::shared_ptr<QueryQueue>& queue) {
+  std::unique_lock lock(queue->mutex);
+  while (queue->resolver != nullptr && !queue->hosts.empty()) {
+    std::string host = std::move(queue->hosts.front());
+    queue->hosts.pop_front();
+    lock.unlock();
+    absl::StatusOr<IpAddress> address = resolve_host(host);
+    lock.lock();
+    if (queue->resolver == nullptr) break;
+    queue->resolver->loop_.post([queue, host = std::move(host), address = std::move(address)] {
+      if (queue->resolver != nullptr) queue->resolver->finish_query(host, address);
+    });
+  }
+  --queue->thread_count;
+}
+
+void Resolver::finish_query(const std::string& host, const absl::StatusOr<IpAddress>& address) {
+  Host& entry = hosts_[host];
+  if (address.ok()) {
+    entry.address = *address;
+    entry.expiry_time = loop_.get_time() + kCacheDuration;
+  }
+  for (ResultCallback& callback : std::exchange(entry.callbacks, {})) callback(address);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,121 @@
+#include "io/socket.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+
+namespace batchstore {
+namespace {
+
+// Long, because a large cluster has hundreds of thousands of idle connections to probe.
+constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 10;
+
+absl::StatusOr<IpAddress> look_up_address(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_family = AF_UNSPEC, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
+    return absl::UnavailableError(fmt::format("cannot resolve host {}: {}", host, gai_strerror(error)));
+  }
+  const addrinfo* chosen = results;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = results;
+  IpAddress address{};
+  std::memcpy(&address, chosen->ai_addr, chosen->ai_addrlen);
+  freeaddrinfo(results);
+  return address;
+}
+
+bool set_option(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+// Also stores `port` in `address`.
+absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Duration dead_peer_timeout) {
+  const int family = address.generic.sa_family;
+  (family == AF_INET ? address.ipv4.sin_port : address.ipv6.sin6_port) = htons(port);
+  const auto timeout_ms = static_cast<int>(dead_peer_timeout / std::chrono::milliseconds(1));
+  FileDescriptor result(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (result.is_open() && set_option(result, IPPROTO_TCP, TCP_NODELAY, 1) &&
+      set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms) &&
+      set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
+      set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
+      set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1)) {
+    return result;
+  }
+  return make_socket_error("cannot create a socket", errno);
+}
+
+}  // namespace
+
+absl::StatusOr<HostAndPort> parse_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == std::string::npos || colon == 0 || !absl::SimpleAtoi(address.substr(colon + 1), &port) ||
+      port == 0 || port > UINT16_MAX) {
+    return absl::InvalidArgumentError("the address must be host:port, with a port from 1 to 65535");
+  }
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
+}
+
+std::optional<IpAddress> parse_ip_address(const std::string& host) {
+  const absl::StatusOr<IpAddress> address = look_up_address(host, AI_NUMERICHOST);
+  return address.ok() ? std::optional(*address) : std::nullopt;
+}
+
+absl::StatusOr<IpAddress> resolve_host(const std::string& host) { return look_up_address(host, 0); }
+
+absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t port,
+                                                     Duration dead_peer_timeout) {
+  absl::StatusOr<FileDescriptor> socket = open_socket(address, port, dead_peer_timeout);
+  if (!socket.ok()) return socket;
+  if (!set_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
+      bind(socket->get(), &address.generic, sizeof address) != 0 || listen(socket->get(), SOMAXCONN) != 0) {
+    return make_socket_error("cannot listen", errno);
+  }
+  return socket;
+}
+
+absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_t port,
+                                                      Duration dead_peer_timeout) {
+  absl::StatusOr<FileDescriptor> socket = open_socket(address, port, dead_peer_timeout);
+  if (socket.ok() && connect(socket->get(), &address.generic, sizeof address) != 0 && errno != EINPROGRESS) {
+    return make_socket_error("cannot connect", errno);
+  }
+  return socket;
+}
+
+std::string get_peer_host(int socket) {
+  IpAddress address{};
+  socklen_t size = sizeof address;
+  std::array<char, NI_MAXHOST> host{};
+  const bool is_known =
+      getpeername(socket, &address.generic, &size) == 0 &&
+      getnameinfo(&address.generic, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) == 0;
+  return is_known ? host.data() : "an unknown host";
+}
+
+absl::Status send_immediately(int socket, Bytes data) {
+  const ssize_t sent_size = send(socket, data.data(), data.size(), MSG_NOSIGNAL);
+  if (sent_size == std::ssize(data)) return absl::OkStatus();
+  return make_socket_error("cannot connect", sent_size < 0 ? errno : ENOBUFS);
+}
+
+absl::Status make_socket_error(std::string_view action, int error_number) {
+  return absl::UnavailableError(fmt::format("{}: {}", action, std::generic_category().message(error_number)));
+}
+
+absl::Status prefix_with_address(const std::string& address, const absl::Status& error) {
+  return {error.code(), absl::StrCat(address, ": ", error.message())};
+}
+
+}  // namespace batchstore

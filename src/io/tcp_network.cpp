@@ -1,0 +1,144 @@
+#include "io/tcp_network.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include "io/connection_table.h"
+#include "io/io_thread.h"
+#include "io/listener.h"
+#include "io/resolver.h"
+
+namespace batchstore {
+namespace {
+
+// The top byte of a ConnectionId is 0 for the loop's own connections, and i + 1 for those of I/O thread i.
+constexpr unsigned kThreadShift = 56;
+constexpr uint32_t kMaxIoThreadCount = 64;
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options)
+      : loop_(loop),
+        role_(role),
+        secret_(secret),
+        options_(options),
+        connections_(loop, role, secret, options),
+        resolver_(loop) {}
+
+  absl::Status listen(const std::string& address, NetworkHandler& handler) override {
+    if (role_ != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
+    if (absl::Status status = start_io_threads(); !status.ok()) return status;
+    auto listener = std::make_unique<Listener>(
+        loop_, [this, &handler](FileDescriptor socket) { admit_connection(std::move(socket), handler); });
+    const absl::Status status = listener->start_listening(address, options_.dead_peer_timeout);
+    if (!status.ok()) return prefix_with_address(address, status);
+    listeners_.push_back(std::move(listener));
+    return absl::OkStatus();
+  }
+
+  ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
+    const ConnectionId id = ++last_id_;
+    Connection& connection = connections_.add_connection(id, handler);
+    connection.prepare_outgoing(address);
+    if (const absl::StatusOr<HostAndPort> parsed = parse_address(address); parsed.ok()) {
+      resolver_.find_address(parsed->host, [this, id, port = parsed->port](const auto& ip_address) {
+        start_outgoing(id, ip_address, port);
+      });
+    } else {
+      connection.start_outgoing(parsed.status());
+    }
+    return id;
+  }
+
+  std::byte* append_frame(ConnectionId id, size_t size) override {
+    std::byte* frame = nullptr;
+    if (IoThread* thread = find_io_thread(id)) {
+      frame = thread->append_frame(id, size);
+    } else if (Connection* connection = connections_.find_connection(id)) {
+      frame = connection->append_frame(size);
+    }
+    if (frame != nullptr) return frame;
+    discarded_frame_ = Buffer(size);
+    return discarded_frame_.data();
+  }
+
+  size_t get_queued_bytes(ConnectionId id) override {
+    if (const IoThread* thread = find_io_thread(id)) return thread->get_queued_bytes(id);
+    const Connection* connection = connections_.find_connection(id);
+    return connection == nullptr ? 0 : connection->get_queued_bytes();
+  }
+
+  void close(ConnectionId id) override {
+    if (IoThread* thread = find_io_thread(id)) return thread->close_connection(id);
+    connections_.close_connection(id);
+  }
+
+ private:
+  IoThread* find_io_thread(ConnectionId id) const {
+    const size_t number = id >> kThreadShift;
+    return number == 0 || number > io_threads_.size() ? nullptr : io_threads_[number - 1].get();
+  }
+
+  absl::Status start_io_threads() {
+    if (options_.io_thread_count > kMaxIoThreadCount) {
+      return absl::InvalidArgumentError(fmt::format("io_thread_count is {}, but must be at most {}",
+                                                    options_.io_thread_count, kMaxIoThreadCount));
+    }
+    while (io_threads_.size() < options_.io_thread_count) {
+      absl::StatusOr<std::unique_ptr<EventLoop>> io_loop = EventLoop::create();
+      if (!io_loop.ok()) return io_loop.status();
+      io_threads_.push_back(std::make_unique<IoThread>(loop_, *std::move(io_loop), secret_, options_));
+    }
+    return absl::OkStatus();
+  }
+
+  void start_outgoing(ConnectionId id, const absl::StatusOr<IpAddress>& address, uint16_t port) {
+    Connection* connection = connections_.find_connection(id);
+    if (connection == nullptr) return;
+    if (!address.ok()) return connection->start_outgoing(address.status());
+    connection->start_outgoing(open_connecting_socket(*address, port, options_.dead_peer_timeout));
+  }
+
+  void admit_connection(FileDescriptor socket, NetworkHandler& handler) {
+    size_t accepted_count = connections_.get_accepted_count();
+    for (const auto& thread : io_threads_) accepted_count += thread->get_accepted_count();
+    if (accepted_count >= options_.max_accepted_connections) {
+      const absl::Status cause = absl::ResourceExhaustedError(
+          fmt::format("the limit of {} connections is reached", options_.max_accepted_connections));
+      send_immediately(socket.get(), encode_error_frame(cause)).IgnoreError();
+    } else if (io_threads_.empty()) {
+      connections_.add_accepted(++last_id_, handler, std::move(socket), nullptr);
+    } else {
+      const size_t index = next_io_thread_++ % io_threads_.size();
+      io_threads_[index]->add_accepted((index + 1) << kThreadShift | ++last_id_, handler, std::move(socket));
+    }
+  }
+
+  EventLoop& loop_;
+  const Role role_;
+  const Secret secret_;
+  const TcpOptions options_;
+  ConnectionTable connections_;
+  Resolver resolver_;
+  std::vector<std::unique_ptr<IoThread>> io_threads_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  Buffer discarded_frame_;
+  ConnectionId last_id_ = 0;
+  size_t next_io_thread_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop, Role role, const Secret& secret,
+                                            const TcpOptions& options) {
+  return std::make_unique<TcpNetwork>(loop, role, secret, options);
+}
+
+uint64_t raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+}  // namespace batchstore
