@@ -1,6 +1,7 @@
 // A group's membership in one epoch, as stored in etcd.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "common/bit_set.h"
@@ -14,6 +15,20 @@ enum class MemberState : uint8_t {
   kUnreachable,  // In sync, but neither answering nor evictable. Rows that it holds accept no writes.
   kOut,          // Evicted.
 };
+
+constexpr std::string_view get_state_name(MemberState state) {
+  switch (state) {
+    case MemberState::kInSync:
+      return "in sync";
+    case MemberState::kCatchingUp:
+      return "catching up";
+    case MemberState::kUnreachable:
+      return "unreachable";
+    case MemberState::kOut:
+      return "out";
+  }
+  return "invalid";
+}
 
 struct Member {
   ServerId server = 0;

@@ -79,13 +79,17 @@ template <typename Message>
   return get_message_type(frame) == Message::kType && wire::decode(frame.subspan(1), message);
 }
 
-// Passes the decoded frame to `handler` and returns true, or returns false if the frame is malformed.
+// Passes the decoded frame to `handler`. Returns false if the frame is malformed or `handler` returns false.
 template <typename Message, typename Handler>
 [[nodiscard]] bool dispatch_message(Bytes frame, Handler&& handler) {
   Message message;
   if (!decode_message(frame, message)) return false;
-  handler(message);
-  return true;
+  if constexpr (std::is_void_v<decltype(handler(message))>) {
+    handler(message);
+    return true;
+  } else {
+    return handler(message);
+  }
 }
 
 }  // namespace batchstore

@@ -37,7 +37,7 @@ enum class CatalogAction : uint8_t {
   // that name. An unfinished import is dropped when the connection that began it closes.
   kCreate,
   kPublish,  // Uses id: kImporting becomes kImported.
-  kDrop,     // Uses id. Succeeds if the table is already gone.
+  kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
 };
 
 // Any group's leader answers. Every action can be retried.

@@ -23,9 +23,10 @@ struct WriteRequest {
   BATCHSTORE_FIELDS(request_id, since, table, row, kind, expected_version, content_hash, content)
 };
 
-// An attempt is in doubt from when it is sent until a reply to it has is_in_doubt = false. kOk,
-// kVersionMismatch and kUnwrittenRow settle all attempts. After kHistoryTooShort the client retries with a
-// newer `since` if no attempt is in doubt, and reports an unknown outcome otherwise.
+// An attempt is in doubt from when it is sent until a reply to it has is_in_doubt = false. kOk and
+// kVersionMismatch settle all attempts; kUnwrittenRow does not, since a delayed attempt can arrive after the
+// row's first write. After kHistoryTooShort the client retries with a newer `since` if no attempt is in
+// doubt, and reports an unknown outcome otherwise.
 struct WriteReply {
   static constexpr MessageType kType = MessageType::kWriteReply;
   uint64_t request_id = 0;

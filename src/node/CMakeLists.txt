@@ -1,0 +1,1 @@
+add_module(node batchstore_protocol batchstore_placement batchstore_code)

@@ -1,0 +1,22 @@
+#include "node/frame_guard.h"
+
+#include <spdlog/spdlog.h>
+
+namespace batchstore {
+
+bool dispatch_guarded(Network& network, ConnectionId connection, Role peer_role, Bytes frame,
+                      absl::FunctionRef<bool()> dispatch) {
+  const MessageType type = get_message_type(frame);
+  const bool is_permitted = peer_role == Role::kNode || !requires_node_role(type);
+  if (is_permitted && dispatch()) return true;
+  const ProtocolError error{
+      is_permitted
+          ? fmt::format("malformed or unexpected frame of type {} and {} bytes", int(type), frame.size())
+          : fmt::format("message type {} requires the node secret", int(type))};
+  spdlog::warn("closing a connection: {}", error.cause);
+  send_message(network, connection, error);
+  network.close(connection);
+  return false;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,54 @@
+// The tables of one catalog generation, with their placements.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "placement/placement.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/read_messages.h"
+
+namespace batchstore {
+
+struct StripeKey {
+  TableId table = 0;
+  StripeId stripe = 0;
+  auto operator<=>(const StripeKey&) const = default;
+  BATCHSTORE_FIELDS(table, stripe)
+};
+
+inline StripeKey get_stripe_key(const RowKey& row) { return {row.table, row.stripe}; }
+
+struct TableEntry {
+  TableSpec spec;
+  Placement placement;
+  size_t record_bytes = 0;
+  size_t symbol_bytes = 0;
+};
+
+class TableDirectory {
+ public:
+  explicit TableDirectory(std::shared_ptr<const Layout> layout) : layout_(std::move(layout)) {}
+
+  // Invalidates all entries unless the generation is unchanged.
+  void set_catalog(const Catalog& catalog);
+  const Catalog& get_catalog() const { return catalog_; }
+  const absl::btree_map<TableId, TableEntry>& get_entries() const { return entries_; }
+
+  const TableEntry* find_table(TableId table) const;
+  // Like find_table, but skips unfinished imports.
+  const TableEntry* find_visible_table(TableId table) const;
+  // For a table that is not visible: kUnknownTable if it is gone, kRetry if it may still appear.
+  ReplyCode explain_missing_table(TableId table) const;
+
+  // Returns an empty set unless `row` is a valid row of a visible table.
+  PositionSet get_holders(const RowKey& row) const;
+
+ private:
+  std::shared_ptr<const Layout> layout_;
+  Catalog catalog_;
+  absl::btree_map<TableId, TableEntry> entries_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,102 @@
+// Between a group's coordinators and its servers. Coordinators open the connections. See docs/protocol.md.
+#pragma once
+
+#include "protocol/metadata_messages.h"
+#include "protocol/replication_messages.h"
+
+namespace batchstore {
+
+// Standbys ask whether the group has a leader. Leaders ask whether a server that is not fenced is alive.
+struct LeaderProbe {
+  static constexpr MessageType kType = MessageType::kLeaderProbe;
+  Epoch term = 0;           // 0 from a standby.
+  bool is_healthy = false;  // See Heartbeat::is_healthy.
+  BATCHSTORE_FIELDS(term, is_healthy)
+};
+
+// Also the reply to a Fence or Heartbeat that the server refuses.
+struct LeaderProbeReply {
+  static constexpr MessageType kType = MessageType::kLeaderProbeReply;
+  ServerId server = 0;
+  Epoch highest_epoch = 0;
+  int64_t leader_silence_nanoseconds = 0;  // Since the last message from a healthy leader.
+  bool is_ready = false;                   // It would answer a Fence of the probe's term without delay.
+  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready)
+};
+
+// Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any
+// other term has expired.
+struct Fence {
+  static constexpr MessageType kType = MessageType::kFence;
+  std::string cluster_id;
+  ServerId server = 0;
+  GroupView view;
+  Catalog catalog;
+  BATCHSTORE_FIELDS(cluster_id, server, view, catalog)
+};
+
+struct DeltaReport {
+  RowKey row;
+  Version base_version = 0;
+  Version version = 0;
+  Epoch prepare_epoch = 0;
+  bool is_committed = false;
+  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, is_committed)
+};
+
+struct FenceReply {
+  static constexpr MessageType kType = MessageType::kFenceReply;
+  Epoch epoch = 0;
+  CommitIndex applied_index = 0;
+  CommitIndex stable_index = 0;
+  Epoch caught_up_epoch = 0;        // The Member::joined_epoch of its last completed catch-up.
+  std::vector<DeltaReport> deltas;  // All that are not stable.
+  BATCHSTORE_FIELDS(epoch, applied_index, stable_index, caught_up_epoch, deltas)
+};
+
+struct Heartbeat {
+  static constexpr MessageType kType = MessageType::kHeartbeat;
+  Epoch epoch = 0;
+  int64_t leader_nanoseconds = 0;
+  // False while the leader lacks a majority or cannot reach etcd for a view change, so that a standby with
+  // better connectivity takes over.
+  bool is_healthy = false;
+  // All active members have answered this epoch's Fence and passed the disk check. The fields from
+  // `accepts_writes` to `readable` are valid only then.
+  bool is_resolved = false;
+  bool accepts_writes = false;
+  std::vector<CommitEntry> commits;  // Those up to commit_index that the server holds and has not been sent.
+  CommitIndex commit_index = 0;
+  CommitIndex stable_index = 0;       // Every active member has made the commits up to here durable.
+  std::vector<RowKey> roll_forwards;  // Rows whose pending delta this server must prepare and commit.
+  PositionSet readable;
+  std::vector<Round> idle_rounds;
+  std::vector<Round> reserved_rounds;
+  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, is_healthy, is_resolved, accepts_writes, commits, commit_index,
+                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds)
+};
+
+// Promises to answer no other term's Fence for Timing::lease_duration.
+struct HeartbeatReply {
+  static constexpr MessageType kType = MessageType::kHeartbeatReply;
+  Epoch epoch = 0;
+  int64_t leader_nanoseconds = 0;  // Echoed.
+  bool is_serving = false;
+  bool is_stopping = false;
+  bool needs_new_epoch = false;  // For example, its version counter is nearly exhausted.
+  bool is_full = false;          // Its retained deltas or unwritten data are at their limit.
+  CommitIndex durable_index = 0;
+  Epoch caught_up_epoch = 0;
+  int64_t sync_delay_nanoseconds = 0;  // The age of its oldest unfinished sync.
+  PositionSet stalled_holders;         // Peers that have not answered its Prepare in time.
+  uint32_t idle_round_demand = 0;
+  uint32_t reserved_round_demand = 0;
+  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, is_serving, is_stopping, needs_new_epoch, is_full,
+                    durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
+                    idle_round_demand, reserved_round_demand)
+};
+
+// The low half of a version or commit index must stay below 2^32; a new epoch resets it.
+inline constexpr uint32_t kCounterRenewalThreshold = uint32_t{1} << 31U;
+
+}  // namespace batchstore

@@ -1,0 +1,83 @@
+// Replicating and committing a write, and comparing digests. See docs/protocol.md.
+#pragma once
+
+#include "protocol/read_messages.h"
+
+namespace batchstore {
+
+inline constexpr size_t kMaxDigestBuckets = 4096;
+inline constexpr size_t kMaxTagBuckets = 64;
+
+struct AppliedWrite {
+  uint64_t request_id = 0;
+  Version version = 0;
+};
+
+// From a row's primary to each active holder. The base version is committed.
+struct Prepare {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  Epoch epoch = 0;
+  Position sender = 0;
+  uint64_t sequence = 0;  // Increases with each Prepare of one sender in one epoch.
+  RowKey row;
+  Version base_version = 0;
+  Version version = 0;
+  std::vector<AppliedWrite> writes;  // The writes merged into this delta.
+  Bytes delta;                       // The XOR of the row's records at the two versions.
+  uint64_t delta_hash = 0;
+  BATCHSTORE_FIELDS(epoch, sender, sequence, row, base_version, version, writes, delta, delta_hash)
+};
+
+// The Prepare is durable.
+struct PrepareReply {
+  static constexpr MessageType kType = MessageType::kPrepareReply;
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+  BATCHSTORE_FIELDS(epoch, sequence)
+};
+
+struct CommitEntry {
+  RowKey row;
+  Version base_version = 0;
+  Version version = 0;
+  CommitIndex index = 0;
+};
+
+// From a primary to the leader, once every active holder has answered. With version == base_version it
+// commits nothing, and only confirms that the epoch is still current.
+struct CommitRequest {
+  static constexpr MessageType kType = MessageType::kCommitRequest;
+  Epoch epoch = 0;
+  CommitEntry entry;
+  BATCHSTORE_FIELDS(epoch, entry)
+};
+
+// A request from a past epoch gets no reply.
+struct CommitReply {
+  static constexpr MessageType kType = MessageType::kCommitReply;
+  Epoch epoch = 0;
+  CommitEntry entry;
+  BATCHSTORE_FIELDS(epoch, entry)
+};
+
+// Asks for one digest per bucket, or with `per_stripe` for each stripe's tag, at a stable snapshot.
+struct DigestRequest {
+  static constexpr MessageType kType = MessageType::kDigestRequest;
+  uint64_t request_id = 0;
+  TableId table = 0;
+  Position position = 0;
+  CommitIndex snapshot = 0;
+  bool per_stripe = false;
+  std::vector<uint64_t> buckets;
+  BATCHSTORE_FIELDS(request_id, table, position, snapshot, per_stripe, buckets)
+};
+
+struct DigestReply {
+  static constexpr MessageType kType = MessageType::kDigestReply;
+  uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kOk;  // kOk or kUnavailable.
+  std::vector<uint64_t> digests;    // A digest that the server cannot vouch for is random.
+  BATCHSTORE_FIELDS(request_id, code, digests)
+};
+
+}  // namespace batchstore
