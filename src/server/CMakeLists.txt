@@ -1,0 +1,1 @@
+add_module(server batchstore_node batchstore_storage batchstore_client_core)

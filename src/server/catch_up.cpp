@@ -1,0 +1,133 @@
+#include "server/catch_up.h"
+
+#include <spdlog/spdlog.h>
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxPendingRepairs = 4096;
+constexpr uint64_t kMaxBucketsPerStep = 65536;  // Examined, including those of other servers.
+
+}  // namespace
+
+CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Repairer& repairer,
+                 const ImportReceiver& imports)
+    : context_(context),
+      comparison_(comparison),
+      repairer_(repairer),
+      imports_(imports),
+      timer_(context.environment.runtime.create_timer([this] { advance(); })),
+      durable_epoch_(context.state.get_caught_up_epoch()) {
+  repairer_.on_progress = [this] { timer_->set_deadline({}); };
+}
+
+void CatchUp::start_epoch() {
+  comparison_.cancel();
+  if (scan_ && scan_->joined_epoch != context_.state.get_member().joined_epoch) scan_.reset();
+}
+
+void CatchUp::advance() {
+  // Every commit after a stable index of this epoch reaches this server, so the scan need not find it.
+  const bool has_snapshot = get_stamp_epoch(context_.state.get_stable_index()) == context_.get_epoch();
+  if (!context_.session.is_resolved || !has_snapshot || comparison_.is_running()) return;
+  if (!scan_) begin_scan();
+  if (!scan_ || repairer_.get_pending_count() > kMaxPendingRepairs) return;
+  for (; scan_->table_index < scan_->tables.size(); ++scan_->table_index) {
+    if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[scan_->table_index])) {
+      if (imports_.is_writing()) return;
+      if (!scan_->differing_buckets.empty()) return compare_stripes(*table);
+      if (scan_->next_bucket < table->placement.get_bucket_count()) return compare_buckets(*table);
+    }
+    scan_->next_bucket = 0;
+    scan_->differing_buckets.clear();
+  }
+  if (repairer_.get_pending_count() == 0) finish_scan();
+}
+
+void CatchUp::begin_scan() {
+  ReplicaState& state = context_.state;
+  Scan scan{.joined_epoch = state.get_member().joined_epoch};
+  scan.covers_all_tables = state.get_caught_up_epoch() != scan.joined_epoch;
+  for (const auto& [id, table] : state.get_tables().get_entries()) {
+    if (table.spec.state == TableState::kImporting) continue;
+    if (scan.covers_all_tables || !state.is_table_complete(table)) scan.tables.push_back(id);
+  }
+  if (!scan.covers_all_tables && scan.tables.empty()) return;
+  if (!scan.covers_all_tables) BATCHSTORE_PROBE("catch_up.missed_import");
+  spdlog::info("comparing {} tables with peers", scan.tables.size());
+  scan_ = std::move(scan);
+}
+
+void CatchUp::compare_buckets(const TableEntry& table) {
+  const uint64_t limit =
+      std::min(table.placement.get_bucket_count(), scan_->next_bucket + kMaxBucketsPerStep);
+  std::vector<uint64_t> buckets;
+  uint64_t end = scan_->next_bucket;
+  for (; end < limit && buckets.size() < kMaxDigestBuckets; ++end) {
+    const StripeId stripe = end * table.placement.get_bucket_stripes();
+    if (context_.is_own_stripe(table, stripe) && !context_.get_own_slots(table, stripe).empty()) {
+      buckets.push_back(end);
+    }
+  }
+  if (buckets.empty()) {
+    scan_->next_bucket = end;
+    return timer_->set_deadline(context_.get_time() + std::chrono::microseconds(100));
+  }
+  comparison_.start(table, buckets, false, [this, buckets, end](const std::vector<uint64_t>& differences) {
+    if (differences.empty()) return retry_later();
+    for (size_t index = 0; index < buckets.size(); ++index) {
+      if (differences[index] != 0) scan_->differing_buckets.push_back(buckets[index]);
+    }
+    scan_->next_bucket = end;
+    advance();
+  });
+}
+
+void CatchUp::compare_stripes(const TableEntry& table) {
+  const auto first = scan_->differing_buckets.begin();
+  const auto count = static_cast<ptrdiff_t>(std::min(scan_->differing_buckets.size(), kMaxTagBuckets));
+  const std::vector<uint64_t> buckets(first, first + count);
+  comparison_.start(
+      table, buckets, true,
+      [this, buckets, id = table.spec.id, bucket_stripes = table.placement.get_bucket_stripes(),
+       stripe_count = table.placement.get_stripe_count()](const std::vector<uint64_t>& differences) {
+        if (differences.empty()) return retry_later();
+        for (size_t index = 0; index < differences.size(); ++index) {
+          const StripeId stripe = buckets[index / bucket_stripes] * bucket_stripes + index % bucket_stripes;
+          if (differences[index] != 0 && stripe < stripe_count) repairer_.request_repair({id, stripe});
+        }
+        for (size_t index = 0; index < buckets.size(); ++index) scan_->differing_buckets.pop_front();
+        advance();
+      });
+}
+
+void CatchUp::retry_later() {
+  timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+}
+
+void CatchUp::finish_scan() {
+  const Scan scan = *std::exchange(scan_, std::nullopt);
+  for (const TableId table : scan.tables) {
+    if (context_.state.get_tables().find_table(table) != nullptr) {
+      context_.replica.log_record(TableCompleteRecord{table});
+    }
+  }
+  spdlog::info("caught up on {} tables", scan.tables.size());
+  if (!scan.covers_all_tables) return;
+  BATCHSTORE_PROBE("catch_up.finished");
+  context_.replica.log_record(CaughtUpRecord{scan.joined_epoch});
+  context_.replica.sync([this, epoch = scan.joined_epoch] { durable_epoch_ = epoch; });
+}
+
+uint64_t CatchUp::count_unscanned_buckets() const {
+  if (!scan_) return 0;
+  uint64_t count = scan_->differing_buckets.size();
+  for (size_t index = scan_->table_index; index < scan_->tables.size(); ++index) {
+    if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[index])) {
+      count += table->placement.get_bucket_count() - (index == scan_->table_index ? scan_->next_bucket : 0);
+    }
+  }
+  return count;
+}
+
+}  // namespace batchstore

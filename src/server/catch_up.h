@@ -1,0 +1,53 @@
+// Finds the symbols that this server has missed, and has them repaired: for all tables after it rejoins,
+// and for one table after an import that left it out. It compares bucket digests, then the tags of the
+// buckets that differ, so the work beyond 8 bytes per bucket grows with what was missed.
+#pragma once
+
+#include <deque>
+
+#include "server/digest_comparison.h"
+#include "server/import_receiver.h"
+#include "server/repairer.h"
+
+namespace batchstore {
+
+class CatchUp {
+ public:
+  CatchUp(const ServerContext& context, DigestComparison& comparison, Repairer& repairer,
+          const ImportReceiver& imports);
+
+  // Takes the next step, if there is one.
+  void advance();
+  // Keeps the progress so far, unless the server has been out since the scan began.
+  void start_epoch();
+
+  // Returns the joined epoch of the last catch-up whose completion is durable.
+  Epoch get_durable_epoch() const { return durable_epoch_; }
+  uint64_t count_unscanned_buckets() const;
+
+ private:
+  struct Scan {
+    Epoch joined_epoch = 0;
+    bool covers_all_tables = false;
+    std::vector<TableId> tables;
+    size_t table_index = 0;
+    uint64_t next_bucket = 0;
+    std::deque<uint64_t> differing_buckets;
+  };
+
+  void begin_scan();
+  void compare_buckets(const TableEntry& table);
+  void compare_stripes(const TableEntry& table);
+  void retry_later();
+  void finish_scan();
+
+  const ServerContext& context_;
+  DigestComparison& comparison_;
+  Repairer& repairer_;
+  const ImportReceiver& imports_;
+  std::unique_ptr<Timer> timer_;
+  std::optional<Scan> scan_;
+  Epoch durable_epoch_ = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,42 @@
+// Compares this server's digests of some buckets with those of a recovery set per bucket.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "server/peer_links.h"
+
+namespace batchstore {
+
+class DigestComparison {
+ public:
+  // Receives one element per bucket, or per stripe of each bucket, that is nonzero where this server
+  // differs; or nothing if the comparison failed and should be repeated later.
+  using ResultCallback = absl::AnyInvocable<void(std::vector<uint64_t>)>;
+
+  DigestComparison(const ServerContext& context, PeerLinks& links);
+
+  // At most one comparison runs at a time. `on_result` never runs inline.
+  void start(const TableEntry& table, std::span<const uint64_t> buckets, bool per_stripe,
+             ResultCallback on_result);
+  void cancel();
+  bool is_running() const { return on_result_ != nullptr; }
+
+  void handle_reply(Position peer, const DigestReply& reply);
+
+ private:
+  bool assign_buckets(const TableEntry& table, std::span<const uint64_t> buckets);
+  void add_digests(Position source, std::span<const uint64_t> digests);
+  void finish();
+
+  const ServerContext& context_;
+  PeerLinks& links_;
+  std::unique_ptr<Timer> timer_;
+  uint64_t request_id_ = 0;
+  size_t digests_per_bucket_ = 1;
+  absl::btree_map<Position, std::vector<size_t>> awaited_;  // The bucket indexes asked of each server.
+  std::vector<uint64_t> differences_;
+  PositionSet avoided_;  // Peers that failed a comparison.
+  ResultCallback on_result_;
+};
+
+}  // namespace batchstore

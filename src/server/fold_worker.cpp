@@ -1,0 +1,48 @@
+#include "server/fold_worker.h"
+
+#include "server/stored_symbol.h"
+#include "server/symbol_loader.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxActiveFolds = 32;
+
+}  // namespace
+
+void FoldWorker::start_folds() {
+  while (active_count_ < kMaxActiveFolds) {
+    const std::optional<StripeKey> next = context_.state.get_ledger().pop_fold(get_fold_horizon());
+    if (!next) return;
+    ++active_count_;
+    context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
+      load_symbol(context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
+        if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
+        context_.state.get_ledger().finish_fold(stripe, context_.get_time());
+        --active_count_;
+        start_folds();
+      });
+    });
+  }
+}
+
+void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
+  DeltaLedger& ledger = context_.state.get_ledger();
+  if (!ledger.has_deltas(stripe)) return;
+  copy_symbol(table, stored, symbol_);
+  if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(), symbol_)) {
+    context_.replica.install_symbol(table, stripe.stripe, symbol_);
+  } else {
+    BATCHSTORE_PROBE("server.fold_found_gap");
+    repairer_.request_repair(stripe);
+  }
+}
+
+size_t FoldWorker::count_overdue_folds() const {
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  // Waiting merges more deltas per fold and leaves peaks to readers, so only memory forces a fold.
+  if (ledger.get_retained_bytes() < context_.environment.config.limits.retained_delta_bytes / 2) return 0;
+  return active_count_ + ledger.count_folds(get_fold_horizon());
+}
+
+}  // namespace batchstore

@@ -1,0 +1,26 @@
+// Folds stable deltas into the stored symbols, all deltas of one symbol for one token.
+#pragma once
+
+#include "server/repairer.h"
+
+namespace batchstore {
+
+class FoldWorker {
+ public:
+  FoldWorker(const ServerContext& context, Repairer& repairer) : context_(context), repairer_(repairer) {}
+
+  void start_folds();
+  // Returns how many folds should no longer wait for spare tokens.
+  size_t count_overdue_folds() const;
+
+ private:
+  void fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
+  Duration get_fold_horizon() const { return context_.get_time() - context_.get_timing().delta_retention; }
+
+  const ServerContext& context_;
+  Repairer& repairer_;
+  size_t active_count_ = 0;
+  Buffer symbol_;
+};
+
+}  // namespace batchstore

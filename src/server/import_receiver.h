@@ -1,0 +1,48 @@
+// Stores the encoded symbols that an importing client streams to this server.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/server_context.h"
+
+namespace batchstore {
+
+class ImportReceiver {
+ public:
+  explicit ImportReceiver(const ServerContext& context) : context_(context) {}
+
+  void handle_request(ConnectionId connection, const ImportRequest& request);
+  void handle_disconnect(ConnectionId connection);
+
+  // Repairs must not race with import writes.
+  bool is_writing() const { return unfinished_write_count_ != 0; }
+
+ private:
+  struct Response {
+    ReplyCode code = ReplyCode::kOk;
+    size_t unfinished_write_count = 0;
+    bool needs_sync = false;
+  };
+  // The requests of one connection for one table.
+  struct Stream {
+    ConnectionId connection = 0;
+    TableId table = 0;
+    Position position = 0;
+    uint64_t stripe_count = 0;
+    std::deque<Response> responses;  // References stay valid as elements are added and removed at the ends.
+  };
+
+  ReplyCode check_request(const ImportRequest& request) const;
+  void write_runs(const std::shared_ptr<Stream>& stream, const ImportRequest& request);
+  void send_responses(const std::shared_ptr<Stream>& stream);
+  void complete_table(const std::shared_ptr<Stream>& stream);
+
+  const ServerContext& context_;
+  std::map<std::pair<ConnectionId, TableId>, std::shared_ptr<Stream>> streams_;
+  size_t unfinished_write_count_ = 0;
+  Buffer symbols_;
+  std::vector<uint64_t> tags_;
+};
+
+}  // namespace batchstore

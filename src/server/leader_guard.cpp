@@ -1,0 +1,77 @@
+#include "server/leader_guard.h"
+
+namespace batchstore {
+
+LeaderGuard::LeaderGuard(const ServerContext& context, absl::AnyInvocable<void(const Fence&)> on_fence)
+    : context_(context),
+      on_fence_(std::move(on_fence)),
+      timer_(context.environment.runtime.create_timer([this] { adopt_waiting_fence(); })),
+      highest_epoch_(context.get_epoch()),
+      last_leader_time_(context.get_time()),
+      // The previous process may have made a promise just before it ended.
+      promise_end_time_(context.get_time() + context.get_timing().lease_duration) {}
+
+bool LeaderGuard::can_adopt(Epoch term) const {
+  // A term is logged only after all earlier promises have expired.
+  return term == context_.state.get_view().term || context_.get_time() >= promise_end_time_;
+}
+
+void LeaderGuard::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
+  if (probe.is_healthy && probe.term >= context_.state.get_view().term)
+    last_leader_time_ = context_.get_time();
+  send_probe_reply(connection, probe.term);
+}
+
+void LeaderGuard::send_probe_reply(ConnectionId connection, Epoch term) {
+  context_.send(connection, LeaderProbeReply{context_.environment.id, highest_epoch_,
+                                             (context_.get_time() - last_leader_time_).count(),
+                                             can_adopt(term) && !context_.session.is_stopping});
+}
+
+bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
+  const ServerEnvironment& environment = context_.environment;
+  const auto& members = fence.view.members;
+  if (fence.cluster_id != environment.config.cluster_id || fence.server != environment.id ||
+      members.size() != environment.layout->get_parameters().position_count ||
+      !context_.state.find_own_position(fence.view) ||
+      std::any_of(members.begin(), members.end(),
+                  [&](const Member& member) { return member.server >= environment.config.servers.size(); })) {
+    return false;
+  }
+  if (fence.view.epoch <= highest_epoch_) {
+    BATCHSTORE_PROBE("server.old_fence_refused");
+    send_probe_reply(connection, fence.view.term);
+    return true;
+  }
+  highest_epoch_ = fence.view.epoch;
+  last_leader_time_ = context_.get_time();
+  const bool must_wait = !can_adopt(fence.view.term);
+  waiting_fence_.emplace(connection, std::move(fence));
+  if (must_wait) {
+    BATCHSTORE_PROBE("server.fence_waited_for_promise");
+    timer_->set_deadline(promise_end_time_);
+  } else {
+    adopt_waiting_fence();
+  }
+  return true;
+}
+
+void LeaderGuard::adopt_waiting_fence() {
+  timer_->cancel();
+  const auto [connection, fence] = std::exchange(waiting_fence_, std::nullopt).value();
+  context_.session.leader_connection = connection;
+  on_fence_(fence);
+}
+
+bool LeaderGuard::accept_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
+  if (heartbeat.is_healthy && heartbeat.epoch >= highest_epoch_) last_leader_time_ = context_.get_time();
+  if (waiting_fence_ || connection != context_.session.leader_connection ||
+      heartbeat.epoch != context_.get_epoch()) {
+    send_probe_reply(connection, 0);
+    return false;
+  }
+  promise_end_time_ = context_.get_time() + context_.get_timing().lease_duration;
+  return true;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,200 @@
+#include "server/primary.h"
+
+#include "protocol/row_record.h"
+#include "protocol/row_values.h"
+#include "server/row_loader.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxActiveRows = 64;
+constexpr size_t kMaxBatchWrites = 1024;
+constexpr uint64_t kWriteOverheadBytes = 256;
+
+bool is_valid_write(const TableEntry& table, const WriteRequest& request) {
+  const TableOptions& options = table.spec.options;
+  return request.row < options.row_count && request.content.size() == get_row_bytes(options) &&
+         request.kind <= WriteKind::kCompareAndSet &&
+         (request.kind != WriteKind::kAdd || is_floating_point(options.data_type)) &&
+         request.content_hash == hash_row_content(request.table, request.row, request.content);
+}
+
+}  // namespace
+
+void Primary::handle_write(ConnectionId connection, const WriteRequest& request) {
+  const RowId id{request.table, request.row};
+  const TableEntry* table = context_.state.get_tables().find_visible_table(request.table);
+  ReplyCode code =
+      table != nullptr && !is_valid_write(*table, request) ? ReplyCode::kInvalidArgument : check_row(id);
+  if (code == ReplyCode::kOk && queued_bytes_ >= context_.environment.config.limits.queued_write_bytes) {
+    BATCHSTORE_PROBE("primary.queue_full");
+    ++context_.status.busy_replies;
+    code = ReplyCode::kBusy;
+  }
+  if (code != ReplyCode::kOk) return send_reply(connection, {request.request_id, code});
+
+  queued_bytes_ += request.content.size() + kWriteOverheadBytes;
+  const auto [row, is_new] = rows_.try_emplace(id);
+  Write& write = row->second.queue.emplace_back(
+      Write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()});
+  write.request.content = {};
+  if (is_new) waiting_rows_.push_back(id);
+  start_batches();
+}
+
+ReplyCode Primary::check_row(RowId id) const {
+  ReplicaState& state = context_.state;
+  if (!context_.session.is_fenced) return ReplyCode::kNotPrimary;
+  const TableEntry* table = state.get_tables().find_visible_table(id.first);
+  if (table == nullptr) return state.get_tables().explain_missing_table(id.first);
+  const RowLocation location = table->placement.locate_row(id.second);
+  const Layout& layout = *context_.environment.layout;
+  if (location.group != context_.get_group() ||
+      find_primary(layout, location.pattern, location.slot, state.get_in_sync() | state.get_unreachable()) !=
+          state.get_position()) {
+    return ReplyCode::kNotPrimary;
+  }
+  const PositionSet holders = layout.get_holders(location.pattern, location.slot);
+  return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
+}
+
+void Primary::start_epoch() {
+  version_counter_ = 0;
+  waiting_rows_.clear();
+  for (auto entry = rows_.begin(); entry != rows_.end();) {
+    auto& [id, row] = *entry++;
+    for (; !row.batch.empty(); row.batch.pop_back()) {
+      BATCHSTORE_PROBE("primary.write_interrupted");
+      row.batch.back().is_in_doubt = true;
+      row.queue.push_front(std::move(row.batch.back()));
+    }
+    row.record.clear();
+    const ReplyCode code = check_row(id);
+    code == ReplyCode::kOk ? waiting_rows_.push_back(id) : fail_row(id, code);
+  }
+}
+
+void Primary::start_batches() {
+  while (context_.session.accepts_writes && !waiting_rows_.empty() &&
+         rows_.size() - waiting_rows_.size() < kMaxActiveRows) {
+    const RowId id = waiting_rows_.front();
+    waiting_rows_.pop_front();
+    Row& row = rows_.at(id);
+    row.record.empty() ? load_record(id) : start_batch(id, row);
+  }
+}
+
+void Primary::load_record(RowId id) {
+  load_row_record(context_, repairer_, *context_.state.get_tables().find_table(id.first), id.second,
+                  [this, id, epoch = context_.get_epoch()](Buffer record) {
+                    if (epoch != context_.get_epoch()) return;
+                    if (record.empty()) {
+                      fail_row(id, ReplyCode::kUnavailable);
+                    } else {
+                      rows_.at(id).record = std::move(record);
+                      waiting_rows_.push_front(id);
+                    }
+                    start_batches();
+                  });
+}
+
+void Primary::start_batch(RowId id, Row& row) {
+  const TableEntry& table = *context_.state.get_tables().find_table(id.first);
+  const RowLocation location = table.placement.locate_row(id.second);
+  Buffer delta = row.record;
+  Prepare prepare{.row = {location.stripe, id.first, location.slot},
+                  .base_version = read_trailer(row.record).version};
+  for (; !row.queue.empty() && row.batch.size() < kMaxBatchWrites; row.queue.pop_front()) {
+    if (answer_from_history(row.queue.front())) continue;
+    apply_write(table, row.batch.emplace_back(std::move(row.queue.front())), row.record, prepare.writes);
+  }
+  if (row.batch.empty()) {
+    rows_.erase(id);
+    return;
+  }
+  Callback on_committed = [this, id] { finish_batch(id); };
+  // A refusal reveals the row's state too, so a deposed primary must not give one.
+  if (prepare.writes.empty()) return replicator_.confirm_epoch(prepare.row, std::move(on_committed));
+  prepare.version = prepare.writes.back().version;
+  const Bytes content = Bytes(row.record).first(get_row_bytes(table.spec.options));
+  write_trailer(row.record, make_trailer(id.first, id.second, prepare.version, content));
+  xor_bytes(delta, row.record);
+  prepare.delta = delta;
+  replicator_.replicate_delta(std::move(prepare), std::move(on_committed));
+}
+
+bool Primary::answer_from_history(const Write& write) {
+  const WriteHistory& history = context_.state.get_ledger().get_history();
+  if (const std::optional<Version> version = history.find_version(write.request.request_id)) {
+    BATCHSTORE_PROBE("primary.retry_deduplicated");
+    finish_write(write, ReplyCode::kOk, *version);
+    return true;
+  }
+  if (write.request.since >= history.get_forgotten_index()) return false;
+  BATCHSTORE_PROBE("primary.history_too_short");
+  finish_write(write, ReplyCode::kHistoryTooShort, 0);
+  return true;
+}
+
+void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
+                          std::vector<AppliedWrite>& applied) {
+  const WriteRequest& request = write.request;
+  const TableOptions& options = table.spec.options;
+  const auto original = std::find_if(applied.begin(), applied.end(), [&](const AppliedWrite& earlier) {
+    return earlier.request_id == request.request_id;
+  });
+  write.code = ReplyCode::kOk;
+  write.version = original != applied.end() ? original->version : read_trailer(record).version;
+  if (original != applied.end()) return;
+  if (request.kind == WriteKind::kCompareAndSet && request.expected_version != write.version) {
+    write.code = ReplyCode::kVersionMismatch;
+    return;
+  }
+  const MutableBytes content = MutableBytes(record).first(write.content.size());
+  if (request.kind != WriteKind::kAdd) {
+    std::copy(write.content.begin(), write.content.end(), content.begin());
+  } else if (write.version == 0 && options.unwritten_rows == UnwrittenRows::kError) {
+    write.code = ReplyCode::kUnwrittenRow;
+    return;
+  } else {
+    if (write.version == 0) fill_initial_content(options, request.row, content);
+    add_row_content(options.data_type, content, write.content);
+  }
+  BATCHSTORE_CHECK(++version_counter_ != 0);
+  write.version = make_stamp(context_.get_epoch(), version_counter_);
+  write_trailer(record, {write.version, 0});
+  applied.push_back({request.request_id, write.version});
+}
+
+void Primary::finish_batch(RowId id) {
+  Row& row = rows_.at(id);
+  for (const Write& write : std::exchange(row.batch, {})) finish_write(write, write.code, write.version);
+  if (row.queue.empty()) {
+    rows_.erase(id);
+  } else {
+    waiting_rows_.push_back(id);
+  }
+  start_batches();
+}
+
+void Primary::fail_row(RowId id, ReplyCode code) {
+  const auto row = rows_.extract(id);
+  for (const Write& write : row.mapped().queue) finish_write(write, code, 0);
+}
+
+void Primary::finish_write(const Write& write, ReplyCode code, Version version) {
+  queued_bytes_ -= write.content.size() + kWriteOverheadBytes;
+  if (code == ReplyCode::kOk) {
+    ++context_.status.writes_committed;
+    context_.status.write_latency.add_sample(context_.get_time() - write.arrival_time);
+  }
+  send_reply(write.connection, {write.request.request_id, code, write.is_in_doubt, version});
+}
+
+void Primary::send_reply(ConnectionId connection, WriteReply reply) {
+  reply.commit_index = std::max(context_.state.get_applied_index(),
+                                context_.state.get_ledger().get_history().get_forgotten_index());
+  context_.send(connection, reply);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,65 @@
+// Orders the writes of the rows for which this server is the primary. A row has one batch in flight; the
+// writes that queue behind it are merged into the next delta, each with its own version.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/repairer.h"
+#include "server/replicator.h"
+
+namespace batchstore {
+
+class Primary {
+ public:
+  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer)
+      : context_(context), replicator_(replicator), repairer_(repairer) {}
+
+  void handle_write(ConnectionId connection, const WriteRequest& request);
+  // Returns every batch in flight to its queue. Once recovery has decided those deltas, the write history
+  // tells which writes were applied.
+  void start_epoch();
+  // Starts batches, if the leader accepts writes.
+  void start_batches();
+
+  bool needs_new_epoch() const { return version_counter_ >= kCounterRenewalThreshold; }
+
+ private:
+  using RowId = std::pair<TableId, uint64_t>;
+
+  struct Write {
+    ConnectionId connection = 0;
+    WriteRequest request;  // Its content is in `content`.
+    Buffer content;
+    Duration arrival_time{};
+    bool is_in_doubt = false;
+    ReplyCode code = ReplyCode::kOk;  // The outcome, once it is in a batch.
+    Version version = 0;
+  };
+  struct Row {
+    std::deque<Write> queue;
+    std::vector<Write> batch;
+    Buffer record;  // The value after `batch`; empty if not loaded.
+  };
+
+  ReplyCode check_row(RowId id) const;
+  void load_record(RowId id);
+  void start_batch(RowId id, Row& row);
+  // Returns whether `write` was answered from the write history.
+  bool answer_from_history(const Write& write);
+  void apply_write(const TableEntry& table, Write& write, Buffer& record, std::vector<AppliedWrite>& applied);
+  void finish_batch(RowId id);
+  void fail_row(RowId id, ReplyCode code);
+  void finish_write(const Write& write, ReplyCode code, Version version);
+  void send_reply(ConnectionId connection, WriteReply reply);
+
+  const ServerContext& context_;
+  Replicator& replicator_;
+  Repairer& repairer_;
+  std::map<RowId, Row> rows_;
+  std::deque<RowId> waiting_rows_;  // The rows with no load or batch in progress.
+  uint64_t queued_bytes_ = 0;
+  uint32_t version_counter_ = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,98 @@
+#include "server/read_service.h"
+
+#include "server/stored_symbol.h"
+#include "server/symbol_loader.h"
+
+namespace batchstore {
+
+bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
+  if (!decode_message(frame, request_) || request_.items.size() > kMaxPlanItems) return false;
+  const ReplyCode access = check_access(request_.table, request_.position);
+  const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
+  const Duration now = context_.get_time();
+  auto pin = request_.pins.begin();
+  for (size_t index = 0; index < request_.items.size(); ++index) {
+    const ReadItem& item = request_.items[index];
+    Read read{connection, item.tag,          {request_.table, item.stripe}, request_.snapshot,
+              now,        request_.position, request_.with_versions};
+    const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, item.stripe);
+    for (; pin != request_.pins.end() && pin->item <= index; ++pin) {
+      if (pin->item != index || pin->slot >= kMaxSlots) return false;
+      if (is_valid && context_.get_own_slots(*table, item.stripe).contains(pin->slot)) {
+        read.pins.push_back(*pin);
+      }
+    }
+    if (is_valid) {
+      admit_read(std::move(read), item.round);
+    } else {
+      send_error(read, access == ReplyCode::kOk ? ReplyCode::kInvalidArgument : access);
+    }
+  }
+  return pin == request_.pins.end();
+}
+
+ReplyCode ReadService::check_access(TableId table_id, Position position) const {
+  if (!context_.session.is_serving || position != context_.state.get_position()) {
+    return ReplyCode::kUnavailable;
+  }
+  const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+  if (table == nullptr) return context_.state.get_tables().explain_missing_table(table_id);
+  return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
+}
+
+void ReadService::admit_read(Read read, Round round) {
+  if (device_read_count_ >= context_.environment.config.limits.queued_reads ||
+      context_.environment.network.get_queued_bytes(read.connection) > kMaxQueuedReplyBytes) {
+    return send_error(read, ReplyCode::kBusy);
+  }
+  const StripeKey stripe = read.stripe;
+  switch (context_.gate.admit_read(request_.term, round, stripe)) {
+    case RoundGate::Admission::kPassed:
+      return load_and_reply(std::move(read));
+    case RoundGate::Admission::kMustQueue:
+      return context_.gate.queue_read(round, stripe, [this, read = std::move(read)](bool has_token) mutable {
+        has_token ? load_and_reply(std::move(read)) : send_error(read, ReplyCode::kRetry);
+      });
+    case RoundGate::Admission::kQueueFull:
+      return send_error(read, ReplyCode::kBusy);
+    case RoundGate::Admission::kInvalidGrant:
+      BATCHSTORE_PROBE("gate.grant_refused");
+      return send_error(read, ReplyCode::kRetry);
+  }
+}
+
+void ReadService::load_and_reply(Read read) {
+  ++device_read_count_;
+  const StripeKey stripe = read.stripe;
+  load_symbol(
+      context_, repairer_, stripe, [this, read = std::move(read)](const TableEntry* table, Bytes stored) {
+        --device_read_count_;
+        // The view can change while a read waits for its round or for the device.
+        const ReplyCode access = check_access(read.stripe.table, read.position);
+        if (access != ReplyCode::kOk) return send_error(read, access);
+        table != nullptr ? send_symbol(read, *table, stored) : send_error(read, ReplyCode::kUnavailable);
+      });
+}
+
+void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes stored) {
+  DeltaLedger& ledger = context_.state.get_ledger();
+  Bytes symbol = stored;
+  if (stored.empty() || !read.pins.empty() || ledger.has_deltas(read.stripe)) {
+    copy_symbol(table, stored, symbol_);
+    if (!ledger.advance_to_snapshot(table, read.stripe.stripe, read.snapshot, read.pins, symbol_)) {
+      BATCHSTORE_PROBE("server.read_refused_for_missing_delta");
+      return send_error(read, ReplyCode::kUnavailable);
+    }
+    symbol = symbol_;
+  }
+  if (!read.with_versions) symbol = symbol.first(table.record_bytes);
+  context_.send(read.connection, SymbolReply{read.tag, ReplyCode::kOk, symbol});
+  context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
+}
+
+void ReadService::send_error(const Read& read, ReplyCode code) {
+  if (code == ReplyCode::kBusy) ++context_.status.busy_replies;
+  context_.send(read.connection, SymbolReply{read.tag, code, {}});
+}
+
+}  // namespace batchstore

@@ -1,0 +1,42 @@
+// Answers ReadRequests: each item passes the round gate, and is served as of its plan's snapshot.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "server/repairer.h"
+
+namespace batchstore {
+
+class ReadService {
+ public:
+  ReadService(const ServerContext& context, Repairer& repairer) : context_(context), repairer_(repairer) {}
+
+  // Returns false if the frame is malformed.
+  bool handle_frame(ConnectionId connection, Bytes frame);
+
+ private:
+  struct Read {
+    ConnectionId connection = 0;
+    uint64_t tag = 0;
+    StripeKey stripe;
+    CommitIndex snapshot = 0;
+    Duration arrival_time{};
+    Position position = 0;
+    bool with_versions = false;
+    absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
+  };
+
+  ReplyCode check_access(TableId table_id, Position position) const;
+  void admit_read(Read read, Round round);
+  void load_and_reply(Read read);
+  void send_symbol(const Read& read, const TableEntry& table, Bytes stored);
+  void send_error(const Read& read, ReplyCode code);
+
+  const ServerContext& context_;
+  Repairer& repairer_;
+  ReadRequest request_;  // Reused, so that decoding allocates nothing.
+  Buffer symbol_;
+  size_t device_read_count_ = 0;
+};
+
+}  // namespace batchstore

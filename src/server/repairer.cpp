@@ -1,0 +1,80 @@
+#include "server/repairer.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kBatchStripeCount = 64;
+constexpr size_t kMaxBatchCount = 4;
+constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
+
+}  // namespace
+
+Repairer::Repairer(const ServerContext& context)
+    : context_(context), timer_(context.environment.runtime.create_timer([this] { start_batches(); })) {}
+
+void Repairer::request_repair(StripeKey stripe) {
+  waiting_.insert(stripe);
+  timer_->set_deadline(resume_time_);
+}
+
+void Repairer::start_batches() {
+  if (!context_.session.is_resolved || context_.get_time() < resume_time_) return;
+  for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
+    if (batches_.size() >= kMaxBatchCount) return;
+    if (context_.replica.get_store().get_buffered_bytes() > kMaxBufferedBytes) {
+      return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
+    }
+    const auto next = waiting_.lower_bound(cursor_);
+    cursor_ = next == waiting_.end() ? *waiting_.begin() : *next;
+    if (const TableEntry* table = context_.state.get_tables().find_visible_table(cursor_.table)) {
+      start_batch(*table);
+    } else {
+      waiting_.erase(cursor_);
+    }
+  }
+}
+
+void Repairer::start_batch(const TableEntry& table) {
+  Batch selected{.table = table.spec.id};
+  for (auto stripe = waiting_.lower_bound(cursor_); stripe != waiting_.end() &&
+                                                    stripe->table == selected.table &&
+                                                    selected.stripes.size() < kBatchStripeCount;) {
+    cursor_.stripe = stripe->stripe + 1;
+    if (!active_.insert(*stripe).second) {
+      ++stripe;
+      continue;
+    }
+    selected.stripes.push_back(stripe->stripe);
+    selected.remaining.insert(stripe->stripe);
+    stripe = waiting_.erase(stripe);
+  }
+  if (selected.stripes.empty()) return;
+  const auto batch = batches_.insert(batches_.end(), std::move(selected));
+  batch->call = context_.peer_reader.decode_symbols(
+      table.spec, context_.state.get_position(), batch->stripes,
+      context_.get_time() + 8 * context_.get_timing().eviction_timeout,
+      [this, batch](StripeId stripe, Bytes symbol) {
+        BATCHSTORE_PROBE("server.symbol_repaired");
+        context_.replica.install_symbol(*context_.state.get_tables().find_table(batch->table), stripe,
+                                        symbol);
+        batch->remaining.erase(stripe);
+        ++context_.status.symbols_repaired;
+      },
+      [this, batch](const Status&) { finish_batch(batch); });
+}
+
+void Repairer::finish_batch(std::list<Batch>::iterator batch) {
+  for (const StripeId stripe : batch->stripes) active_.erase({batch->table, stripe});
+  for (const StripeId stripe : batch->remaining) waiting_.insert({batch->table, stripe});
+  if (!batch->remaining.empty())
+    resume_time_ = context_.get_time() + context_.get_timing().heartbeat_interval;
+  batches_.erase(batch);
+  timer_->set_deadline(resume_time_);
+  if (on_progress) on_progress();
+}
+
+void Repairer::cancel_batches() {
+  while (!batches_.empty()) context_.peer_reader.cancel_call(batches_.front().call);
+}
+
+}  // namespace batchstore

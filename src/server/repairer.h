@@ -1,0 +1,50 @@
+// Replaces damaged or outdated symbols with ones decoded from peers.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <list>
+
+#include "server/server_context.h"
+
+namespace batchstore {
+
+class Repairer {
+ public:
+  explicit Repairer(const ServerContext& context);
+
+  // The stripe stays pending until a symbol from a later plan is installed, or its table is dropped.
+  void request_repair(StripeKey stripe);
+  // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
+  bool is_repairing(StripeKey stripe) const { return active_.contains(stripe); }
+  size_t get_pending_count() const { return waiting_.size() + active_.size(); }
+
+  // Starts decodes as far as the window allows.
+  void start_batches();
+  // Call before adopting a view. A decode that spans views could install a symbol that misses a commit.
+  void cancel_batches();
+
+  // Runs after each finished batch.
+  std::function<void()> on_progress;
+
+ private:
+  struct Batch {
+    TableId table = 0;
+    std::vector<StripeId> stripes;
+    absl::btree_set<StripeId> remaining;
+    CallId call = 0;
+  };
+
+  void start_batch(const TableEntry& table);
+  void finish_batch(std::list<Batch>::iterator batch);
+
+  const ServerContext& context_;
+  std::unique_ptr<Timer> timer_;
+  absl::btree_set<StripeKey> waiting_;
+  absl::btree_set<StripeKey> active_;
+  std::list<Batch> batches_;
+  StripeKey cursor_;  // Batches rotate through waiting_, so that an undecodable stripe blocks no other.
+  Duration resume_time_{};
+};
+
+}  // namespace batchstore

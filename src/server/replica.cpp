@@ -1,0 +1,133 @@
+#include "server/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/stored_symbol.h"
+
+namespace batchstore {
+
+Replica::Replica(const ServerEnvironment& environment,
+                 absl::AnyInvocable<void(const absl::Status&)> on_failure)
+    : environment_(environment),
+      on_failure_(std::move(on_failure)),
+      progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })) {}
+
+absl::Status Replica::open() {
+  absl::Status status = open_store();
+  // Another server's directory is refused rather than erased, if enough of it is readable to tell.
+  if (absl::IsDataLoss(status) && check_identity().ok()) {
+    BATCHSTORE_PROBE("server.damaged_store_erased");
+    spdlog::error("the store is damaged and will be rebuilt from peers: {}", std::string(status.message()));
+    status = SymbolStore::erase(environment_.files);
+    if (status.ok()) status = open_store();
+  }
+  status.Update(check_identity());
+  if (!status.ok()) return status;
+  if (!state_->get_identity()) {
+    log_record(IdentityRecord{.cluster_id = environment_.config.cluster_id,
+                              .code = environment_.config.code,
+                              .position_count = environment_.layout->get_parameters().position_count,
+                              .server = environment_.id});
+  }
+  reconcile_tables();
+  return absl::OkStatus();
+}
+
+absl::Status Replica::open_store() {
+  state_ = std::make_unique<ReplicaState>(environment_);
+  auto store = SymbolStore::open(environment_.files, environment_.runtime, *this,
+                                 {.checkpoint_log_bytes = environment_.config.limits.checkpoint_log_bytes});
+  if (!store.ok()) return store.status();
+  store_ = *std::move(store);
+  return absl::OkStatus();
+}
+
+absl::Status Replica::check_identity() {
+  const ClusterConfig& config = environment_.config;
+  if (const auto& stored = state_->get_identity()) {
+    if (stored->cluster_id != config.cluster_id || stored->server != environment_.id) {
+      return absl::FailedPreconditionError(
+          fmt::format("the data directory belongs to server {} of cluster {}, not to server {} of cluster {}",
+                      stored->server, stored->cluster_id, environment_.id, config.cluster_id));
+    }
+    const uint32_t position_count = environment_.layout->get_parameters().position_count;
+    if (stored->code != config.code || stored->position_count != position_count) {
+      return absl::FailedPreconditionError(
+          fmt::format("the data directory was written with code {} (n = {}), not with code {} (n = {})",
+                      stored->code, stored->position_count, config.code, position_count));
+    }
+  }
+  if (!has_unknown_record_) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the log has a record that is not of format version {}", kRecordFormatVersion));
+}
+
+void Replica::replay_record(Bytes record) {
+  if (has_unknown_record_) return;
+  has_unknown_record_ = !state_->replay_record(record) || !check_identity().ok();
+}
+
+void Replica::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
+  state_->write_snapshot(emit_record);
+}
+
+void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
+  if (state_->get_view().epoch != 0 && state_->find_own_position(view) != state_->get_position()) {
+    BATCHSTORE_PROBE("server.position_changed");
+    for (const TableId table : store_->list_tables()) store_->drop_table(table);
+  }
+  log_record(ViewRecord{view, catalog});
+  reconcile_tables();
+}
+
+void Replica::reconcile_tables() {
+  const TableDirectory& tables = state_->get_tables();
+  for (const TableId table : store_->list_tables()) {
+    if (tables.explain_missing_table(table) == ReplyCode::kUnknownTable) store_->drop_table(table);
+  }
+  for (const auto& [id, table] : tables.get_entries()) {
+    store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
+                          table.placement.get_stripe_count()});
+  }
+}
+
+void Replica::log_progress(const ProgressRecord& record) {
+  const bool starts_epoch =
+      get_stamp_epoch(record.applied_index) > get_stamp_epoch(state_->get_applied_index());
+  if (record.commits.empty() && record.applied_index <= state_->get_applied_index() &&
+      record.stable_index <= state_->get_stable_index()) {
+    return;
+  }
+  log_record(record);
+  if (starts_epoch) {
+    sync([] {});
+  } else if (!progress_timer_->is_set()) {
+    progress_timer_->set_deadline(environment_.runtime.get_time() +
+                                  environment_.config.timing.delta_retention / 4);
+  }
+}
+
+void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  AbsorbRecord record{{table.spec.id, stripe}, {}};
+  for (size_t slot = 0; slot < environment_.layout->get_parameters().slot_count; ++slot) {
+    record.versions.push_back(get_slot_version(table, symbol, slot));
+  }
+  store_->write_symbol(table.spec.id, stripe, get_symbol_tag(table, symbol), symbol, encode_record(record));
+  state_->apply_record(record);
+}
+
+void Replica::sync(Callback on_durable) {
+  progress_timer_->cancel();
+  sync_start_times_.push_back(environment_.runtime.get_time());
+  store_->sync([this, index = state_->get_applied_index(), on_durable = std::move(on_durable)]() mutable {
+    sync_start_times_.pop_front();
+    durable_index_ = index;
+    on_durable();
+  });
+}
+
+Duration Replica::get_sync_delay() const {
+  return sync_start_times_.empty() ? Duration{} : environment_.runtime.get_time() - sync_start_times_.front();
+}
+
+}  // namespace batchstore

@@ -1,0 +1,60 @@
+// A server's durable state: a ReplicaState whose every change is logged in the symbol store.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "server/replica_state.h"
+#include "storage/symbol_store.h"
+
+namespace batchstore {
+
+class Replica : private StoreObserver {
+ public:
+  // `on_failure` runs when the disk fails.
+  Replica(const ServerEnvironment& environment, absl::AnyInvocable<void(const absl::Status&)> on_failure);
+
+  // Recovers the state. A store that is damaged beyond repair is erased, and the leader then has the server
+  // rebuild it like any empty disk.
+  absl::Status open();
+
+  ReplicaState& get_state() { return *state_; }
+  SymbolStore& get_store() { return *store_; }
+
+  template <typename Record>
+  void log_record(const Record& record) {
+    store_->append_record(encode_record(record));
+    state_->apply_record(record);
+  }
+
+  void adopt_view(const GroupView& view, const Catalog& catalog);
+  // Logs the leader's commits and indexes. They become durable with the next sync, which this forces only
+  // at the start of an epoch or after a delay.
+  void log_progress(const ProgressRecord& record);
+  // Replaces a stored symbol, and retires the deltas that it contains.
+  void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
+
+  void sync(Callback on_durable);
+  CommitIndex get_durable_index() const { return durable_index_; }
+  Duration get_sync_delay() const;
+
+ private:
+  void replay_record(Bytes record) override;
+  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override;
+  void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }
+
+  absl::Status open_store();
+  absl::Status check_identity();
+  void reconcile_tables();
+
+  const ServerEnvironment& environment_;
+  absl::AnyInvocable<void(const absl::Status&)> on_failure_;
+  std::unique_ptr<ReplicaState> state_;
+  std::unique_ptr<SymbolStore> store_;
+  std::unique_ptr<Timer> progress_timer_;
+  std::deque<Duration> sync_start_times_;
+  CommitIndex durable_index_ = 0;
+  bool has_unknown_record_ = false;
+};
+
+}  // namespace batchstore

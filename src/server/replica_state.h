@@ -1,0 +1,73 @@
+// What a server's log describes, as a pure function of its records. The same code applies a record when
+// it is first logged and when it is replayed.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "server/delta_ledger.h"
+#include "server/log_records.h"
+#include "server/server.h"
+
+namespace batchstore {
+
+class ReplicaState {
+ public:
+  explicit ReplicaState(const ServerEnvironment& environment);
+
+  void apply_record(const IdentityRecord& record) { identity_ = record; }
+  void apply_record(const ViewRecord& record);
+  void apply_record(const PrepareRecord& record) { ledger_.add_prepared(record.prepare); }
+  void apply_record(const ProgressRecord& record);
+  void apply_record(const AbsorbRecord& record) { ledger_.absorb_versions(record.stripe, record.versions); }
+  void apply_record(const TableCompleteRecord& record) { complete_tables_.insert(record.table); }
+  void apply_record(const CaughtUpRecord& record) { caught_up_epoch_ = record.joined_epoch; }
+  void apply_record(const DeltaRecord& record);
+  void apply_record(const HistoryRecord& record);
+
+  // Returns false if `record` is not a record of this format version.
+  bool replay_record(Bytes record);
+  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record);
+
+  std::optional<Position> find_own_position(const GroupView& view) const;
+
+  const std::optional<IdentityRecord>& get_identity() const { return identity_; }
+  const GroupView& get_view() const { return view_; }
+  const TableDirectory& get_tables() const { return tables_; }
+  DeltaLedger& get_ledger() { return ledger_; }
+  // The position that the stored symbols belong to. Meaningful once the view's epoch is not 0.
+  Position get_position() const { return position_; }
+  // The server's entry in the view, or a member in state kOut before the first view.
+  const Member& get_member() const { return member_; }
+  const PositionSet& get_in_sync() const { return in_sync_; }
+  const PositionSet& get_unreachable() const { return unreachable_; }
+  const PositionSet& get_active() const { return active_; }
+  CommitIndex get_applied_index() const { return applied_index_; }
+  CommitIndex get_stable_index() const { return stable_index_; }
+  Epoch get_caught_up_epoch() const { return caught_up_epoch_; }
+
+  // False for an imported table that this server has not received or rebuilt in full.
+  bool is_table_complete(const TableEntry& table) const {
+    return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.id);
+  }
+
+ private:
+  const ServerEnvironment& environment_;
+  std::optional<IdentityRecord> identity_;
+  GroupView view_;
+  TableDirectory tables_;
+  DeltaLedger ledger_;
+  absl::btree_set<TableId> complete_tables_;
+  Position position_ = 0;
+  Member member_{.state = MemberState::kOut};
+  PositionSet in_sync_;
+  PositionSet unreachable_;
+  PositionSet active_;
+  CommitIndex applied_index_ = 0;
+  CommitIndex stable_index_ = 0;
+  Epoch caught_up_epoch_ = 0;
+};
+
+}  // namespace batchstore

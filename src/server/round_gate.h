@@ -1,0 +1,84 @@
+// Enforces a server's read budget: one symbol per (term, round), none before its round starts, and at most
+// w + burst symbols in any w rounds of the server's own clock. Without a budget it only counts.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "node/table_directory.h"
+#include "server/server.h"
+
+namespace batchstore {
+
+class RoundGate {
+ public:
+  // Receives false if the term ended before a token was spent.
+  using GateCallback = absl::AnyInvocable<void(bool)>;
+  enum class Admission : uint8_t { kPassed, kMustQueue, kQueueFull, kInvalidGrant };
+
+  RoundGate(const ServerEnvironment& environment, ServerStatus& status);
+
+  // Follows the leader's clock. A new term fails all queued reads.
+  void observe_heartbeat(Epoch term, Duration leader_time);
+
+  // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read.
+  Admission admit_read(Epoch term, Round round, StripeKey stripe);
+  void queue_read(Round round, StripeKey stripe, GateCallback on_token);
+  size_t get_queued_read_count() const { return queue_.size(); }
+
+  // Calls `on_token`, never inline, after spending a token in a round that the leader has given this server
+  // for maintenance. An urgent request goes before readers; others take only spare tokens.
+  void request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token);
+  void add_maintenance_rounds(std::span<const Round> idle, std::span<const Round> reserved);
+  uint32_t get_idle_round_demand() const;
+  // `overdue_count` is the maintenance that spare tokens have failed to cover.
+  uint32_t get_reserved_round_demand(size_t overdue_count) const;
+
+ private:
+  struct QueuedRead {
+    StripeKey stripe;
+    GateCallback on_token;  // Empty for a reserved maintenance round.
+  };
+  struct Maintenance {
+    StripeKey stripe;
+    Callback on_token;
+  };
+  struct RoundWord {
+    uint64_t index = 0;
+    uint64_t used_bits = 0;
+  };
+
+  bool claim_round(Round round);
+  Duration get_round_start(Round round) const;
+  // Returns when the bucket will hold `token_count` tokens.
+  Duration get_token_time(uint32_t token_count) const;
+  void spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now);
+  void run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now);
+  void run_queue_head(Duration now);
+  // Runs one waiter and returns `now`, or returns when the next one can run.
+  Duration run_next_waiter(Duration now);
+  void run_waiters();
+  void wake_at(Duration time);
+
+  const ServerEnvironment& environment_;
+  ServerStatus& status_;
+  const Duration round_duration_;
+  std::unique_ptr<Timer> timer_;
+  Duration timer_deadline_{};
+  Duration bucket_full_time_{};
+
+  Epoch term_ = 0;
+  Round first_round_ = 0;
+  std::deque<Duration> clock_offset_samples_;
+  Duration clock_offset_{};  // Leader time minus local time; message delay makes it too low, never too high.
+  std::vector<RoundWord> used_rounds_;
+
+  absl::btree_map<Round, QueuedRead> queue_;
+  std::deque<Round> spare_rounds_;
+  std::deque<Maintenance> urgent_waiters_;
+  std::deque<Maintenance> background_waiters_;
+};
+
+}  // namespace batchstore

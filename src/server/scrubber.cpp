@@ -1,0 +1,77 @@
+#include "server/scrubber.h"
+
+#include "server/stored_symbol.h"
+#include "server/symbol_loader.h"
+
+namespace batchstore {
+
+Scrubber::Scrubber(const ServerContext& context, Repairer& repairer)
+    : context_(context),
+      repairer_(repairer),
+      timer_(context.environment.runtime.create_timer([this] { scrub_next_symbol(); })),
+      last_scrub_time_(context.get_time()) {
+  schedule_next_symbol();
+}
+
+std::optional<StripeKey> Scrubber::find_next_symbol() const {
+  for (const auto& [id, table] : context_.state.get_tables().get_entries()) {
+    const StripeId first = id == cursor_->table ? cursor_->stripe : 0;
+    if (id < cursor_->table || table.spec.state == TableState::kImporting ||
+        first >= table.placement.get_stripe_count()) {
+      continue;
+    }
+    if (const auto stripe = context_.replica.get_store().find_next_symbol(id, first)) {
+      return StripeKey{id, *stripe};
+    }
+  }
+  return std::nullopt;
+}
+
+void Scrubber::scrub_next_symbol() {
+  const auto& tables = context_.state.get_tables().get_entries();
+  if (!context_.session.is_serving || tables.empty() || context_.get_time() < get_due_time()) {
+    return schedule_next_symbol();
+  }
+  last_scrub_time_ = context_.get_time();
+  if (!cursor_) {  // A random start, so that frequent restarts do not keep the scrubber on the first symbols.
+    Runtime& runtime = context_.environment.runtime;
+    const auto table =
+        std::next(tables.begin(), static_cast<ptrdiff_t>(runtime.generate_random() % tables.size()));
+    cursor_ = {table->first, runtime.generate_random() % table->second.placement.get_stripe_count()};
+  }
+  const std::optional<StripeKey> next = find_next_symbol();
+  cursor_ = next ? StripeKey{next->table, next->stripe + 1} : StripeKey{};
+  if (!next) return schedule_next_symbol();
+  context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
+    load_symbol(context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
+      ++context_.status.symbols_scrubbed;
+      if (table != nullptr && !stored.empty()) compare_tag(*table, stripe, get_symbol_tag(*table, stored));
+      schedule_next_symbol();
+    });
+  });
+}
+
+// A write that the disk lost leaves an older symbol with a valid checksum. A fold during the comparison
+// causes a repair that is unnecessary but harmless.
+void Scrubber::compare_tag(const TableEntry& table, StripeKey stripe, uint64_t tag) {
+  const uint32_t bucket_stripes = table.placement.get_bucket_stripes();
+  context_.replica.get_store().read_bucket_tags(
+      stripe.table, stripe.stripe / bucket_stripes,
+      [this, stripe, tag, index = stripe.stripe % bucket_stripes](std::span<const uint64_t> tags) {
+        if (tags.empty() || tags[index] != tag) repairer_.request_repair(stripe);
+      });
+}
+
+Duration Scrubber::get_due_time() const {
+  const uint64_t symbol_count = context_.replica.get_store().get_symbol_count();
+  return last_scrub_time_ + context_.get_timing().scrub_period / static_cast<int64_t>(symbol_count + 1);
+}
+
+void Scrubber::schedule_next_symbol() {
+  // The due time moves when the store grows, so it is computed again at least once a second.
+  const Duration recheck_time = context_.get_time() + std::chrono::seconds(1);
+  const bool can_scrub = context_.session.is_serving && !context_.state.get_tables().get_entries().empty();
+  timer_->set_deadline(can_scrub ? std::min(get_due_time(), recheck_time) : recheck_time);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,77 @@
+#include "server/server.h"
+
+#include "node/frame_guard.h"
+#include "server/server_parts.h"
+
+namespace batchstore {
+namespace {
+
+// Start-up, shutdown and disk failure.
+class ServerProcess final : public Server, private NetworkHandler {
+ public:
+  explicit ServerProcess(ServerEnvironment environment)
+      : environment_(std::move(environment)),
+        replica_(environment_, [this](const absl::Status& cause) { stop(cause); }),
+        shutdown_timer_(environment_.runtime.create_timer([this] { continue_shutdown(); })) {}
+
+  absl::Status open() {
+    if (absl::Status status = replica_.open(); !status.ok()) return status;
+    parts_.emplace(environment_, replica_, static_cast<NetworkHandler&>(*this));
+    return environment_.network.listen(environment_.config.servers[environment_.id].address, *this);
+  }
+
+  void begin_shutdown() override {
+    if (shutdown_deadline_) return;
+    const Timing& timing = environment_.config.timing;
+    const Duration now = environment_.runtime.get_time();
+    parts_->announce_shutdown();
+    shutdown_deadline_ = now + 8 * timing.eviction_timeout;
+    shutdown_timer_->set_deadline(now + 4 * timing.heartbeat_interval);
+  }
+
+  ServerStatus get_status() const override { return parts_->get_status(); }
+
+ private:
+  void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
+    if (is_stopped_) return;
+    if (!dispatch_guarded(environment_.network, connection, peer_role, frame,
+                          [&] { return parts_->dispatch_frame(connection, frame); })) {
+      parts_->handle_disconnect(connection);
+    }
+  }
+
+  void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {
+    parts_->handle_disconnect(connection);
+  }
+
+  void continue_shutdown() {
+    const Duration now = environment_.runtime.get_time();
+    if (now >= shutdown_deadline_) return stop(absl::OkStatus());
+    shutdown_timer_->set_deadline(now + environment_.config.timing.heartbeat_interval);
+    if (get_status().queued_reads == 0) replica_.sync([this] { stop(absl::OkStatus()); });
+  }
+
+  void stop(const absl::Status& cause) {
+    if (std::exchange(is_stopped_, true)) return;
+    if (!cause.ok()) BATCHSTORE_PROBE("server.stopped_by_disk_failure");
+    shutdown_timer_->cancel();
+    if (environment_.on_stopped) environment_.on_stopped(cause);
+  }
+
+  ServerEnvironment environment_;
+  Replica replica_;
+  std::optional<ServerParts> parts_;
+  std::unique_ptr<Timer> shutdown_timer_;
+  std::optional<Duration> shutdown_deadline_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Server>> Server::start(ServerEnvironment environment) {
+  auto server = std::make_unique<ServerProcess>(std::move(environment));
+  if (absl::Status status = server->open(); !status.ok()) return status;
+  return server;
+}
+
+}  // namespace batchstore
