@@ -1,0 +1,1 @@
+add_module(coordinator batchstore_node batchstore_scheduler)

@@ -1,0 +1,53 @@
+// Reads and changes the table catalog in the metadata store, one operation at a time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/metadata_format.h"
+#include "protocol/metadata_messages.h"
+
+namespace batchstore {
+
+class CatalogService {
+ public:
+  CatalogService(const CoordinatorEnvironment& environment, CoordinatorStatus& status)
+      : environment_(environment), status_(status) {}
+
+  // The newest catalog that has been read or written.
+  const Catalog& get_catalog() const { return catalog_; }
+
+  // Starts a read unless an operation is in progress.
+  void refresh_if_idle();
+  // Calls `on_read` with whether a read that started after this call succeeded.
+  void refresh(absl::AnyInvocable<void(bool)> on_read);
+
+  void handle_request(ConnectionId connection, const CatalogRequest& request);
+  void handle_disconnect(ConnectionId connection);
+
+ private:
+  struct Operation {
+    CatalogRequest request;
+    absl::AnyInvocable<void(CatalogReply)> on_reply;
+    int attempt_count = 0;
+  };
+
+  void enqueue_operation(Operation operation);
+  void read_catalog();
+  void apply_operation(StoredValue<Catalog> stored);
+  void finish_operations(size_t count, const CatalogReply& reply);
+  void track_import(ConnectionId connection, const CatalogRequest& request);
+
+  const CoordinatorEnvironment& environment_;
+  CoordinatorStatus& status_;
+  Catalog catalog_;
+  std::deque<Operation> operations_;
+  absl::btree_map<TableId, ConnectionId> import_owners_;
+};
+
+// Applies a request to `catalog`, whose generation it raises if it changes anything.
+CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint32_t group_count);
+
+}  // namespace batchstore

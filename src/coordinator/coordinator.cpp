@@ -1,0 +1,118 @@
+#include "coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/leader.h"
+#include "coordinator/standby.h"
+#include "node/frame_guard.h"
+
+namespace batchstore {
+namespace {
+
+// Routes messages, and switches between standby and leader.
+class CoordinatorProcess final : public Coordinator, private NetworkHandler {
+ public:
+  explicit CoordinatorProcess(CoordinatorEnvironment environment)
+      : environment_(std::move(environment)), cleanup_timer_(environment_.runtime.create_timer([this] {
+          deposed_leader_.reset();
+          standby_.start_watching();
+        })) {}
+
+  absl::Status open() {
+    standby_.start_watching();
+    return environment_.network.listen(environment_.config.coordinators[environment_.index].address, *this);
+  }
+
+  CoordinatorStatus get_status() const override {
+    CoordinatorStatus status = status_;
+    if (leader_) leader_->fill_status(status);
+    return status;
+  }
+
+ private:
+  void start_leading(const ViewProposal& view, int64_t revision) {
+    leader_ = std::make_unique<Leader>(context_, view, revision, [this] {
+      if (leader_) deposed_leader_ = std::move(leader_);
+      cleanup_timer_->set_deadline({});
+    });
+  }
+
+  void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
+    const std::optional<ServerId> server = links_.find_server(connection);
+    if (!dispatch_guarded(environment_.network, connection, peer_role, frame, [&] {
+          return server ? dispatch_server_frame(*server, frame) : dispatch_client_frame(connection, frame);
+        })) {
+      on_disconnect(connection, absl::OkStatus());
+    }
+  }
+
+  void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
+    const std::optional<ServerId> server = links_.find_server(connection);
+    if (!server) return catalog_.handle_disconnect(connection);
+    const bool had_replied = links_.get_link(*server).has_replied;
+    if (had_replied) {
+      spdlog::info("lost {}: {}", environment_.config.servers[*server].name, std::string(cause.message()));
+    }
+    links_.close_link(*server);
+    if (leader_ && had_replied) leader_->update_readable_positions();
+  }
+
+  bool dispatch_server_frame(ServerId server, Bytes frame) {
+    switch (get_message_type(frame)) {
+      case MessageType::kProtocolError:
+        return dispatch_message<ProtocolError>(frame, [&](const ProtocolError& error) {
+          spdlog::error("{} refused a message: {}", environment_.config.servers[server].name, error.cause);
+        });
+      case MessageType::kLeaderProbeReply:
+        return dispatch_message<LeaderProbeReply>(frame, [&](const LeaderProbeReply& reply) {
+          if (reply.server != server) return false;
+          links_.record_probe_reply(server, reply);
+          if (leader_) leader_->handle_probe_reply(reply);
+          return true;
+        });
+      default:
+        if (links_.get_link(server).has_replied) links_.record_reply(server);
+        return !leader_ || leader_->handle_server_frame(server, frame);
+    }
+  }
+
+  bool dispatch_client_frame(ConnectionId connection, Bytes frame) {
+    if (get_message_type(frame) == MessageType::kStatusRequest) {
+      return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
+    }
+    if (leader_) return leader_->handle_client_frame(connection, frame);
+    return redirect_request<PlanRequest, PlanReply>(connection, frame) ||
+           redirect_request<ViewRequest, ViewReply>(connection, frame) ||
+           redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
+           dispatch_message<DrainRequest>(
+               frame, [&](auto&) { context_.send(connection, DrainReply{ReplyCode::kNotLeader}); });
+  }
+
+  template <typename Request, typename Reply>
+  bool redirect_request(ConnectionId connection, Bytes frame) {
+    return dispatch_message<Request>(frame, [&](const Request& request) {
+      context_.send(connection, Reply{request.request_id, ReplyCode::kNotLeader});
+    });
+  }
+
+  CoordinatorEnvironment environment_;
+  CoordinatorStatus status_;
+  ServerLinks links_{environment_, *this};
+  CatalogService catalog_{environment_, status_};
+  CoordinatorContext context_{environment_, status_, links_, catalog_};
+  Standby standby_{context_,
+                   [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Leader> deposed_leader_;
+  std::unique_ptr<Timer> cleanup_timer_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Coordinator>> Coordinator::start(CoordinatorEnvironment environment) {
+  auto coordinator = std::make_unique<CoordinatorProcess>(std::move(environment));
+  if (absl::Status status = coordinator->open(); !status.ok()) return status;
+  return coordinator;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,113 @@
+#include "coordinator/failure_detector.h"
+
+#include "common/check.h"
+
+namespace batchstore {
+namespace {
+
+constexpr int kOverloadTimeoutFactor = 8;
+constexpr uint32_t kMaxBackoffDoublings = 5;
+constexpr int kStallMemoryTimeouts = 128;
+
+}  // namespace
+
+void FailureDetector::update_verdicts() {
+  suspected_ = {};
+  failed_ = {};
+  judge_silence();
+  judge_stalls();
+}
+
+int FailureDetector::get_timeout_factor(const PositionSet& late) const {
+  const LayoutParameters& parameters = context_.get_parameters();
+  if (late.size() <= std::max({parameters.fault_limit, parameters.position_count / 8, 1U})) return 1;
+  BATCHSTORE_PROBE("detector.overload_suspected");
+  return kOverloadTimeoutFactor;
+}
+
+void FailureDetector::judge_silence() {
+  const Duration now = context_.get_time();
+  const Duration timeout = context_.get_timing().eviction_timeout;
+  PositionSet late;
+  for (const Position position : group_.active) {
+    const ServerLink& link = group_.get_link(position);
+    if (link.has_replied && link.get_silence(now) > timeout / 2) late.insert(position);
+  }
+  const int factor = get_timeout_factor(late);
+  for (const Position position : group_.active) {
+    const ServerLink& link = group_.get_link(position);
+    const Duration silence = link.get_silence(now);
+    if (silence > (factor == 1 ? timeout / 2 : timeout)) suspected_.insert(position);
+    // A closed connection is no sign of overload.
+    if (silence > timeout * (link.has_replied ? factor : 1) ||
+        (group_.is_fenced(position) && group_.followers[position].report.is_stopping)) {
+      suspected_.insert(position);
+      failed_.insert(position);
+    }
+  }
+}
+
+void FailureDetector::judge_stalls() {
+  const Duration timeout = context_.get_timing().eviction_timeout;
+  const auto get_delay = [&](Position position) {
+    return Duration(group_.followers[position].report.sync_delay_nanoseconds);
+  };
+  PositionSet late;
+  for (const Position position : group_.active - suspected_) {
+    if (get_delay(position) > timeout / 2) late.insert(position);
+  }
+  const int factor = get_timeout_factor(late);
+  for (const Position position : late) {
+    if (get_delay(position) <= 2 * timeout * factor) continue;
+    BATCHSTORE_PROBE("detector.disk_stalled");
+    record_stall(position);
+  }
+  const bool is_calm = late.empty() && suspected_.empty();
+  if (const auto member = find_partitioned_member(late | suspected_, is_calm ? timeout : 4 * timeout)) {
+    BATCHSTORE_PROBE("detector.peer_link_failed");
+    record_stall(*member);
+  }
+}
+
+std::optional<Position> FailureDetector::find_partitioned_member(const PositionSet& explained,
+                                                                 Duration timeout) {
+  const Duration now = context_.get_time();
+  PositionSet involved;
+  for (const Position accuser : group_.active) {
+    Record& record = records_[accuser];
+    const PositionSet accused =
+        (group_.followers[accuser].report.stalled_holders & group_.active) - explained;
+    if (accused.empty() || explained.contains(accuser)) {
+      record.complaint_time.reset();
+    } else if (!record.complaint_time) {
+      record.complaint_time = now;
+    } else if (now - *record.complaint_time > timeout) {
+      // Either end of a broken link may be at fault. Scores outlast one verdict, so the member that is in
+      // the most broken links is evicted in the end, and of a single pair the holder.
+      record.complaint_time.reset();
+      involved |= accused;
+      involved.insert(accuser);
+      record.complaint_score += 2 * static_cast<uint32_t>(accused.size());
+      for (const Position holder : accused) records_[holder].complaint_score += 3;
+    }
+  }
+  std::optional<Position> worst;
+  for (const Position position : involved) {
+    if (!worst || records_[position].complaint_score > records_[*worst].complaint_score) worst = position;
+  }
+  if (worst) records_[*worst].complaint_score = 0;
+  return worst;
+}
+
+void FailureDetector::record_stall(Position position) {
+  const Duration now = context_.get_time();
+  const Duration timeout = context_.get_timing().eviction_timeout;
+  Record& record = records_[position];
+  failed_.insert(position);
+  if (now < record.return_time) return;
+  if (now - record.last_stall_time > kStallMemoryTimeouts * timeout) record.stall_count = 0;
+  record.last_stall_time = now;
+  record.return_time = now + 2 * timeout * (1U << std::min(record.stall_count++, kMaxBackoffDoublings));
+}
+
+}  // namespace batchstore

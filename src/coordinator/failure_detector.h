@@ -1,0 +1,47 @@
+// Judges which members should get no reads, and which have failed: silent, stuck on their disk, cut off
+// from their peers, or shutting down.
+#pragma once
+
+#include "coordinator/group_state.h"
+
+namespace batchstore {
+
+class FailureDetector {
+ public:
+  FailureDetector(const CoordinatorContext& context, const GroupState& group)
+      : context_(context), group_(group), records_(context.get_parameters().position_count) {}
+
+  // Call once per heartbeat interval.
+  void update_verdicts();
+
+  const PositionSet& get_suspected() const { return suspected_; }
+  const PositionSet& get_failed() const { return failed_; }
+
+  // A member that answers heartbeats but stalls writes would stall them again on its return, so it waits,
+  // twice as long after each such failure.
+  bool may_return(Position position) const { return context_.get_time() >= records_[position].return_time; }
+
+ private:
+  struct Record {
+    std::optional<Duration> complaint_time;  // Since when it has named stalled holders.
+    uint32_t complaint_score = 0;
+    uint32_t stall_count = 0;
+    Duration last_stall_time{};
+    Duration return_time{};
+  };
+
+  // When many members are late together, the cause is more likely an overloaded machine or network.
+  int get_timeout_factor(const PositionSet& late) const;
+  void judge_silence();
+  void judge_stalls();
+  std::optional<Position> find_partitioned_member(const PositionSet& explained, Duration timeout);
+  void record_stall(Position position);
+
+  const CoordinatorContext& context_;
+  const GroupState& group_;
+  std::vector<Record> records_;
+  PositionSet suspected_;
+  PositionSet failed_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,59 @@
+// What a leader knows about its group.
+#pragma once
+
+#include "coordinator/commit_log.h"
+#include "coordinator/coordinator_context.h"
+#include "coordinator/recovery_rule.h"
+
+namespace batchstore {
+
+// The server at one position, as of the current epoch.
+struct Follower {
+  ConnectionId fenced_connection = 0;  // The connection that this epoch's Fence was sent on, or 0.
+  std::optional<FenceReply> fence_reply;
+  // The connection on which it confirmed, while in sync, that it serves reads. Lasts across epochs.
+  ConnectionId serving_connection = 0;
+  bool has_old_disk = false;
+  std::optional<Duration> promise_time;  // When the newest heartbeat that it answered was sent.
+  CommitIndex sent_index = 0;
+  std::vector<RowKey> unsent_roll_forwards;
+  HeartbeatReply report;  // Its latest in this epoch.
+};
+
+class GroupState {
+ public:
+  explicit GroupState(const CoordinatorContext& context);
+
+  // Returns whether a majority has promised to follow no other leader until after now.
+  bool has_lease();
+  // The position is about to change servers, and a successor would ask the new one.
+  void discard_promise(Position position);
+
+  const ServerLink& get_link(Position position) const {
+    return context_.links.get_link(view.members[position].server);
+  }
+  bool is_fenced(Position position) const {
+    const ConnectionId connection = followers[position].fenced_connection;
+    return connection != 0 && connection == get_link(position).connection;
+  }
+  bool is_responsive(ServerId server) const;
+  size_t count_responsive_members() const;
+
+  GroupView view;  // The last one fenced.
+  PositionSet active;
+  PositionSet unreachable;
+  std::vector<Follower> followers;
+  bool is_resolved = false;          // The recovery rule has run in this epoch.
+  bool has_recovered = false;        // It has run in this term, so `tables` and `commits` are valid.
+  bool has_fenced_majority = false;  // In this term.
+  TableDirectory tables;             // Of the last resolved epoch.
+  CommitLog commits;
+  absl::btree_map<RowKey, RollForward> roll_forwards;  // Not yet committed.
+  PositionSet readable;
+
+ private:
+  const CoordinatorContext& context_;
+  Duration lease_end_time_ = Duration::min();
+};
+
+}  // namespace batchstore

@@ -1,0 +1,49 @@
+// Answers PlanRequests: collects those of one round, has them scheduled together, and adds the snapshot,
+// its pins and the cache invalidations.
+#pragma once
+
+#include "coordinator/group_state.h"
+#include "scheduler/round_scheduler.h"
+
+namespace batchstore {
+
+class PlanService {
+ public:
+  PlanService(const CoordinatorContext& context, GroupState& group);
+
+  // Returns false if the frame is malformed.
+  bool handle_frame(ConnectionId connection, Bytes frame);
+  // Answers the requests that are still waiting for their round with `code`.
+  void refuse_waiting_requests(ReplyCode code);
+
+  RoundScheduler& get_scheduler() { return scheduler_; }
+  Round get_round(Duration time) const {
+    return round_duration_ == Duration{} ? 0 : static_cast<Round>(time / round_duration_);
+  }
+
+ private:
+  struct Request {
+    ConnectionId connection = 0;
+    PlanRequest message;
+    PlanJob job;
+  };
+
+  ReplyCode check_table(TableId table);
+  bool build_job(Request& request) const;
+  void plan_waiting_requests();
+  void remove_undecided_rows(Request& request) const;
+  void send_plan(Request& request, Round round);
+  void send_refusal(const Request& request, ReplyCode code) const;
+
+  const CoordinatorContext& context_;
+  GroupState& group_;
+  const Duration round_duration_;
+  RoundScheduler scheduler_;
+  std::unique_ptr<Timer> timer_;
+  std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.
+  size_t waiting_count_ = 0;
+  std::vector<PlanJob*> jobs_;
+  PlanReply reply_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,47 @@
+#include "coordinator/recovery_rule.h"
+
+#include <absl/container/btree_set.h>
+
+namespace batchstore {
+
+void RecoveryRule::add_report(Position source, const DeltaReport& report) {
+  Candidate& candidate =
+      rows_[report.row].try_emplace(report.version, Candidate{report, source}).first->second;
+  candidate.report.is_committed |= report.is_committed;
+  candidate.report.prepare_epoch = std::max(candidate.report.prepare_epoch, report.prepare_epoch);
+}
+
+Recovery RecoveryRule::decide() const {
+  Recovery recovery;
+  for (const auto& [row, candidates] : rows_) {
+    absl::btree_set<Version> committed;
+    for (const auto& [version, candidate] : candidates) {
+      committed.insert(candidate.report.base_version);  // Primaries build only on committed versions.
+      if (candidate.report.is_committed) committed.insert(version);
+    }
+    const Candidate* newest = nullptr;
+    for (const auto& [version, candidate] : candidates) {
+      const DeltaReport& report = candidate.report;
+      if (committed.contains(version)) {
+        recovery.commits.push_back({row, report.base_version, version});
+      } else if (report.base_version == *committed.rbegin()) {
+        // As in Paxos, the later prepare wins: had the earlier one committed, it would not have been made.
+        if (newest == nullptr || report.prepare_epoch > newest->report.prepare_epoch) newest = &candidate;
+      }
+    }
+    if (newest != nullptr) recovery.roll_forwards[row] = {newest->source, newest->report.version};
+  }
+  return recovery;
+}
+
+CommitIndex get_required_index(const Member& member, CommitIndex stable_index) {
+  const bool took_part = member.is_active() && get_stamp_epoch(stable_index) >= member.reachable_epoch;
+  return std::max(member.required_index, took_part ? stable_index : 0);
+}
+
+bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index) {
+  return reply.applied_index >= get_required_index(member, stable_index) &&
+         (member.state == MemberState::kCatchingUp || reply.caught_up_epoch == member.joined_epoch);
+}
+
+}  // namespace batchstore

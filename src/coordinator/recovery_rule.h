@@ -1,0 +1,48 @@
+// Decides, from the reports of the fenced in-sync members, what a new epoch inherits. Pure.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/leader_messages.h"
+
+namespace batchstore {
+
+struct RollForward {
+  Position source = 0;  // A member that has the delta.
+  Version version = 0;
+};
+
+struct Recovery {
+  // Commits that some holder may not know of, in increasing version for each row. Their indexes are 0.
+  std::vector<CommitEntry> commits;
+  // Each row's newest pending delta. It may have been acknowledged, so it is never dropped.
+  absl::btree_map<RowKey, RollForward> roll_forwards;
+};
+
+class RecoveryRule {
+ public:
+  void add_report(Position source, const DeltaReport& report);
+  // For the commits that this leader remembers.
+  void add_commit(const CommitEntry& entry) {
+    add_report(0, {entry.row, entry.base_version, entry.version, 0, true});
+  }
+
+  Recovery decide() const;
+
+ private:
+  struct Candidate {
+    DeltaReport report;
+    Position source = 0;
+  };
+
+  absl::btree_map<RowKey, absl::btree_map<Version, Candidate>> rows_;
+};
+
+// Returns the commit index that `member` has certainly made durable, given a stable index of the group.
+// A disk that reports less is empty or an old copy.
+CommitIndex get_required_index(const Member& member, CommitIndex stable_index);
+
+// Returns whether the disk behind `reply` holds all that `member` is known to have stored.
+bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index);
+
+}  // namespace batchstore

@@ -1,0 +1,144 @@
+#include "coordinator/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kSampledServerCount = 4;
+
+}  // namespace
+
+Standby::Standby(const CoordinatorContext& context,
+                 absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected)
+    : context_(context),
+      on_elected_(std::move(on_elected)),
+      timer_(context.environment.runtime.create_timer([this] { run_tick(); })) {
+  const auto& coordinators = context.environment.config.coordinators;
+  const auto rank = std::count_if(coordinators.begin(), coordinators.begin() + context.environment.index,
+                                  [&](const NodeConfig& node) { return node.group == context.get_group(); });
+  // Staggered, so that standbys rarely campaign together.
+  silence_threshold_ =
+      context.get_timing().lease_duration * 3 / 4 + rank * context.get_timing().heartbeat_interval;
+}
+
+void Standby::start_watching() {
+  is_campaigning_ = false;
+  was_leader_missing_ = false;
+  timer_->set_deadline({});
+}
+
+void Standby::run_tick() {
+  timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+  // Two ticks in a row: after a pause of the whole machine, the leader's next heartbeat is on its way.
+  const bool is_missing = is_leader_missing();
+  const bool should_campaign = std::exchange(was_leader_missing_, is_missing) && is_missing;
+  probe_servers();
+  if (should_campaign && !is_campaigning_ && context_.get_time() >= next_campaign_time_) read_view();
+}
+
+void Standby::probe_servers() {
+  const std::vector<ServerId>& servers = context_.links.get_servers();
+  const Duration now = context_.get_time();
+  const bool is_suspicious = std::any_of(servers.begin(), servers.end(), [&](ServerId server) {
+    const ServerLink& link = context_.links.get_link(server);
+    return now - link.probe_reply_time < context_.get_timing().lease_duration &&
+           Duration(link.probe_reply.leader_silence_nanoseconds) > silence_threshold_ / 2;
+  });
+  size_t sample_count = 0;
+  for (size_t step = 0; step < servers.size(); ++step) {
+    const ServerId server = servers[(probe_cursor_ + step) % servers.size()];
+    const ServerLink& link = context_.links.get_link(server);
+    // A server that has not answered does not count as a sample.
+    const bool is_due = is_suspicious || !link.has_replied || sample_count < kSampledServerCount;
+    if (!is_due || !context_.links.prepare_link(server)) continue;
+    if (!link.silent_since) ++sample_count;
+    context_.links.send_request(server, LeaderProbe{});
+  }
+  probe_cursor_ += kSampledServerCount;
+}
+
+bool Standby::is_leader_missing() const {
+  const Duration now = context_.get_time();
+  size_t silent_count = 0;
+  size_t led_count = 0;
+  for (const ServerId server : context_.links.get_servers()) {
+    const ServerLink& link = context_.links.get_link(server);
+    if (!link.has_replied || now - link.probe_reply_time > context_.get_timing().lease_duration) continue;
+    ++(Duration(link.probe_reply.leader_silence_nanoseconds) >= silence_threshold_ ? silent_count
+                                                                                   : led_count);
+  }
+  return silent_count >= context_.get_majority() && silent_count > led_count;
+}
+
+void Standby::read_view() {
+  is_campaigning_ = true;
+  Epoch server_epoch = 0;
+  for (const ServerId server : context_.links.get_servers()) {
+    server_epoch = std::max(server_epoch, context_.links.get_link(server).probe_reply.highest_epoch);
+  }
+  context_.environment.metadata.read_key(
+      get_view_key(context_.get_group()), [this, server_epoch](const absl::StatusOr<MetadataEntry>& entry) {
+        absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
+        const absl::Status status = stored.ok() ? check_view(stored->value, server_epoch) : stored.status();
+        if (!status.ok()) return abandon_campaign(status);
+        if (stored->value.epoch > server_epoch && stored->value.epoch != awaited_epoch_) {
+          awaited_epoch_ = stored->value.epoch;
+          return abandon_campaign(absl::AbortedError("another coordinator has just written a view"));
+        }
+        // Read after the view and before the swap, the catalog is at least as new as in any earlier epoch.
+        context_.catalog.refresh([this, stored = *std::move(stored)](bool is_read) mutable {
+          if (!is_read) return abandon_campaign(absl::UnavailableError("cannot read the catalog from etcd"));
+          if (!is_leader_missing())
+            return abandon_campaign(absl::AbortedError("the group has a leader again"));
+          claim_view(std::move(stored));
+        });
+      });
+}
+
+absl::Status Standby::check_view(const GroupView& view, Epoch server_epoch) const {
+  if (view.epoch < server_epoch) {
+    return absl::DataLossError(fmt::format(
+        "etcd has epoch {} but a server has seen epoch {}: etcd lost data or is the wrong cluster",
+        view.epoch, server_epoch));
+  }
+  if (view.epoch != 0 && (view.members.size() != context_.get_parameters().position_count ||
+                          std::any_of(view.members.begin(), view.members.end(), [&](const Member& member) {
+                            return !context_.links.contains(member.server);
+                          }))) {
+    return absl::FailedPreconditionError(
+        "the view in etcd does not match the cluster file's code and servers");
+  }
+  return absl::OkStatus();
+}
+
+void Standby::claim_view(StoredValue<GroupView> stored) {
+  GroupView& view = stored.value;
+  for (size_t position = view.members.size(); position < context_.get_parameters().position_count;
+       ++position) {
+    view.members.push_back({.server = context_.links.get_servers().at(position)});
+  }
+  view.term = ++view.epoch;
+  view.leader_id = context_.environment.runtime.generate_random();
+  context_.environment.metadata.compare_and_swap(
+      get_view_key(context_.get_group()), stored.revision, encode_metadata(view),
+      [this, proposal = make_proposal(context_, view)](const absl::StatusOr<int64_t>& revision) mutable {
+        if (!revision.ok()) return abandon_campaign(revision.status());
+        timer_->cancel();
+        last_failure_ = absl::OkStatus();
+        on_elected_(std::move(proposal), *revision);
+      });
+}
+
+void Standby::abandon_campaign(const absl::Status& cause) {
+  BATCHSTORE_PROBE("standby.campaign_abandoned");
+  if (!absl::IsAborted(cause)) ++context_.status.metadata_errors;
+  if (std::exchange(last_failure_, cause) != cause)
+    spdlog::warn("not taking over: {}", std::string(cause.message()));
+  is_campaigning_ = false;
+  next_campaign_time_ = context_.get_time() + context_.get_timing().lease_duration / 2;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,191 @@
+#include "coordinator/view_changer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace batchstore {
+
+ViewChanger::ViewChanger(const CoordinatorContext& context, GroupState& group,
+                         const FailureDetector& detector, Callbacks callbacks)
+    : context_(context), group_(group), policy_(context, group, detector), callbacks_(std::move(callbacks)) {}
+
+void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
+  const GroupView previous = std::exchange(group_.view, proposal.view);
+  const GroupView& view = group_.view;
+  if (previous.epoch == 0) drained_ = view.drained;
+  revision_ = revision;
+  unfenced_view_.reset();
+  fenced_catalog_ = proposal.catalog;
+  install_time_ = context_.get_time();
+  ++context_.status.view_changes;
+  group_.active = view.get_positions(MemberState::kInSync) | view.get_positions(MemberState::kCatchingUp);
+  group_.unreachable = view.get_positions(MemberState::kUnreachable);
+  group_.is_resolved = false;
+  Fence fence{context_.environment.config.cluster_id, 0, view, proposal.catalog};
+  for (Position position = 0; position < view.members.size(); ++position) {
+    const Member& member = view.members[position];
+    const bool has_changed = previous.epoch != 0 && previous.members[position] != member;
+    if (has_changed) {
+      spdlog::info("epoch {}: {} at position {} is {}", view.epoch,
+                   context_.environment.config.servers[member.server].name, position,
+                   get_state_name(member.state));
+      if (member.state == MemberState::kOut) ++context_.status.evictions;
+    }
+    Follower& follower = group_.followers[position];
+    follower = {.serving_connection = member.state == MemberState::kInSync ? follower.serving_connection : 0,
+                .promise_time = follower.promise_time};
+    const ConnectionId connection = proposal.connections[position];
+    // A member that has just been removed is told too, so that it redirects its writers.
+    if (connection == 0 || connection != group_.get_link(position).connection ||
+        (!member.is_active() && !has_changed)) {
+      continue;
+    }
+    if (member.is_active()) follower.fenced_connection = connection;
+    fence.server = member.server;
+    context_.links.send_request(member.server, fence);
+  }
+  callbacks_.on_fenced();
+}
+
+bool ViewChanger::needs_fence() const {
+  if (drained_ != group_.view.drained ||
+      context_.catalog.get_catalog().generation != fenced_catalog_.generation ||
+      static_cast<uint32_t>(group_.commits.get_commit_index()) >= kCounterRenewalThreshold) {
+    return true;
+  }
+  for (const Position position : group_.active) {
+    // A new connection may lead to a restarted process, whose disk must be checked.
+    const bool is_new =
+        !group_.is_fenced(position) && group_.is_responsive(group_.view.members[position].server);
+    if (is_new || group_.followers[position].report.needs_new_epoch) return true;
+  }
+  return false;
+}
+
+void ViewChanger::propose_if_needed() {
+  if (is_writing_) return;
+  if (unfenced_view_) {
+    BATCHSTORE_PROBE("view.unknown_write_superseded");
+    GroupView view = *unfenced_view_;
+    ++view.epoch;
+    return write_view(std::move(view));
+  }
+  GroupView view = group_.view;
+  ++view.epoch;
+  view.drained = drained_;
+  const bool is_urgent = policy_.remove_members(view) || needs_fence();
+  // Each view change pauses writes, so additions are collected for a while.
+  const bool may_add =
+      is_urgent || context_.get_time() - install_time_ >= 4 * context_.get_timing().heartbeat_interval;
+  const bool has_added = may_add && policy_.add_members(view);
+  if (is_urgent || has_added) return write_view(std::move(view));
+  if (may_add) blocked_time_.reset();
+}
+
+void ViewChanger::write_view(GroupView view) {
+  for (Position position = 0; position < view.members.size(); ++position) {
+    if (view.members[position].server != group_.view.members[position].server)
+      group_.discard_promise(position);
+  }
+  is_writing_ = true;
+  if (!blocked_time_) blocked_time_ = context_.get_time();
+  Buffer encoded = encode_metadata(view);
+  context_.environment.metadata.compare_and_swap(
+      get_view_key(context_.get_group()), revision_, std::move(encoded),
+      [self = std::weak_ptr(self_),
+       proposal = make_proposal(context_, std::move(view))](const absl::StatusOr<int64_t>& revision) {
+        if (self.expired()) return;
+        ViewChanger& changer = **self.lock();
+        if (!revision.ok()) return changer.reread_view();
+        changer.is_writing_ = false;
+        changer.blocked_time_.reset();
+        changer.install_view(proposal, *revision);
+      });
+}
+
+void ViewChanger::reread_view() {
+  ++context_.status.metadata_errors;
+  context_.environment.metadata.read_key(
+      get_view_key(context_.get_group()),
+      [self = std::weak_ptr(self_)](const absl::StatusOr<MetadataEntry>& entry) {
+        if (self.expired()) return;
+        ViewChanger& changer = **self.lock();
+        changer.is_writing_ = false;
+        absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
+        if (!stored.ok()) return;
+        if (stored->value.leader_id != changer.group_.view.leader_id) return changer.callbacks_.on_deposed();
+        changer.revision_ = stored->revision;
+        if (stored->value.epoch > changer.group_.view.epoch)
+          changer.unfenced_view_ = std::move(stored->value);
+      });
+}
+
+void ViewChanger::set_drained(ServerId server, bool is_drained) {
+  std::erase(drained_, server);
+  if (is_drained) drained_.insert(std::lower_bound(drained_.begin(), drained_.end(), server), server);
+}
+
+Duration ViewChanger::get_blocked_duration() const {
+  return blocked_time_ ? context_.get_time() - *blocked_time_ : Duration{};
+}
+
+void ViewChanger::handle_fence_reply(Position position, FenceReply reply) {
+  if (reply.epoch != group_.view.epoch || group_.is_resolved) return;
+  group_.commits.advance_stable_index(reply.stable_index);
+  group_.followers[position].fence_reply = std::move(reply);
+  const auto reply_count =
+      static_cast<size_t>(std::count_if(group_.followers.begin(), group_.followers.end(),
+                                        [](const Follower& other) { return other.fence_reply.has_value(); }));
+  if (reply_count < context_.get_majority()) return;
+  group_.has_fenced_majority = true;
+  if (reply_count < group_.active.size()) return;
+  // The stable index must come from enough disks to include a current one.
+  const LayoutParameters& parameters = context_.get_parameters();
+  if (!parameters.is_replicated && group_.unreachable.size() >= parameters.distance) return;
+  check_disks() ? apply_recovery_rule() : propose_if_needed();
+}
+
+bool ViewChanger::check_disks() {
+  bool are_all_current = true;
+  for (const Position position : group_.active) {
+    Follower& follower = group_.followers[position];
+    const Member& member = group_.view.members[position];
+    follower.has_old_disk =
+        !is_disk_current(member, follower.fence_reply.value(), group_.commits.get_stable_index());
+    if (!follower.has_old_disk) continue;
+    spdlog::warn("{} has an empty or outdated disk", context_.environment.config.servers[member.server].name);
+    are_all_current = false;
+  }
+  return are_all_current;
+}
+
+void ViewChanger::apply_recovery_rule() {
+  RecoveryRule rule;
+  for (const CommitLog::Entry& entry : group_.commits.get_unstable_commits()) rule.add_commit(entry.commit);
+  for (const Position position : group_.view.get_positions(MemberState::kInSync)) {
+    for (const DeltaReport& report :
+         std::exchange(group_.followers[position].fence_reply.value().deltas, {})) {
+      rule.add_report(position, report);
+    }
+  }
+  Recovery recovery = rule.decide();
+  group_.tables.set_catalog(fenced_catalog_);
+  group_.commits.start_epoch(group_.view.epoch, recovery.commits, group_.tables);
+  group_.roll_forwards = std::move(recovery.roll_forwards);
+  for (const auto& [row, roll_forward] : group_.roll_forwards) {
+    if (group_.tables.get_holders(row).intersects(group_.unreachable)) continue;
+    group_.followers[roll_forward.source].unsent_roll_forwards.push_back(row);
+  }
+  if (!group_.has_recovered) {
+    spdlog::info("term {} recovered {} commits and {} pending deltas", group_.view.term,
+                 recovery.commits.size(), group_.roll_forwards.size());
+  }
+  group_.is_resolved = true;
+  group_.has_recovered = true;
+  callbacks_.on_resolved();
+}
+
+}  // namespace batchstore

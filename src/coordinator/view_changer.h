@@ -1,0 +1,53 @@
+// Moves a group from epoch to epoch: writes the next view to the metadata store, fences the members, checks
+// their disks, and applies the recovery rule. See docs/protocol.md.
+#pragma once
+
+#include "coordinator/membership_policy.h"
+
+namespace batchstore {
+
+class ViewChanger {
+ public:
+  struct Callbacks {
+    Callback on_fenced;    // group.view has changed.
+    Callback on_resolved;  // The recovery rule has run.
+    Callback on_deposed;   // Another leader has written a view.
+  };
+
+  ViewChanger(const CoordinatorContext& context, GroupState& group, const FailureDetector& detector,
+              Callbacks callbacks);
+
+  // Fences the members of a view that has been written at `revision`.
+  void install_view(const ViewProposal& proposal, int64_t revision);
+  // Starts a view change if one is needed and none is being written.
+  void propose_if_needed();
+  void handle_fence_reply(Position position, FenceReply reply);
+  void set_drained(ServerId server, bool is_drained);
+
+  // Returns how long a needed view change has been failing at the metadata store.
+  Duration get_blocked_duration() const;
+
+ private:
+  bool needs_fence() const;
+  void write_view(GroupView view);
+  void reread_view();
+  bool check_disks();
+  void apply_recovery_rule();
+
+  const CoordinatorContext& context_;
+  GroupState& group_;
+  MembershipPolicy policy_;
+  Callbacks callbacks_;
+  Catalog fenced_catalog_;
+  std::vector<ServerId> drained_;
+  int64_t revision_ = 0;
+  // A view of this leader that the store holds although its write seemed to fail. It was never fenced.
+  std::optional<GroupView> unfenced_view_;
+  bool is_writing_ = false;
+  std::optional<Duration> blocked_time_;
+  Duration install_time_{};
+  // Metadata callbacks can outlive a deposed leader.
+  std::shared_ptr<ViewChanger*> self_ = std::make_shared<ViewChanger*>(this);
+};
+
+}  // namespace batchstore
