@@ -1,0 +1,185 @@
+// Limits and malformed input, driven from plain sockets.
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include "common/wire.h"
+#include "io/frame.h"
+#include "io/handshake.h"
+#include "io/socket.h"
+#include "unit/io/network_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using absl::StatusCode;
+using std::chrono::milliseconds;
+
+class TcpLimitsTest : public NetworkTest {
+ protected:
+  static void send_bytes(const FileDescriptor& socket, const Buffer& data) {
+    ASSERT_EQ(send_immediately(socket.get(), data), absl::OkStatus());
+  }
+
+  absl::StatusOr<Buffer> receive_frame(const FileDescriptor& socket) {
+    ChunkPool pool;
+    FrameReader reader;
+    absl::StatusOr<Bytes> frame = Bytes();
+    std::byte byte{};
+    while (frame.ok() && frame->empty()) {
+      BATCHSTORE_CHECK(run_until([&] { return recv(socket.get(), &byte, 1, MSG_DONTWAIT) == 1; }));
+      Bytes input(&byte, 1);
+      frame = reader.read_frame(input, kMaxFrameBytes, pool);
+    }
+    if (!frame.ok()) return frame.status();
+    return Buffer(frame->begin(), frame->end());
+  }
+
+  // Returns an authenticated socket whose first frame the node has handled.
+  FileDescriptor open_authenticated_socket() {
+    FileDescriptor socket = port_.connect_socket();
+    Handshake handshake = Handshake::create_initiator(Role::kClient, client_secret_, {});
+    send_bytes(socket, encode_frame(handshake.encode_hello()));
+    send_bytes(socket, encode_frame(handshake.handle_payload(receive_frame(socket).value()).value()));
+    const size_t frame_count = node_handler_.frames.size();
+    send_bytes(socket, encode_frame(Buffer(1)));
+    BATCHSTORE_CHECK(run_until([&] { return node_handler_.frames.size() > frame_count; }));
+    return socket;
+  }
+
+  ConnectionId get_last_accepted() const { return node_handler_.frames.back().connection; }
+};
+INSTANTIATE_TEST_SUITE_P(IoThreads, TcpLimitsTest, testing::Values(0, 1));
+
+TEST_P(TcpLimitsTest, WrongVersionIsExplainedToThePeer) {
+  start_node();
+  const FileDescriptor socket = port_.connect_socket();
+  send_bytes(socket, encode_frame(wire::encode(Hello{.version = 999})));
+  EXPECT_THAT(receive_frame(socket).status(), IsError(StatusCode::kFailedPrecondition, "wire version 999"));
+}
+
+TEST_P(TcpLimitsTest, LargeFrameBeforeAuthenticationIsRefusedOnItsHeader) {
+  start_node();
+  const FileDescriptor socket = port_.connect_socket();
+  send_bytes(socket, wire::encode(FrameHeader{257}));
+  EXPECT_THAT(receive_frame(socket).status(), IsError(StatusCode::kInvalidArgument, "1 to 256 bytes"));
+}
+
+TEST_P(TcpLimitsTest, EmptyOrOversizedFrameIsRefusedOnItsHeader) {
+  start_node();
+  for (const FrameHeader size : {FrameHeader{0}, FrameHeader{kMaxFrameBytes + 1}}) {
+    const FileDescriptor socket = open_authenticated_socket();
+    send_bytes(socket, wire::encode(size));
+    const auto is_size_error = IsError(StatusCode::kInvalidArgument, "frame size " + std::to_string(size));
+    EXPECT_THAT(receive_frame(socket).status(), is_size_error);
+    EXPECT_THAT(wait_for_disconnect(node_handler_, get_last_accepted()), is_size_error);
+  }
+}
+
+TEST_P(TcpLimitsTest, SendingAnOversizedFrameDisconnects) {
+  start_node();
+  const ConnectionId connection = connect_client();
+  send_text(*node_, introduce_connection(connection), std::string(kMaxFrameBytes + 1, 'x'));
+  EXPECT_TRUE(absl::IsInvalidArgument(wait_for_disconnect(node_handler_, get_last_accepted())));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              IsError(StatusCode::kInvalidArgument, "closed by the peer: frame size"));
+}
+
+TEST_P(TcpLimitsTest, HandshakeTimesOutOnBothSides) {
+  start_node({.handshake_timeout = milliseconds(20)});
+  EXPECT_THAT(receive_frame(port_.connect_socket()).status(), IsError(StatusCode::kUnavailable, "20 ms"));
+  const ReservedPort silent_port;
+  silent_port.start_listening();
+  EXPECT_THAT(
+      wait_for_disconnect(client_handler_, node_->connect(silent_port.get_address(), client_handler_)),
+      IsError(StatusCode::kUnavailable, "no handshake within 20 ms"));
+}
+
+TEST_P(TcpLimitsTest, ConnectionLimitRefusesUntilOneCloses) {
+  start_node({.max_accepted_connections = 1});
+  const ConnectionId first = connect_client();
+  const ConnectionId accepted = introduce_connection(first);
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connect_client()),
+              IsError(StatusCode::kResourceExhausted, "limit of 1 connections"));
+  client_->close(first);
+  EXPECT_FALSE(wait_for_disconnect(node_handler_, accepted).ok());
+  introduce_connection(connect_client());
+}
+
+TEST_P(TcpLimitsTest, PeerThatDoesNotReadIsDisconnected) {
+  constexpr size_t kLimit = size_t{1} << 20U;
+  for (const TcpOptions& options :
+       {TcpOptions{.max_queued_bytes = kLimit}, {.max_total_queued_bytes = kLimit}}) {
+    node_handler_ = {};
+    start_node(options);
+    const ConnectionId bystander = introduce_connection(connect_client());
+    const FileDescriptor socket = open_authenticated_socket();
+    const ConnectionId accepted = get_last_accepted();
+    ASSERT_TRUE(run_until([&] {
+      send_text(*node_, accepted, std::string(kLimit / 8, 'x'));
+      return node_handler_.disconnects.contains(accepted);
+    }));
+    EXPECT_THAT(node_handler_.disconnects[accepted],
+                IsError(StatusCode::kResourceExhausted, "1048576 bytes"));
+    EXPECT_FALSE(node_handler_.disconnects.contains(bystander));
+  }
+}
+
+TEST_P(TcpLimitsTest, InputLimitDisconnectsTheLargestIncompleteFrame) {
+  start_node({.max_buffered_input_bytes = 1'000'000});
+  const FileDescriptor large_sender = open_authenticated_socket();
+  const FileDescriptor small_sender = open_authenticated_socket();
+  send_bytes(large_sender, wire::encode(FrameHeader{999'999}));
+  send_bytes(small_sender, wire::encode(FrameHeader{1000}));
+  EXPECT_THAT(receive_frame(large_sender).status(),
+              IsError(StatusCode::kResourceExhausted, "buffered input"));
+  send_bytes(small_sender, Buffer(1000));
+  EXPECT_TRUE(run_until([&] { return node_handler_.frames.back().text.size() == 1000; }));
+}
+
+TEST_P(TcpLimitsTest, AcceptPausesWithoutDescriptorsAndResumes) {
+  start_node();
+  introduce_connection(connect_client());
+  const FileDescriptor socket = port_.connect_socket();
+  send_bytes(socket, encode_frame(wire::encode(Hello{})));
+  const std::atomic<uint64_t>& pause_count = get_probe_counter("accept_paused");
+  const uint64_t initial_pause_count = pause_count;
+  const Duration start_time = loop_->get_time();
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = 0;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(run_until([&] { return pause_count >= initial_pause_count + 3; }));
+  raise_open_file_limit();
+  EXPECT_GE(loop_->get_time() - start_time, milliseconds(200));
+  EXPECT_TRUE(receive_frame(socket).ok());
+}
+
+TEST(SocketTest, AcceptedSocketInheritsTheOptions) {
+  const ReservedPort port;
+  const HostAndPort address = parse_address(port.get_address()).value();
+  const FileDescriptor listener =
+      open_listening_socket(resolve_host(address.host).value(), address.port, milliseconds(1234)).value();
+  const FileDescriptor client = port.connect_socket();
+  ASSERT_EQ(fcntl(listener.get(), F_SETFL, 0), 0);
+  const FileDescriptor accepted(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  for (const auto& [level, name, expected] : {std::array<int, 3>{IPPROTO_TCP, TCP_NODELAY, 1},
+                                              {IPPROTO_TCP, TCP_USER_TIMEOUT, 1234},
+                                              {IPPROTO_TCP, TCP_KEEPIDLE, 60},
+                                              {SOL_SOCKET, SO_KEEPALIVE, 1}}) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    ASSERT_EQ(getsockopt(accepted.get(), level, name, &value, &size), 0);
+    EXPECT_EQ(value, expected);
+  }
+}
+
+TEST(SocketTest, ParsesBracketedIpv6Address) {
+  const HostAndPort address = parse_address("[::1]:9000").value();
+  EXPECT_EQ(address.host, "::1");
+  EXPECT_EQ(address.port, 9000);
+  EXPECT_EQ(resolve_host(address.host).value().generic.sa_family, AF_INET6);
+}
+
+}  // namespace
+}  // namespace batchstore

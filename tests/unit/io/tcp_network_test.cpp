@@ -1,0 +1,145 @@
+#include <sys/resource.h>
+
+#include <random>
+
+#include "unit/io/network_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using absl::StatusCode;
+using testing::IsEmpty;
+
+using TcpNetworkTest = NetworkTest;
+INSTANTIATE_TEST_SUITE_P(IoThreads, TcpNetworkTest, testing::Values(0, 2));
+
+std::string generate_text(std::mt19937_64& random, size_t size) {
+  std::string text(size, 'x');
+  for (size_t i = 0; i < size; i += 1 + size / 1000) text[i] = static_cast<char>(random());
+  return text;
+}
+
+TEST_P(TcpNetworkTest, EchoesFramesOfAllSizesInOrder) {
+  start_node();
+  node_handler_.after_frame = [&](const auto& frame) { send_text(*node_, frame.connection, frame.text); };
+  std::mt19937_64 random(1);
+  std::map<ConnectionId, std::vector<std::string>> expected;
+  for (int i = 0; i < 4; ++i) expected[connect_client()];
+  size_t frame_count = 0;
+  for (auto& [connection, texts] : expected) {
+    if (frame_count == 0) texts.push_back(generate_text(random, kMaxFrameBytes));
+    for (int i = 0; i < 200; ++i)
+      texts.push_back(generate_text(random, 1 + random() % (1U << random() % 20)));
+    for (const std::string& text : texts) send_text(*client_, connection, text);
+    frame_count += texts.size();
+  }
+  ASSERT_TRUE(run_until([&] { return client_handler_.frames.size() == frame_count; }));
+  std::map<ConnectionId, std::vector<std::string>> actual;
+  for (ReceivedFrame& frame : client_handler_.frames)
+    actual[frame.connection].push_back(std::move(frame.text));
+  EXPECT_TRUE(actual == expected);
+  EXPECT_EQ(client_->get_queued_bytes(expected.begin()->first), 0);
+  EXPECT_TRUE(run_until([&] { return node_->get_queued_bytes(node_handler_.frames[0].connection) == 0; }));
+}
+
+TEST_P(TcpNetworkTest, ReportsTheProvenRole) {
+  start_node();
+  send_text(*node_, introduce_connection(connect_client()), "reply");
+  send_text(*node_, node_->connect(port_.get_address(), client_handler_), "from a node");
+  ASSERT_TRUE(run_until([&] { return node_handler_.frames.size() == 2 && !client_handler_.frames.empty(); }));
+  EXPECT_EQ(node_handler_.frames[0].peer_role, Role::kClient);
+  EXPECT_EQ(node_handler_.frames[1].peer_role, Role::kNode);
+  EXPECT_EQ(client_handler_.frames[0].peer_role, Role::kNode);
+}
+
+TEST_P(TcpNetworkTest, WrongSecretIsDeniedAndInvisibleToTheNode) {
+  start_node();
+  for (const auto& [role, secret] :
+       {std::pair(Role::kNode, client_secret_), std::pair(Role::kClient, generate_node_secret())}) {
+    client_ = create_tcp_network(*loop_, role, secret);
+    client_handler_.disconnects.clear();
+    const ConnectionId connection = connect_client();
+    send_text(*client_, connection, "request");
+    EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+                IsError(StatusCode::kPermissionDenied, port_.get_address() + ": authentication failed"));
+  }
+  run_for(std::chrono::milliseconds(20));
+  EXPECT_THAT(node_handler_.frames, IsEmpty());
+  EXPECT_THAT(node_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(TcpNetworkTest, CloseInsideTheHandlerSendsTheReplyAndDropsLaterFrames) {
+  start_node();
+  node_handler_.after_frame = [&](const auto& frame) {
+    send_text(*node_, frame.connection, "reply");
+    node_->close(frame.connection);
+    send_text(*node_, frame.connection, "discarded");
+  };
+  const ConnectionId connection = connect_client();
+  send_text(*client_, connection, "first");
+  send_text(*client_, connection, "second");
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection), IsError(StatusCode::kUnavailable, "closed"));
+  EXPECT_EQ(node_handler_.frames.size(), 1);
+  ASSERT_EQ(client_handler_.frames.size(), 1);
+  EXPECT_EQ(client_handler_.frames[0].text, "reply");
+  EXPECT_THAT(node_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(TcpNetworkTest, EachSideSeesTheOtherDisappear) {
+  start_node();
+  const ConnectionId first = connect_client();
+  const ConnectionId second = connect_client();
+  const ConnectionId accepted = introduce_connection(first);
+  introduce_connection(second);
+  client_->close(first);
+  EXPECT_TRUE(absl::IsUnavailable(wait_for_disconnect(node_handler_, accepted)));
+  node_.reset();
+  send_text(*client_, second, std::string(kMaxFrameBytes, 'x'));
+  EXPECT_TRUE(absl::IsUnavailable(wait_for_disconnect(client_handler_, second)));
+  EXPECT_FALSE(client_handler_.disconnects.contains(first));
+}
+
+TEST_P(TcpNetworkTest, ConnectFailuresAreReportedLaterUnlessClosed) {
+  const ConnectionId refused = connect_client();
+  const ConnectionId malformed = client_->connect("no-port", client_handler_);
+  const ConnectionId closed = client_->connect("127.0.0.1:65536", client_handler_);
+  client_->close(closed);
+  EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+  EXPECT_THAT(wait_for_disconnect(client_handler_, refused), IsError(StatusCode::kUnavailable, "refused"));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, malformed),
+              IsError(StatusCode::kInvalidArgument, "no-port"));
+  EXPECT_FALSE(client_handler_.disconnects.contains(closed));
+}
+
+TEST_P(TcpNetworkTest, ConnectsByHostName) {
+  start_node();
+  const std::string address = port_.get_address("localhost");
+  client_->close(client_->connect(address, client_handler_));
+  introduce_connection(client_->connect(address, client_handler_));
+  introduce_connection(client_->connect(address, client_handler_));
+  create_tcp_network(*loop_, Role::kClient, client_secret_)->connect(address, client_handler_);
+  run_for(std::chrono::milliseconds(20));
+  EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(TcpNetworkTest, ListenErrorsNameTheCause) {
+  start_node();
+  EXPECT_THAT(node_->listen(port_.get_address(), node_handler_),
+              IsError(StatusCode::kUnavailable, port_.get_address() + ": cannot listen: Address already"));
+  EXPECT_THAT(node_->listen(":80", node_handler_), IsError(StatusCode::kInvalidArgument, "host:port"));
+  EXPECT_THAT(client_->listen(port_.get_address(), client_handler_),
+              IsError(StatusCode::kFailedPrecondition, "node secret"));
+}
+
+TEST(OpenFileLimitTest, IsRaisedToTheHardLimit) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = 100;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_EQ(raise_open_file_limit(), limit.rlim_max);
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_EQ(limit.rlim_cur, limit.rlim_max);
+}
+
+}  // namespace
+}  // namespace batchstore
