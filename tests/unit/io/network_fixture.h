@@ -35,7 +35,7 @@ inline void send_text(Network& network, ConnectionId connection, const std::stri
   std::ranges::copy(std::as_bytes(std::span(text)), network.append_frame(connection, text.size()));
 }
 
-MATCHER_P2(IsError, code, text, "") {
+MATCHER_P2(is_error, code, text, "") {
   return arg.code() == code && arg.ToString().find(text) != std::string::npos;
 }
 

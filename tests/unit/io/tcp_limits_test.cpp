@@ -55,14 +55,14 @@ TEST_P(TcpLimitsTest, WrongVersionIsExplainedToThePeer) {
   start_node();
   const FileDescriptor socket = port_.connect_socket();
   send_bytes(socket, encode_frame(wire::encode(Hello{.version = 999})));
-  EXPECT_THAT(receive_frame(socket).status(), IsError(StatusCode::kFailedPrecondition, "wire version 999"));
+  EXPECT_THAT(receive_frame(socket).status(), is_error(StatusCode::kFailedPrecondition, "wire version 999"));
 }
 
 TEST_P(TcpLimitsTest, LargeFrameBeforeAuthenticationIsRefusedOnItsHeader) {
   start_node();
   const FileDescriptor socket = port_.connect_socket();
   send_bytes(socket, wire::encode(FrameHeader{257}));
-  EXPECT_THAT(receive_frame(socket).status(), IsError(StatusCode::kInvalidArgument, "1 to 256 bytes"));
+  EXPECT_THAT(receive_frame(socket).status(), is_error(StatusCode::kInvalidArgument, "1 to 256 bytes"));
 }
 
 TEST_P(TcpLimitsTest, EmptyOrOversizedFrameIsRefusedOnItsHeader) {
@@ -70,7 +70,7 @@ TEST_P(TcpLimitsTest, EmptyOrOversizedFrameIsRefusedOnItsHeader) {
   for (const FrameHeader size : {FrameHeader{0}, FrameHeader{kMaxFrameBytes + 1}}) {
     const FileDescriptor socket = open_authenticated_socket();
     send_bytes(socket, wire::encode(size));
-    const auto is_size_error = IsError(StatusCode::kInvalidArgument, "frame size " + std::to_string(size));
+    const auto is_size_error = is_error(StatusCode::kInvalidArgument, "frame size " + std::to_string(size));
     EXPECT_THAT(receive_frame(socket).status(), is_size_error);
     EXPECT_THAT(wait_for_disconnect(node_handler_, get_last_accepted()), is_size_error);
   }
@@ -82,17 +82,17 @@ TEST_P(TcpLimitsTest, SendingAnOversizedFrameDisconnects) {
   send_text(*node_, introduce_connection(connection), std::string(kMaxFrameBytes + 1, 'x'));
   EXPECT_TRUE(absl::IsInvalidArgument(wait_for_disconnect(node_handler_, get_last_accepted())));
   EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
-              IsError(StatusCode::kInvalidArgument, "closed by the peer: frame size"));
+              is_error(StatusCode::kInvalidArgument, "closed by the peer: frame size"));
 }
 
 TEST_P(TcpLimitsTest, HandshakeTimesOutOnBothSides) {
   start_node({.handshake_timeout = milliseconds(20)});
-  EXPECT_THAT(receive_frame(port_.connect_socket()).status(), IsError(StatusCode::kUnavailable, "20 ms"));
+  EXPECT_THAT(receive_frame(port_.connect_socket()).status(), is_error(StatusCode::kUnavailable, "20 ms"));
   const ReservedPort silent_port;
   silent_port.start_listening();
   EXPECT_THAT(
       wait_for_disconnect(client_handler_, node_->connect(silent_port.get_address(), client_handler_)),
-      IsError(StatusCode::kUnavailable, "no handshake within 20 ms"));
+      is_error(StatusCode::kUnavailable, "no handshake within 20 ms"));
 }
 
 TEST_P(TcpLimitsTest, ConnectionLimitRefusesUntilOneCloses) {
@@ -100,7 +100,7 @@ TEST_P(TcpLimitsTest, ConnectionLimitRefusesUntilOneCloses) {
   const ConnectionId first = connect_client();
   const ConnectionId accepted = introduce_connection(first);
   EXPECT_THAT(wait_for_disconnect(client_handler_, connect_client()),
-              IsError(StatusCode::kResourceExhausted, "limit of 1 connections"));
+              is_error(StatusCode::kResourceExhausted, "limit of 1 connections"));
   client_->close(first);
   EXPECT_FALSE(wait_for_disconnect(node_handler_, accepted).ok());
   introduce_connection(connect_client());
@@ -120,7 +120,7 @@ TEST_P(TcpLimitsTest, PeerThatDoesNotReadIsDisconnected) {
       return node_handler_.disconnects.contains(accepted);
     }));
     EXPECT_THAT(node_handler_.disconnects[accepted],
-                IsError(StatusCode::kResourceExhausted, "1048576 bytes"));
+                is_error(StatusCode::kResourceExhausted, "1048576 bytes"));
     EXPECT_FALSE(node_handler_.disconnects.contains(bystander));
   }
 }
@@ -132,7 +132,7 @@ TEST_P(TcpLimitsTest, InputLimitDisconnectsTheLargestIncompleteFrame) {
   send_bytes(large_sender, wire::encode(FrameHeader{999'999}));
   send_bytes(small_sender, wire::encode(FrameHeader{1000}));
   EXPECT_THAT(receive_frame(large_sender).status(),
-              IsError(StatusCode::kResourceExhausted, "buffered input"));
+              is_error(StatusCode::kResourceExhausted, "buffered input"));
   send_bytes(small_sender, Buffer(1000));
   EXPECT_TRUE(run_until([&] { return node_handler_.frames.back().text.size() == 1000; }));
 }

@@ -61,7 +61,7 @@ TEST_P(TcpNetworkTest, WrongSecretIsDeniedAndInvisibleToTheNode) {
     const ConnectionId connection = connect_client();
     send_text(*client_, connection, "request");
     EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
-                IsError(StatusCode::kPermissionDenied, port_.get_address() + ": authentication failed"));
+                is_error(StatusCode::kPermissionDenied, port_.get_address() + ": authentication failed"));
   }
   run_for(std::chrono::milliseconds(20));
   EXPECT_THAT(node_handler_.frames, IsEmpty());
@@ -78,7 +78,7 @@ TEST_P(TcpNetworkTest, CloseInsideTheHandlerSendsTheReplyAndDropsLaterFrames) {
   const ConnectionId connection = connect_client();
   send_text(*client_, connection, "first");
   send_text(*client_, connection, "second");
-  EXPECT_THAT(wait_for_disconnect(client_handler_, connection), IsError(StatusCode::kUnavailable, "closed"));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection), is_error(StatusCode::kUnavailable, "closed"));
   EXPECT_EQ(node_handler_.frames.size(), 1);
   ASSERT_EQ(client_handler_.frames.size(), 1);
   EXPECT_EQ(client_handler_.frames[0].text, "reply");
@@ -105,9 +105,9 @@ TEST_P(TcpNetworkTest, ConnectFailuresAreReportedLaterUnlessClosed) {
   const ConnectionId closed = client_->connect("127.0.0.1:65536", client_handler_);
   client_->close(closed);
   EXPECT_THAT(client_handler_.disconnects, IsEmpty());
-  EXPECT_THAT(wait_for_disconnect(client_handler_, refused), IsError(StatusCode::kUnavailable, "refused"));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, refused), is_error(StatusCode::kUnavailable, "refused"));
   EXPECT_THAT(wait_for_disconnect(client_handler_, malformed),
-              IsError(StatusCode::kInvalidArgument, "no-port"));
+              is_error(StatusCode::kInvalidArgument, "no-port"));
   EXPECT_FALSE(client_handler_.disconnects.contains(closed));
 }
 
@@ -125,10 +125,10 @@ TEST_P(TcpNetworkTest, ConnectsByHostName) {
 TEST_P(TcpNetworkTest, ListenErrorsNameTheCause) {
   start_node();
   EXPECT_THAT(node_->listen(port_.get_address(), node_handler_),
-              IsError(StatusCode::kUnavailable, port_.get_address() + ": cannot listen: Address already"));
-  EXPECT_THAT(node_->listen(":80", node_handler_), IsError(StatusCode::kInvalidArgument, "host:port"));
+              is_error(StatusCode::kUnavailable, port_.get_address() + ": cannot listen: Address already"));
+  EXPECT_THAT(node_->listen(":80", node_handler_), is_error(StatusCode::kInvalidArgument, "host:port"));
   EXPECT_THAT(client_->listen(port_.get_address(), client_handler_),
-              IsError(StatusCode::kFailedPrecondition, "node secret"));
+              is_error(StatusCode::kFailedPrecondition, "node secret"));
 }
 
 TEST(OpenFileLimitTest, IsRaisedToTheHardLimit) {
