@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(batchstore VERSION 0.1.0 LANGUAGES CXX)
 
 option(BATCHSTORE_BUILD_TESTS "Build the tests and benchmarks" OFF)
+option(BATCHSTORE_BUILD_FUZZERS "Link tests/fuzz to libFuzzer; needs the flags of the fuzz preset" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -13,7 +14,10 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 include(cmake/modules.cmake)
 
 add_child_directories(src)
-if(BATCHSTORE_BUILD_TESTS)
+if(BATCHSTORE_BUILD_FUZZERS)
+  enable_testing()
+  add_subdirectory(tests/fuzz)
+elseif(BATCHSTORE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
   include(GoogleTest)

@@ -1,0 +1,64 @@
+// Whatever decodes as a message must encode to the same frame again.
+#include <algorithm>
+
+#include "fuzz/fuzz_target.h"
+#include "protocol/leader_messages.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/read_messages.h"
+#include "protocol/replication_messages.h"
+#include "protocol/status_messages.h"
+#include "protocol/write_messages.h"
+
+namespace batchstore {
+namespace {
+
+template <typename Message>
+void check_round_trip(Bytes frame) {
+  Message message;
+  if (!decode_message(frame, message)) return;
+  BATCHSTORE_CHECK(std::ranges::equal(wire::encode(Message::kType, message), frame));
+}
+
+}  // namespace
+
+#define BATCHSTORE_MESSAGE_CASE(Message) \
+  case MessageType::k##Message:          \
+    return check_round_trip<Message>(input);
+
+void check_input(Bytes input) {
+  if (input.empty()) return;
+  switch (get_message_type(input)) {
+    BATCHSTORE_MESSAGE_CASE(PlanRequest)
+    BATCHSTORE_MESSAGE_CASE(PlanReply)
+    BATCHSTORE_MESSAGE_CASE(ReadRequest)
+    BATCHSTORE_MESSAGE_CASE(SymbolReply)
+    BATCHSTORE_MESSAGE_CASE(WriteRequest)
+    BATCHSTORE_MESSAGE_CASE(WriteReply)
+    BATCHSTORE_MESSAGE_CASE(ViewRequest)
+    BATCHSTORE_MESSAGE_CASE(ViewReply)
+    BATCHSTORE_MESSAGE_CASE(CatalogRequest)
+    BATCHSTORE_MESSAGE_CASE(CatalogReply)
+    BATCHSTORE_MESSAGE_CASE(ImportRequest)
+    BATCHSTORE_MESSAGE_CASE(ImportReply)
+    BATCHSTORE_MESSAGE_CASE(StatusRequest)
+    BATCHSTORE_MESSAGE_CASE(ServerStatus)
+    BATCHSTORE_MESSAGE_CASE(CoordinatorStatus)
+    BATCHSTORE_MESSAGE_CASE(ProtocolError)
+    BATCHSTORE_MESSAGE_CASE(Fence)
+    BATCHSTORE_MESSAGE_CASE(FenceReply)
+    BATCHSTORE_MESSAGE_CASE(Heartbeat)
+    BATCHSTORE_MESSAGE_CASE(HeartbeatReply)
+    BATCHSTORE_MESSAGE_CASE(LeaderProbe)
+    BATCHSTORE_MESSAGE_CASE(LeaderProbeReply)
+    BATCHSTORE_MESSAGE_CASE(Prepare)
+    BATCHSTORE_MESSAGE_CASE(PrepareReply)
+    BATCHSTORE_MESSAGE_CASE(CommitRequest)
+    BATCHSTORE_MESSAGE_CASE(CommitReply)
+    BATCHSTORE_MESSAGE_CASE(DigestRequest)
+    BATCHSTORE_MESSAGE_CASE(DigestReply)
+    BATCHSTORE_MESSAGE_CASE(DrainRequest)
+    BATCHSTORE_MESSAGE_CASE(DrainReply)
+  }
+}
+
+}  // namespace batchstore
