@@ -13,4 +13,6 @@ namespace batchstore {
 // It unwinds the stack to main, so destructors run.
 void exit_on_error(const absl::Status& status);
 
+void add_code_command(CLI::App& app);
+
 }  // namespace batchstore

@@ -18,6 +18,7 @@ int run_command(int argc, char** argv) {
   CLI::App app("A batch-coded storage cluster for embedding tables.", "batchstore");
   app.require_subcommand(1);
   app.set_version_flag("--version", BATCHSTORE_VERSION);
+  add_code_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

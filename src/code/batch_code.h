@@ -22,6 +22,11 @@ struct CodeShape {
   uint32_t distance = 0;
 };
 
+constexpr CodeShape multiply_shapes(const CodeShape& outer, const CodeShape& inner) {
+  return {outer.length * inner.length, outer.dimension * inner.dimension, outer.batch_size * inner.batch_size,
+          outer.distance * inner.distance};
+}
+
 // Construction is cheap: the list methods compute their result on each call. Every method is thread-safe.
 class BatchCode {
  public:
@@ -52,6 +57,14 @@ std::unique_ptr<BatchCode> make_simplex_code(uint32_t dimension);
 
 // The [length, length - 1] single-parity code.
 std::unique_ptr<BatchCode> make_parity_code(uint32_t length);
+
+// The lifted Reed-Solomon code on AG(3, 8), shortened to [480, 111].
+std::unique_ptr<BatchCode> make_lifted_code();
+
+// A small code given by its generator matrix, in which every k cyclically consecutive columns are
+// independent. Tests verify `shape` and that sets of at most `max_set_size` positions meet its batch size.
+std::unique_ptr<BatchCode> make_tabulated_code(CodeShape shape, size_t max_set_size,
+                                               std::span<const uint16_t> columns);
 
 // The tensor product. Position (row, column) has index row * inner's n + column, and slots likewise. The
 // product's n and k must be within kMaxPositions and kMaxSlots before any method but get_shape is called.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "code/column_basis.h"
+#include "code/linear_algebra.h"
 
 namespace batchstore {
 namespace {

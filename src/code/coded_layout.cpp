@@ -1,6 +1,6 @@
 #include "code/batch_solver.h"
-#include "code/column_basis.h"
 #include "code/layout_factories.h"
+#include "code/linear_algebra.h"
 #include "common/check.h"
 
 namespace batchstore {

@@ -1,62 +1,26 @@
 #include "code/layout.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include <charconv>
+#include <map>
+#include <mutex>
 
+#include "code/code_spec.h"
 #include "code/layout_factories.h"
 
 namespace batchstore {
 namespace {
-
-// Returns N if `name` is `family` followed by the decimal number N without leading zeros.
-std::optional<uint32_t> parse_size(std::string_view name, std::string_view family) {
-  if (!name.starts_with(family)) return std::nullopt;
-  uint32_t size = 0;
-  std::from_chars(name.data() + family.size(), name.data() + name.size(), size);
-  if (name.substr(family.size()) != std::to_string(size)) return std::nullopt;
-  return size;
-}
-
-std::unique_ptr<BatchCode> make_component(std::string_view name) {
-  if (const auto length = parse_size(name, "simplex"); length >= 3 && length <= 15) {
-    if (std::has_single_bit(*length + 1)) return make_simplex_code(std::bit_width(*length));
-  }
-  if (const auto length = parse_size(name, "parity"); length >= 3 && length <= kMaxSlots + 1) {
-    return make_parity_code(*length);
-  }
-  return nullptr;
-}
-
-absl::StatusOr<std::unique_ptr<BatchCode>> parse_code(std::string_view spec) {
-  std::unique_ptr<BatchCode> code;
-  for (const std::string& name : std::vector<std::string>(absl::StrSplit(std::string(spec), ','))) {
-    std::unique_ptr<BatchCode> component = make_component(name);
-    if (component == nullptr) {
-      return absl::InvalidArgumentError(fmt::format("code '{}' has an unknown component '{}'", spec, name));
-    }
-    code = code == nullptr ? std::move(component) : make_product_code(std::move(code), std::move(component));
-    if (code->get_shape().length > kMaxPositions || code->get_shape().dimension > kMaxSlots) {
-      return absl::InvalidArgumentError(
-          fmt::format("code '{}' exceeds the limits n <= {} and k <= {}", spec, kMaxPositions, kMaxSlots));
-    }
-  }
-  return code;
-}
 
 absl::Status make_too_few_servers_error(std::string_view spec, uint32_t required, uint32_t server_count) {
   return absl::InvalidArgumentError(fmt::format("code '{}' needs at least {} servers, but the cluster has {}",
                                                 spec, required, server_count));
 }
 
-}  // namespace
-
-absl::StatusOr<std::shared_ptr<const Layout>> make_layout(std::string_view spec, uint32_t server_count) {
-  if (const auto copy_count = parse_size(spec, "replica")) {
-    if (*copy_count < 1 || *copy_count > kMaxReplicaGroupSize / 2) {
+absl::StatusOr<std::shared_ptr<const Layout>> build_layout(std::string_view spec, uint32_t server_count) {
+  if (const auto copy_count = parse_sized_name(spec, "replica")) {
+    if (*copy_count < 1 || *copy_count > kMaxCopyCount) {
       return absl::InvalidArgumentError(
-          fmt::format("code '{}' must have 1 to {} copies", spec, kMaxReplicaGroupSize / 2));
+          fmt::format("code '{}' must have 1 to {} copies", spec, kMaxCopyCount));
     }
     if (server_count == 0) server_count = *copy_count;
     if (server_count < *copy_count) return make_too_few_servers_error(spec, *copy_count, server_count);
@@ -69,6 +33,25 @@ absl::StatusOr<std::shared_ptr<const Layout>> make_layout(std::string_view spec,
   if (server_count != 0 && server_count < length)
     return make_too_few_servers_error(spec, length, server_count);
   return make_coded_layout(spec, *std::move(code));
+}
+
+}  // namespace
+
+// A layout's tables take megabytes, so all of a process's clients share one while any of them is alive.
+absl::StatusOr<std::shared_ptr<const Layout>> make_layout(std::string_view spec, uint32_t server_count) {
+  using Key = std::pair<std::string, uint32_t>;
+  static std::mutex mutex;
+  static auto& live_layouts = *new std::map<Key, std::weak_ptr<const Layout>>;
+  const Key key(spec, server_count);
+  {
+    const std::lock_guard lock(mutex);
+    std::erase_if(live_layouts, [](const auto& entry) { return entry.second.expired(); });
+    if (auto layout = live_layouts[key].lock()) return layout;
+  }
+  auto layout = build_layout(spec, server_count);
+  const std::lock_guard lock(mutex);
+  if (layout.ok()) live_layouts[key] = *layout;
+  return layout;
 }
 
 absl::StatusOr<std::string> choose_default_spec(uint32_t server_count) {

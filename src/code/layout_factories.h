@@ -9,6 +9,7 @@
 namespace batchstore {
 
 inline constexpr uint32_t kMaxReplicaGroupSize = 256;
+inline constexpr uint32_t kMaxCopyCount = kMaxReplicaGroupSize / 2;  // The size of the smallest split group.
 
 // Returns the parameters that follow from `shape`: all but pattern_count and write_fan_out.
 inline LayoutParameters derive_parameters(std::string_view spec, const CodeShape& shape) {

@@ -6,11 +6,6 @@
 namespace batchstore {
 namespace {
 
-CodeShape multiply_shapes(const CodeShape& outer, const CodeShape& inner) {
-  return {outer.length * inner.length, outer.dimension * inner.dimension, outer.batch_size * inner.batch_size,
-          outer.distance * inner.distance};
-}
-
 class ProductCode final : public BatchCode {
  public:
   ProductCode(std::unique_ptr<BatchCode> outer, std::unique_ptr<BatchCode> inner)

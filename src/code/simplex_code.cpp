@@ -1,7 +1,10 @@
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "code/batch_code.h"
+#include "code/hall_solver.h"
+#include "code/set_packer.h"
 #include "common/check.h"
 
 namespace batchstore {
@@ -10,30 +13,39 @@ namespace {
 // A primitive polynomial over GF(2), indexed by degree.
 constexpr std::array<uint32_t, 8> kPrimitivePolynomials = {0, 0, 0x7, 0xb, 0x13, 0x25, 0x43, 0x83};
 
-// Gives each request a pair of free vectors {a, a ^ request}; the zero vector needs no server.
-bool search_pairs(std::span<const Position> requests, size_t index, uint32_t free, std::span<Owner> owners) {
-  if (index == requests.size()) return true;
-  for (uint32_t remaining = free; remaining != 0; remaining &= remaining - 1) {
-    const uint32_t low = std::countr_zero(remaining);
-    const uint32_t high = low ^ (requests[index] + 1U);
-    if ((remaining >> high & 1U) == 0) continue;
-    if (!search_pairs(requests, index + 1, (free ^ 1U << low ^ 1U << high) | 1U, owners)) continue;
-    if (low != 0) owners[low - 1] = index;
-    owners[high - 1] = index;
-    return true;
+// Up to this dimension, tests verify t = 2^(k - 1) exhaustively. Above it, that value is an open conjecture.
+constexpr uint32_t kMaxVerifiedDimension = 5;
+
+CodeShape get_simplex_shape(uint32_t dimension) {
+  const uint32_t distance = 1U << (dimension - 1);
+  return {2 * distance - 1, dimension,
+          dimension <= kMaxVerifiedDimension ? distance : get_hall_batch_size(dimension), distance};
+}
+
+// Pairs alone suffice only if some requests give up a free direct read, which makes the search deeper.
+std::vector<std::vector<SetPacker::Mask>> list_pairs_and_triples(uint32_t length) {
+  std::vector<std::vector<SetPacker::Mask>> sets(length);
+  for (uint32_t target = 1; target <= length; ++target) {
+    for (uint32_t low = 0; low <= length;
+         ++low) {  // The zero vector, which needs no server, gives the pairs.
+      for (uint32_t middle = low + 1; middle <= length; ++middle) {
+        const uint32_t high = target ^ low ^ middle;
+        if (high > middle) sets[target - 1].push_back((1U << low | 1U << middle | 1U << high) >> 1U);
+      }
+    }
   }
-  return false;
+  return sets;
 }
 
 class SimplexCode final : public BatchCode {
  public:
-  explicit SimplexCode(uint32_t dimension)
-      : BatchCode({(1U << dimension) - 1, dimension, 1U << (dimension - 1), 1U << (dimension - 1)}) {}
+  explicit SimplexCode(uint32_t dimension) : BatchCode(get_simplex_shape(dimension)) {
+    if (dimension <= kMaxVerifiedDimension) packer_.emplace(list_pairs_and_triples(get_shape().length));
+  }
 
   std::vector<SlotSet> list_columns() const override {
     std::vector<SlotSet> columns(get_shape().length);
-    for (size_t position = 0; position < columns.size(); ++position)
-      columns[position].words[0] = position + 1;
+    for (size_t index = 0; index < columns.size(); ++index) columns[index].words[0] = index + 1;
     return columns;
   }
 
@@ -62,9 +74,15 @@ class SimplexCode final : public BatchCode {
   }
 
   void assign_owners(std::span<const Position> requests, std::span<Owner> owners) const override {
-    std::ranges::fill(owners, kNoOwner);
-    BATCHSTORE_CHECK(search_pairs(requests, 0, (2U << get_shape().length) - 1, owners));
+    if (packer_) {
+      BATCHSTORE_CHECK(packer_->assign_owners(requests, owners));
+    } else {
+      assign_hall_owners(requests, owners);
+    }
   }
+
+ private:
+  std::optional<SetPacker> packer_;
 };
 
 }  // namespace
