@@ -43,7 +43,10 @@ class StoreObserver {
 };
 
 struct StoreOptions {
-  uint64_t checkpoint_log_bytes = uint64_t{16} << 20U;  // Log growth that triggers a checkpoint.
+  // Log growth that triggers a checkpoint. The store raises it to twice the size of the last checkpoint,
+  // and up to 16-fold while checkpoints would be less than 2 s apart.
+  uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
+  size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
 };
 
 // Single-threaded. Changes are visible at once. After a crash the store holds a prefix of the changes that
@@ -52,7 +55,8 @@ struct StoreOptions {
 class SymbolStore {
  public:
   // Creates the store if the directory is empty. Fails with DataLoss if the content is damaged beyond what
-  // kCorrupt can express, and with FailedPrecondition if the format version is unknown.
+  // kCorrupt can express, and with FailedPrecondition if the format version is unknown. Blocks. After a
+  // failure, discard the records that were replayed. The references must outlive the store.
   static absl::StatusOr<std::unique_ptr<SymbolStore>> open(FileSystem& files, Runtime& runtime,
                                                            StoreObserver& observer,
                                                            const StoreOptions& options);
@@ -75,20 +79,26 @@ class SymbolStore {
   virtual void read_symbol(TableId table, StripeId stripe,
                            absl::AnyInvocable<void(SymbolState, Bytes)> on_symbol) = 0;
 
-  // Replaces a symbol and appends `record`, atomically. `tag` is a 64-bit digest of the symbol.
+  // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the
+  // symbol. This needs the old tag: unless the symbol is absent, call it soon after reading the symbol or
+  // its bucket's tags, or it may block for one device read.
   virtual void write_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) = 0;
 
   // Stores consecutive symbols of one bucket without logging their content, and calls `on_written`, never
   // inline, when their memory is released. They are durable after `on_written` and a later sync_imports.
-  // After a crash before that, each is absent, present or corrupt.
+  // After a crash before that, each is absent, present or corrupt. The arguments are copied. A symbol that
+  // is not absent is replaced as by write_symbol.
   virtual void import_symbols(TableId table, StripeId first_stripe, std::span<const uint64_t> tags,
                               Bytes symbols, Callback on_written) = 0;
+  // Takes a checkpoint, which concurrent calls share, so call it once for many imports.
   virtual void sync_imports(TableId table, Callback on_durable) = 0;
 
-  // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0.
+  // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0, and so has
+  // one whose tag the store has found damaged.
   virtual uint64_t get_bucket_digest(TableId table, uint64_t bucket) const = 0;
   // Yields bucket_stripes tags as they are when `on_tags` runs, possibly inline, without reading symbols.
   // Yields an empty span if they are damaged; writing each symbol of the bucket restores them.
+  // They are stored apart from the symbols, so a symbol that differs from its tag is an older image.
   virtual void read_bucket_tags(TableId table, uint64_t bucket,
                                 absl::AnyInvocable<void(std::span<const uint64_t>)> on_tags) = 0;
 

@@ -40,6 +40,8 @@ class SimulatedDisk {
   DiskBehavior& get_behavior();
   // Delays all jobs of the open FileSystem until `duration` from now.
   void stall_jobs(Duration duration);
+  // Makes the open FileSystem fail after `operation_count` operations, as if its process crashed there.
+  void limit_operations(uint64_t operation_count);
 
   // Each of these four calls ends the open FileSystem, if any: its running jobs stop at a random operation,
   // none completes, and its later operations fail. The store may be destroyed before or after the call.

@@ -1,0 +1,29 @@
+// The names of a store's files. A store ignores all other files in its directory.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+namespace batchstore::storage {
+
+inline constexpr const char* kCheckpointName = "checkpoint";
+inline constexpr const char* kNextCheckpointName = "next-checkpoint";
+// While this file exists, the store is being created or erased, and counts as empty.
+inline constexpr const char* kIncompleteName = "incomplete";
+inline constexpr const char* kLogPrefix = "log-";
+inline constexpr const char* kSymbolsPrefix = "symbols-";
+
+inline std::string get_log_name(uint64_t generation) {
+  return fmt::format("{}{}", kLogPrefix, generation % 2);
+}
+
+inline std::string get_table_prefix(uint64_t instance) {
+  return fmt::format("{}{:016x}-", kSymbolsPrefix, instance);
+}
+
+inline std::string get_segment_name(uint64_t instance, uint64_t segment) {
+  return fmt::format("{}{}", get_table_prefix(instance), segment);
+}
+
+}  // namespace batchstore::storage

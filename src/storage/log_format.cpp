@@ -1,0 +1,147 @@
+#include "storage/log_format.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/check.h"
+#include "config/errors.h"
+
+namespace batchstore::storage {
+namespace {
+
+struct BatchHeader {
+  uint64_t header_checksum = 0;
+  uint64_t payload_checksum = 0;
+  uint64_t sequence = 0;
+  uint64_t payload_bytes = 0;
+  uint64_t min_file_bytes = 0;
+};
+
+uint64_t compute_header_checksum(BatchHeader header, uint64_t salt) {
+  header.header_checksum = salt;
+  return hash_bytes(std::as_bytes(std::span(&header, 1)));
+}
+
+// Reads a file in large pieces, so that a small batch does not cost a device read of its own.
+class ReadWindow {
+ public:
+  ReadWindow(FileReader read_file, uint64_t file_bytes) : read_file_(read_file), file_bytes_(file_bytes) {}
+
+  // The range must be inside the file. The result is valid until the next call.
+  absl::StatusOr<Bytes> read_range(uint64_t offset, uint64_t size) {
+    if (offset < start_ || offset + size > start_ + bytes_.size()) {
+      start_ = offset;
+      bytes_.resize(std::min(std::max<uint64_t>(size, kFullBatchBytes), file_bytes_ - offset));
+      BATCHSTORE_RETURN_IF_ERROR(read_file_(start_, bytes_));
+    }
+    return Bytes(bytes_).subspan(offset - start_, size);
+  }
+
+ private:
+  FileReader read_file_;
+  uint64_t file_bytes_;
+  uint64_t start_ = 0;
+  Buffer bytes_;
+};
+
+template <size_t kType = 0>
+bool consume_entry(uint8_t type, Bytes& input, LogEntry& entry) {
+  if constexpr (kType == std::variant_size_v<LogEntry>) {
+    return false;
+  } else {
+    return type == kType ? wire::consume_value(input, entry.emplace<kType>())
+                         : consume_entry<kType + 1>(type, input, entry);
+  }
+}
+
+}  // namespace
+
+size_t get_batch_bytes(size_t payload_bytes) {
+  return round_up_to_block(sizeof(BatchHeader) + payload_bytes);
+}
+
+void Batch::append_entry(const LogEntry& entry) {
+  const auto type = static_cast<uint8_t>(entry.index());
+  const size_t offset = std::max(bytes_.size(), sizeof(BatchHeader));
+  std::visit(
+      [&](const auto& fields) {
+        const size_t size = offset + wire::get_encoded_size(type, fields);
+        if (size > bytes_.capacity()) bytes_.reserve(round_up_to_block(size + offset / 2));
+        bytes_.resize(size);
+        wire::encode_into(&bytes_[offset], type, fields);
+      },
+      entry);
+}
+
+size_t Batch::get_payload_bytes() const { return bytes_.empty() ? 0 : bytes_.size() - sizeof(BatchHeader); }
+
+Buffer Batch::encode(BatchCursor cursor, uint64_t min_file_bytes) && {
+  BatchHeader header{
+      .sequence = cursor.sequence, .payload_bytes = get_payload_bytes(), .min_file_bytes = min_file_bytes};
+  bytes_.resize(get_encoded_bytes());
+  header.payload_checksum = hash_bytes(Bytes(bytes_).subspan(sizeof header, header.payload_bytes));
+  header.header_checksum = compute_header_checksum(header, cursor.salt);
+  wire::encode_into(bytes_.data(), header);
+  return std::move(bytes_);
+}
+
+absl::Status parse_batches(FileReader read_file, uint64_t file_bytes, uint64_t offset, BatchCursor& cursor,
+                           BatchVisitor visit_batch) {
+  ReadWindow window(read_file, file_bytes);
+  bool is_past_end = false;  // From the first gap on, headers are only searched for proof of damage.
+  while (offset + kBlockBytes <= file_bytes) {
+    const absl::StatusOr<Bytes> block = window.read_range(offset, sizeof(BatchHeader));
+    BATCHSTORE_RETURN_IF_ERROR(block.status());
+    BatchHeader header;
+    BATCHSTORE_CHECK(wire::decode(*block, header));
+    const bool is_valid = header.header_checksum == compute_header_checksum(header, cursor.salt);
+    // A batch is written only after its predecessor is durable, so a successor rules out a torn write.
+    if (is_valid && header.sequence > cursor.sequence) {
+      return absl::DataLossError(fmt::format("batch {} is damaged, and batch {} follows at offset {}",
+                                             cursor.sequence, header.sequence, offset));
+    }
+    if (!is_past_end && is_valid && header.sequence == cursor.sequence) {
+      if (header.min_file_bytes > file_bytes || header.payload_bytes > file_bytes - offset - sizeof header) {
+        return absl::DataLossError(fmt::format("the file was truncated to {} bytes", file_bytes));
+      }
+      const absl::StatusOr<Bytes> payload = window.read_range(offset + sizeof header, header.payload_bytes);
+      BATCHSTORE_RETURN_IF_ERROR(payload.status());
+      if (hash_bytes(*payload) == header.payload_checksum) {
+        BATCHSTORE_RETURN_IF_ERROR(visit_batch(offset, *payload));
+        ++cursor.sequence;
+        offset += get_batch_bytes(header.payload_bytes);
+        continue;
+      }
+      BATCHSTORE_PROBE("storage.torn_log_batch");
+    }
+    is_past_end = true;
+    offset += kBlockBytes;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status parse_entries(Bytes payload, absl::FunctionRef<absl::Status(const LogEntry&)> visit_entry) {
+  LogEntry entry;
+  uint8_t type = 0;
+  while (wire::consume_value(payload, type)) {
+    if (!consume_entry(type, payload, entry)) {
+      return absl::DataLossError(fmt::format("an entry of type {} is malformed", type));
+    }
+    BATCHSTORE_RETURN_IF_ERROR(visit_entry(entry));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status parse_log(Bytes content, BatchCursor cursor,
+                       absl::FunctionRef<absl::Status(const LogEntry&)> visit_entry) {
+  const auto read_content = [&](uint64_t offset, MutableBytes output) {
+    std::ranges::copy(content.subspan(offset, output.size()), output.begin());
+    return absl::OkStatus();
+  };
+  return parse_batches(read_content, content.size(), 0, cursor,
+                       [&](uint64_t, Bytes payload) { return parse_entries(payload, visit_entry); });
+}
+
+}  // namespace batchstore::storage

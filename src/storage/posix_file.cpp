@@ -1,0 +1,103 @@
+#include "storage/posix_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "config/errors.h"
+#include "io/file_descriptor.h"
+
+namespace batchstore::storage {
+namespace {
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+
+  absl::Status read(uint64_t offset, MutableBytes output) override {
+    while (!output.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pread(descriptor_.get(), output.data(), output.size(), static_cast<off_t>(offset)));
+      if (count < 0) return make_errno_status("read", path_);
+      if (count == 0) break;
+      output = output.subspan(count);
+      offset += count;
+    }
+    std::ranges::fill(output, std::byte{0});
+    return absl::OkStatus();
+  }
+
+  // On a miss the kernel starts the device read, so the queue depth does not depend on the reading threads.
+  bool try_read(uint64_t offset, MutableBytes output) override {
+    if (supports_nowait_.load(std::memory_order_relaxed)) {
+      const iovec vector{output.data(), output.size()};
+      const ssize_t count = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+      if (count >= 0 || errno != EOPNOTSUPP) return count == std::ssize(output);
+      supports_nowait_.store(false, std::memory_order_relaxed);
+    }
+    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), std::ssize(output), POSIX_FADV_WILLNEED);
+    return false;
+  }
+
+  absl::StatusOr<uint64_t> get_size() override {
+    struct stat attributes {};
+    if (::fstat(descriptor_.get(), &attributes) != 0) return make_errno_status("stat", path_);
+    return attributes.st_size;
+  }
+
+  absl::Status write(uint64_t offset, Bytes data) override {
+    while (!data.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pwrite(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset)));
+      if (count < 0) return make_errno_status("write", path_);
+      data = data.subspan(count);
+      offset += count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status write_durably(uint64_t offset, Bytes data) override {
+    BATCHSTORE_RETURN_IF_ERROR(write(offset, data));
+    return sync();
+  }
+
+  absl::Status truncate(uint64_t size) override {
+    return ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0
+               ? absl::OkStatus()
+               : make_errno_status("truncate", path_);
+  }
+
+  // A failed writeback is reported by the next sync.
+  void start_writeback() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+
+  absl::Status sync() override {
+    return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", path_);
+  }
+
+ private:
+  const FileDescriptor descriptor_;
+  const std::filesystem::path path_;
+  std::atomic<bool> supports_nowait_ = true;
+};
+
+}  // namespace
+
+absl::Status make_errno_status(const char* operation, const std::filesystem::path& path) {
+  const int error_number = errno;
+  return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.string()));
+}
+
+absl::StatusOr<std::shared_ptr<File>> open_posix_file(const std::filesystem::path& path, OpenMode mode) {
+  const int descriptor =
+      ::open(path.c_str(), O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreate ? O_CREAT : 0), 0600);
+  if (descriptor < 0) return make_errno_status("open", path);
+  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // Disables readahead.
+  return std::make_shared<PosixFile>(descriptor, path);
+}
+
+}  // namespace batchstore::storage

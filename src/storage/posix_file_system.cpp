@@ -1,0 +1,115 @@
+#include "storage/posix_file_system.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "config/errors.h"
+#include "io/file_descriptor.h"
+#include "storage/job_pool.h"
+#include "storage/posix_file.h"
+
+namespace batchstore {
+namespace {
+
+using storage::make_errno_status;
+
+// Indexed by JobQueue. Reading threads only wait for device reads that File::try_read has started.
+constexpr std::array<size_t, 3> kMaxThreadCounts = {1, 1, 4};
+
+absl::Status convert_error(const std::error_code& error, const char* operation,
+                           const std::filesystem::path& path) {
+  errno = error.value();
+  return error ? make_errno_status(operation, path) : absl::OkStatus();
+}
+
+absl::Status sync_directory_at(const std::filesystem::path& directory) {
+  const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_errno_status("open", directory);
+  return ::fsync(descriptor.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", directory);
+}
+
+// `directory` is absolute.
+absl::Status create_directories_durably(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::exists(directory, error)) return absl::OkStatus();
+  BATCHSTORE_RETURN_IF_ERROR(create_directories_durably(directory.parent_path()));
+  std::filesystem::create_directory(directory, error);
+  BATCHSTORE_RETURN_IF_ERROR(convert_error(error, "create", directory));
+  return sync_directory_at(directory.parent_path());
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(std::filesystem::path directory, int descriptor, EventLoop& loop)
+      : directory_(std::move(directory)), descriptor_(descriptor), loop_(loop) {}
+
+  absl::StatusOr<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+    return storage::open_posix_file(directory_ / name, mode);
+  }
+
+  absl::StatusOr<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    BATCHSTORE_RETURN_IF_ERROR(convert_error(error, "list", directory_));
+    std::ranges::sort(names);
+    return names;
+  }
+
+  absl::Status rename_file(const std::string& old_name, const std::string& new_name) override {
+    if (::renameat(descriptor_.get(), old_name.c_str(), descriptor_.get(), new_name.c_str()) == 0)
+      return absl::OkStatus();
+    return make_errno_status("rename a file in", directory_);
+  }
+
+  absl::Status remove_file(const std::string& name) override {
+    const std::filesystem::path path = directory_ / name;
+    return ::unlink(path.c_str()) == 0 ? absl::OkStatus() : make_errno_status("remove", path);
+  }
+
+  absl::Status sync_directory() override { return sync_directory_at(directory_); }
+
+  void submit_job(JobQueue queue, Job job, JobCallback on_done) override {
+    const auto index = static_cast<size_t>(queue);
+    if (!pools_[index]) pools_[index].emplace(loop_, kMaxThreadCounts[index]);
+    pools_[index]->submit_job(std::move(job), std::move(on_done));
+  }
+
+  void cancel_jobs() override {
+    for (auto& pool : pools_) pool.reset();
+  }
+
+ private:
+  const std::filesystem::path directory_;
+  const FileDescriptor descriptor_;  // Holds the lock.
+  EventLoop& loop_;
+  std::array<std::optional<storage::JobPool>, kMaxThreadCounts.size()> pools_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
+                                                                   EventLoop& loop) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(directory, error);
+  BATCHSTORE_RETURN_IF_ERROR(convert_error(error, "resolve the data directory", directory));
+  BATCHSTORE_RETURN_IF_ERROR(create_directories_durably(path));
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_errno_status("open the data directory", path);
+  auto files = std::make_unique<PosixFileSystem>(path, descriptor, loop);
+  if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return files;
+  if (errno != EWOULDBLOCK) return make_errno_status("lock", path);
+  return absl::FailedPreconditionError(
+      fmt::format("the data directory {} is in use by another process", path.string()));
+}
+
+}  // namespace batchstore

@@ -1,0 +1,99 @@
+#include "storage/symbol_files.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "config/errors.h"
+#include "storage/file_names.h"
+
+namespace batchstore::storage {
+namespace {
+
+// Keeps the device busy during an import, and the final sync short.
+constexpr uint64_t kWritebackBytes = uint64_t{8} << 20U;
+
+}  // namespace
+
+bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
+  const std::shared_ptr<File> file = find_open_file(location.segment);
+  return file != nullptr && file->try_read(location.offset, output);
+}
+
+absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output) {
+  const absl::StatusOr<std::shared_ptr<File>> file = open_file(location.segment, OpenMode::kExisting);
+  if (file.ok()) return (*file)->read(location.offset, output);
+  std::ranges::fill(output, std::byte{0});
+  return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
+}
+
+absl::Status SymbolFiles::write_runs(const SlotRuns& runs) {
+  for (const auto& run : runs) BATCHSTORE_RETURN_IF_ERROR(write_run(*run));
+  return absl::OkStatus();
+}
+
+absl::Status SymbolFiles::write_run(const SlotRun& run) {
+  const FileLocation tags = locate_tag(run.table, run.first_stripe);
+  const absl::StatusOr<std::shared_ptr<File>> file = open_file(tags.segment, OpenMode::kCreate);
+  BATCHSTORE_RETURN_IF_ERROR(file.status());
+  unsynced_segments_.insert(tags.segment);
+  BATCHSTORE_RETURN_IF_ERROR((*file)->write(tags.offset, std::as_bytes(std::span(run.tags))));
+  BATCHSTORE_RETURN_IF_ERROR((*file)->write(locate_slot(run.table, run.first_stripe).offset, run.slots));
+  bytes_since_writeback_ += run.slots.size();
+  if (bytes_since_writeback_ >= kWritebackBytes) {
+    bytes_since_writeback_ = 0;
+    (*file)->start_writeback();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SymbolFiles::sync_files() {
+  for (const InstanceKey& segment : std::exchange(unsynced_segments_, {})) {
+    const absl::StatusOr<std::shared_ptr<File>> file = open_file(segment, OpenMode::kExisting);
+    if (absl::IsNotFound(file.status())) continue;  // Its table was dropped, or its symbols are corrupt.
+    BATCHSTORE_RETURN_IF_ERROR(file.ok() ? (*file)->sync() : file.status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SymbolFiles::remove_files(const std::string& name_prefix) {
+  const absl::StatusOr<std::vector<std::string>> names = files_.list_files();
+  BATCHSTORE_RETURN_IF_ERROR(names.status());
+  for (const std::string& name : *names) {
+    if (!name.starts_with(name_prefix)) continue;
+    const absl::StatusOr<std::shared_ptr<File>> file = files_.open_file(name, OpenMode::kExisting);
+    BATCHSTORE_RETURN_IF_ERROR(file.status());
+    // Otherwise the last close would free the blocks, at any time and on any thread.
+    BATCHSTORE_RETURN_IF_ERROR((*file)->truncate(0));
+    BATCHSTORE_RETURN_IF_ERROR(files_.remove_file(name));
+  }
+  const std::scoped_lock lock(mutex_);
+  absl::erase_if(open_files_, [&](const auto& entry) {
+    return get_segment_name(entry.first.first, entry.first.second).starts_with(name_prefix);
+  });
+  return absl::OkStatus();
+}
+
+std::shared_ptr<File> SymbolFiles::find_open_file(const InstanceKey& segment) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = open_files_.find(segment);
+  return found == open_files_.end() ? nullptr : found->second;
+}
+
+absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_file(const InstanceKey& segment, OpenMode mode) {
+  if (std::shared_ptr<File> file = find_open_file(segment)) return file;
+  const absl::StatusOr<std::shared_ptr<File>> file =
+      files_.open_file(get_segment_name(segment.first, segment.second), mode);
+  BATCHSTORE_RETURN_IF_ERROR(file.status());
+  std::shared_ptr<File> evicted_file;  // Closed after the mutex is released.
+  const std::scoped_lock lock(mutex_);
+  if (open_files_.size() >= max_open_files_) {  // Evicts round-robin.
+    auto victim = open_files_.upper_bound(last_evicted_);
+    if (victim == open_files_.end()) victim = open_files_.begin();
+    last_evicted_ = victim->first;
+    evicted_file = std::move(victim->second);
+    open_files_.erase(victim);
+  }
+  return open_files_.try_emplace(segment, *file).first->second;
+}
+
+}  // namespace batchstore::storage

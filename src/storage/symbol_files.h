@@ -1,0 +1,46 @@
+// Reads and writes the symbol files through a bounded cache of open files.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <mutex>
+
+#include "storage/file_system.h"
+#include "storage/slot_format.h"
+
+namespace batchstore::storage {
+
+class SymbolFiles {
+ public:
+  SymbolFiles(FileSystem& files, size_t max_open_files) : files_(files), max_open_files_(max_open_files) {}
+
+  // Thread-safe. Returns false unless the file is open and the range is in the page cache.
+  bool try_read(const FileLocation& location, MutableBytes output);
+  // Thread-safe and blocking. A missing file reads as zeros.
+  absl::Status read(const FileLocation& location, MutableBytes output);
+
+  // These block, and only one of them may run at a time.
+  absl::Status write_runs(const SlotRuns& runs);
+  // Makes the content of all files durable.
+  absl::Status sync_files();
+  // Removes the files whose names start with `name_prefix`.
+  absl::Status remove_files(const std::string& name_prefix);
+
+ private:
+  std::shared_ptr<File> find_open_file(const InstanceKey& segment);
+  absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
+  absl::Status write_run(const SlotRun& run);
+
+  FileSystem& files_;
+  const size_t max_open_files_;
+
+  std::mutex mutex_;
+  absl::btree_map<InstanceKey, std::shared_ptr<File>> open_files_;  // Guarded by mutex_.
+  InstanceKey last_evicted_;                                        // Guarded by mutex_.
+
+  absl::btree_set<InstanceKey> unsynced_segments_;
+  uint64_t bytes_since_writeback_ = 0;
+};
+
+}  // namespace batchstore::storage

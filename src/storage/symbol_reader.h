@@ -1,0 +1,54 @@
+// Reads and verifies symbols and tags from the write buffer, the page cache or the device.
+#pragma once
+
+#include "storage/symbol_index.h"
+#include "storage/write_buffer.h"
+
+namespace batchstore::storage {
+
+using SymbolCallback = absl::AnyInvocable<void(SymbolState, Bytes)>;
+using TagsCallback = absl::AnyInvocable<void(std::span<const uint64_t>)>;
+
+class SymbolReader {
+ public:
+  SymbolReader(FileSystem& files, SymbolFiles& symbol_files, StoreIndex& index, WriteAheadLog& log,
+               WriteBuffer& buffer)
+      : files_(files), symbol_files_(symbol_files), index_(index), log_(log), buffer_(buffer) {}
+
+  // These implement the SymbolStore methods of the same names.
+  void read_symbol(TableId table_id, StripeId stripe, SymbolCallback on_symbol);
+  void read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallback on_tags);
+
+  // Returns the tag of a symbol that the caller then replaces, or 0 if it has none. Blocks if the symbol
+  // is not the one read last and its tag is not cached.
+  uint64_t take_old_tag(TableIndex& table, StripeId stripe);
+
+ private:
+  struct VerifiedSlot {
+    InstanceKey stripe;
+    uint64_t tag = 0;
+  };
+
+  // Yields the bytes, which are zeros after a read error, or nullopt if the caller must start over.
+  void read_from_device(const TableIndex& table, uint64_t bucket, const FileLocation& location, size_t size,
+                        absl::AnyInvocable<void(std::optional<Bytes>)> on_read);
+  void deliver_slot(const TableIndex& table, StripeId stripe, Bytes slot, SymbolCallback& on_symbol);
+
+  // Returns false if loading tags_ needs a device read.
+  bool try_load_tags(TableIndex& table, uint64_t bucket);
+  void deliver_tags(const TableIndex& table, uint64_t bucket, TagsCallback& on_tags) const;
+  // Completes tags_, which holds a bucket's tags from the file, and declares them lost if they are damaged.
+  void verify_loaded_tags(TableIndex& table, uint64_t bucket);
+
+  FileSystem& files_;
+  SymbolFiles& symbol_files_;
+  StoreIndex& index_;
+  WriteAheadLog& log_;
+  WriteBuffer& buffer_;
+
+  Buffer slot_;
+  std::vector<uint64_t> tags_;
+  std::optional<VerifiedSlot> last_slot_;  // Supplies the old tag of a read-modify-write.
+};
+
+}  // namespace batchstore::storage

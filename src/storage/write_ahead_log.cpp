@@ -1,0 +1,151 @@
+#include "storage/write_ahead_log.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "config/errors.h"
+
+namespace batchstore::storage {
+namespace {
+
+constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10U;
+constexpr uint64_t kMaxGrowthBytes = uint64_t{512} << 10U;
+
+// Writes zeros, because the first write to an fallocated block still changes the file's metadata.
+absl::Status grow_file(LogFile& log, uint64_t required_bytes) {
+  const uint64_t size =
+      round_up_to_block(required_bytes + std::clamp(required_bytes / 2, kMinGrowthBytes, kMaxGrowthBytes));
+  BATCHSTORE_RETURN_IF_ERROR(log.file->write_durably(log.durable_bytes, Buffer(size - log.durable_bytes)));
+  log.durable_bytes = size;
+  return absl::OkStatus();
+}
+
+// Frees the space that a burst left behind. `expected_bytes` is the size of the previous generation.
+absl::Status shrink_file(LogFile& log, uint64_t expected_bytes) {
+  const uint64_t size = expected_bytes + kMaxGrowthBytes;
+  if (log.durable_bytes <= 4 * size) return absl::OkStatus();
+  log.durable_bytes = size;
+  return log.file->truncate(size);
+}
+
+}  // namespace
+
+WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, LogFiles log_files, uint64_t salt,
+                             FailureHandler on_failure)
+    : files_(files),
+      runtime_(runtime),
+      on_failure_(std::move(on_failure)),
+      open_position_{.cursor = {.salt = salt}},
+      commit_timer_(runtime.create_timer([this] {
+        write_next_batch();
+        run_durable_callbacks();
+      })),
+      idle_timer_(runtime.create_timer([this] { write_if_idle(); })),
+      log_files_(std::move(log_files)) {}
+
+void WriteAheadLog::append_entry(const LogEntry& entry) {
+  if (is_stopped_) return;
+  open_batch_.append_entry(entry);
+  schedule_idle_write();
+  if (!open_batch_.is_full()) return;
+  close_batch();
+  write_next_batch();
+}
+
+void WriteAheadLog::sync(Callback on_durable) {
+  if (is_stopped_) return;
+  const uint64_t open_batch_count = open_batch_.get_payload_bytes() == 0 ? 0 : 1;
+  waiters_.push_back({open_position_.cursor.sequence + open_batch_count, std::move(on_durable)});
+  // The timer fires at the end of the turn, so that all syncs of one turn share a batch.
+  if (!is_writing_ && !commit_timer_->is_set()) commit_timer_->set_deadline(Duration::zero());
+}
+
+LogPosition WriteAheadLog::start_generation() {
+  if (open_batch_.get_payload_bytes() != 0) close_batch();
+  ++open_position_.generation;
+  generation_bytes_ = 0;
+  write_next_batch();
+  return open_position_;
+}
+
+void WriteAheadLog::stop() {
+  is_stopped_ = true;
+  open_batch_ = {};
+  closed_batches_.clear();
+  waiters_.clear();
+  idle_timer_->cancel();
+}
+
+void WriteAheadLog::close_batch() {
+  last_batch_has_entries_ = open_batch_.get_payload_bytes() != 0;
+  generation_bytes_ += open_batch_.get_encoded_bytes();
+  closed_bytes_ += open_batch_.get_encoded_bytes();
+  closed_batches_.push_back({std::exchange(open_batch_, {}), open_position_});
+  ++open_position_.cursor.sequence;
+}
+
+void WriteAheadLog::write_next_batch() {
+  if (is_writing_) return;
+  if (closed_batches_.empty()) {
+    if (waiters_.empty() || waiters_.back().end_sequence <= durable_sequence_) return;
+    close_batch();
+  }
+  is_writing_ = true;
+  const size_t encoded_bytes = closed_batches_.front().batch.get_encoded_bytes();
+  files_.submit_job(
+      JobQueue::kLog,
+      [this, closed = std::move(closed_batches_.front())]() mutable {
+        return write_batch(std::move(closed));
+      },
+      [this, encoded_bytes](const absl::Status& status) { finish_batch(status, encoded_bytes); });
+  closed_batches_.pop_front();
+}
+
+void WriteAheadLog::finish_batch(const absl::Status& status, size_t encoded_bytes) {
+  if (!status.ok()) return on_failure_(status);
+  is_writing_ = false;
+  closed_bytes_ -= encoded_bytes;
+  ++durable_sequence_;
+  write_next_batch();
+  run_durable_callbacks();
+}
+
+void WriteAheadLog::run_durable_callbacks() {
+  const std::weak_ptr<bool> lifetime = lifetime_;
+  // Waiters that the callbacks add are left for the next turn.
+  for (size_t count = waiters_.size(); count > 0; --count) {
+    if (waiters_.empty() || waiters_.front().end_sequence > durable_sequence_) return;
+    Callback on_durable = std::move(waiters_.front().on_durable);
+    waiters_.pop_front();
+    on_durable();
+    if (lifetime.expired()) return;
+  }
+}
+
+void WriteAheadLog::schedule_idle_write() {
+  if (idle_timer_->is_set()) return;
+  idle_sequence_ = open_position_.cursor.sequence;
+  idle_timer_->set_deadline(runtime_.get_time() + kIdleWriteDelay);
+}
+
+// An idle log ends with an empty batch, so that damage to its last entries cannot pass for a torn write.
+void WriteAheadLog::write_if_idle() {
+  if (open_position_.cursor.sequence == idle_sequence_) {
+    close_batch();
+    write_next_batch();
+  }
+  if (last_batch_has_entries_ || open_batch_.get_payload_bytes() != 0) schedule_idle_write();
+}
+
+absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
+  LogFile& log = log_files_[closed.position.generation % 2];
+  if (std::exchange(write_generation_, closed.position.generation) != closed.position.generation) {
+    BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, 0)));
+  }
+  const uint64_t end_offset = write_offset_ + closed.batch.get_encoded_bytes();
+  if (end_offset > log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(grow_file(log, end_offset));
+  const Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
+  return log.file->write_durably(std::exchange(write_offset_, end_offset), encoded);
+}
+
+}  // namespace batchstore::storage

@@ -1,0 +1,78 @@
+// Holds the slots that are newer than their files, and writes them in the background.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "storage/symbol_files.h"
+#include "storage/write_ahead_log.h"
+
+namespace batchstore::storage {
+
+class WriteBuffer {
+ public:
+  // Logged slots are flushed once they take `flush_bytes`, or after kIdleWriteDelay.
+  WriteBuffer(FileSystem& files, Runtime& runtime, SymbolFiles& symbol_files, WriteAheadLog& log,
+              uint64_t flush_bytes, FailureHandler on_failure);
+
+  // Adds one slot, which is written in place only after all log entries so far are durable.
+  void add_logged_slot(std::shared_ptr<const SlotRun> run);
+  // Adds the slots of absent symbols, which need no log entry because no image can be torn.
+  void add_imported_slots(const CreateTableEntry& table, StripeId first_stripe,
+                          std::span<const uint64_t> tags, Bytes symbols);
+  // Calls `on_written`, never inline, once all imported slots so far are in their files.
+  void wait_for_imports(Callback on_written);
+  // Runs `job` once all log entries so far are durable and all slots so far are in their files. Then calls
+  // `on_success`, unless the store has failed.
+  void run_after_flush(Job job, Callback on_success);
+  // Writes nothing more. The buffered slots stay readable.
+  void stop() { is_stopped_ = true; }
+
+  // Returns the run with the newest slot of a stripe, or nullptr if that slot is in its file.
+  const SlotRun* find_run(uint64_t instance, StripeId stripe) const;
+  // Replaces those of a bucket's `tags` that are newer than the file's.
+  void overlay_tags(uint64_t instance, StripeId first_stripe, std::span<uint64_t> tags) const;
+  uint64_t get_buffered_bytes() const { return buffered_bytes_; }
+
+  // These bracket a background read from `bucket`. end_read takes the result of begin_read, and returns
+  // false if slots of the bucket left the buffer meanwhile, so that the bytes read may be stale or torn.
+  uint64_t begin_read(const InstanceKey& bucket);
+  bool end_read(const InstanceKey& bucket, uint64_t begin_version);
+
+ private:
+  using RunMap = absl::btree_map<InstanceKey, std::shared_ptr<const SlotRun>>;
+  struct BucketReaders {
+    uint64_t reader_count = 0;
+    uint64_t version = 0;
+  };
+
+  void flush_logged_slots();
+  void submit_imports();
+  void submit_job(Job job, Callback on_success);
+  void submit_runs(SlotRuns runs, RunMap& owner, Callback on_written);
+  void release_run(const SlotRun& run, RunMap& owner);
+
+  FileSystem& files_;
+  Runtime& runtime_;
+  SymbolFiles& symbol_files_;
+  WriteAheadLog& log_;
+  const uint64_t flush_bytes_;
+  FailureHandler on_failure_;
+
+  RunMap logged_runs_;     // The newest slot of each stripe. Takes precedence over imported_runs_.
+  RunMap unflushed_runs_;  // The subset of logged_runs_ that no flush has taken yet.
+  RunMap imported_runs_;
+  std::vector<std::shared_ptr<SlotRun>> unsubmitted_imports_;
+  std::vector<Callback> import_waiters_;
+  absl::flat_hash_map<InstanceKey, BucketReaders> readers_;
+  uint64_t unflushed_bytes_ = 0;
+  uint64_t buffered_bytes_ = 0;
+  size_t import_job_count_ = 0;
+  bool is_stopped_ = false;
+  std::unique_ptr<Timer> flush_timer_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the buffer.
+
+  // Only jobs use this. After a failure no queued job may run: a checkpoint would omit the failed write.
+  absl::Status job_status_;
+};
+
+}  // namespace batchstore::storage

@@ -1,0 +1,2 @@
+add_module(simulated_disk batchstore_storage)
+target_include_directories(batchstore_simulated_disk PUBLIC ${PROJECT_SOURCE_DIR}/tests)

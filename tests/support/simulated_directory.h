@@ -1,0 +1,88 @@
+// The content of a SimulatedDisk: what a process sees, and what a power loss may leave of it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/types.h"
+
+namespace batchstore {
+
+// SplitMix64. Its state is 8 bytes, and its output is the same with every standard library.
+class DiskRandom {
+ public:
+  explicit DiskRandom(uint64_t seed) : state_(mix_bits(seed)) {}
+  uint64_t draw_bits() { return mix_bits(state_ += 0x9e3779b97f4a7c15ULL); }
+  uint64_t draw_below(uint64_t limit) { return draw_bits() % limit; }
+  bool draw_chance(double probability) {
+    return probability > 0 && static_cast<double>(draw_bits() >> 11U) * 0x1p-53 < probability;
+  }
+
+ private:
+  uint64_t state_;
+};
+
+class SimulatedInode {
+ public:
+  static constexpr uint64_t kSectorBytes = 512;
+
+  uint64_t get_size() const { return size_; }
+  uint64_t get_used_bytes() const { return sectors_.size() * kSectorBytes; }
+  // Returns the offset of a random byte of a sector that is not all zero. There must be such a sector.
+  uint64_t draw_used_offset(DiskRandom& random) const;
+
+  void read(uint64_t offset, MutableBytes output) const;
+  void write(uint64_t offset, Bytes data);
+  void truncate(uint64_t size);
+  // Changes the page cache and the device at once, and leaves the size unchanged.
+  void corrupt_range(uint64_t offset, Bytes data);
+  void corrupt_size(uint64_t size);
+
+  void sync();
+  // Leaves the unsynced sectors unsynced until they are written again.
+  void fail_sync();
+  // Reverts each unsynced change with `loss_probability`.
+  void lose_power(DiskRandom& random, double loss_probability);
+
+ private:
+  using Sector = std::shared_ptr<const std::array<std::byte, kSectorBytes>>;  // Null if all zero.
+  struct SectorHistory {
+    std::vector<Sector> versions;  // The durable one, then the later ones except the current one.
+    bool is_skipped_by_sync = false;
+  };
+
+  Sector get_sector(uint64_t index) const;
+  void set_sector(uint64_t index, Sector sector);
+  void replace_sector(uint64_t index, Sector sector);
+
+  absl::btree_map<uint64_t, Sector> sectors_;
+  absl::btree_map<uint64_t, SectorHistory> unsynced_sectors_;
+  uint64_t size_ = 0;
+  uint64_t durable_size_ = 0;
+};
+
+struct SimulatedDirectory {
+  using Entries = std::map<std::string, std::shared_ptr<SimulatedInode>>;
+  // A creation (no old name), a removal (no new name) or a rename.
+  struct Change {
+    std::string old_name;
+    std::string new_name;
+    std::shared_ptr<SimulatedInode> inode;
+  };
+
+  void apply_change(Change change);
+  void sync();
+  void lose_power(DiskRandom& random);
+  // Returns a deep copy in which everything is durable.
+  SimulatedDirectory copy_durably() const;
+
+  Entries entries;
+  Entries durable_entries;
+  std::vector<Change> unsynced_changes;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,177 @@
+#include "support/simulated_file_system.h"
+
+#include "common/check.h"
+#include "config/errors.h"
+
+namespace batchstore {
+namespace {
+
+class SimulatedFile final : public File {
+ public:
+  SimulatedFile(SimulatedFileSystem& files, std::shared_ptr<SimulatedInode> inode)
+      : files_(files), disk_(files.get_disk()), inode_(std::move(inode)) {}
+
+  absl::Status read(uint64_t offset, MutableBytes output) override {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(disk_.behavior.read_error_probability));
+    inode_->read(offset, output);
+    return absl::OkStatus();
+  }
+
+  bool try_read(uint64_t offset, MutableBytes output) override {
+    return offset + output.size() <= inode_->get_size() &&
+           !disk_.random.draw_chance(disk_.behavior.cache_miss_probability) && read(offset, output).ok();
+  }
+
+  absl::StatusOr<uint64_t> get_size() override { return inode_->get_size(); }
+
+  absl::Status write(uint64_t offset, Bytes data) override {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_write());
+    inode_->write(offset, data);
+    return absl::OkStatus();
+  }
+
+  absl::Status write_durably(uint64_t offset, Bytes data) override {
+    BATCHSTORE_CHECK(offset % kBlockBytes == 0 && data.size() % kBlockBytes == 0);
+    BATCHSTORE_RETURN_IF_ERROR(write(offset, data));
+    return sync();
+  }
+
+  absl::Status truncate(uint64_t size) override {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(disk_.behavior.write_error_probability));
+    inode_->truncate(size);
+    return absl::OkStatus();
+  }
+
+  void start_writeback() override {}
+
+  absl::Status sync() override {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(0));
+    ++disk_.sync_count;
+    if (disk_.random.draw_chance(disk_.behavior.write_error_probability)) {
+      inode_->fail_sync();
+      return absl::UnavailableError("simulated I/O error in a sync");
+    }
+    if (!disk_.behavior.ignores_sync) inode_->sync();
+    return absl::OkStatus();
+  }
+
+ private:
+  SimulatedFileSystem& files_;
+  SimulatedDiskState& disk_;
+  std::shared_ptr<SimulatedInode> inode_;
+};
+
+}  // namespace
+
+SimulatedFileSystem::SimulatedFileSystem(std::shared_ptr<SimulatedDiskState> disk, Runtime& runtime)
+    : disk_(std::move(disk)), runtime_(runtime), timer_(runtime.create_timer([this] { run_next_task(); })) {
+  disk_->open_files = this;
+}
+
+absl::StatusOr<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& name, OpenMode mode) {
+  BATCHSTORE_RETURN_IF_ERROR(begin_operation(0));
+  if (!disk_->directory.entries.contains(name)) {
+    if (mode == OpenMode::kExisting) return absl::NotFoundError(name);
+    BATCHSTORE_RETURN_IF_ERROR(begin_write());
+    disk_->directory.apply_change({.new_name = name, .inode = std::make_shared<SimulatedInode>()});
+  }
+  return std::make_shared<SimulatedFile>(*this, disk_->directory.entries.at(name));
+}
+
+absl::StatusOr<std::vector<std::string>> SimulatedFileSystem::list_files() {
+  BATCHSTORE_RETURN_IF_ERROR(begin_operation(0));
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : disk_->directory.entries) names.push_back(name);
+  return names;
+}
+
+absl::Status SimulatedFileSystem::rename_file(const std::string& old_name, const std::string& new_name) {
+  BATCHSTORE_RETURN_IF_ERROR(begin_operation(disk_->behavior.write_error_probability));
+  const auto entry = disk_->directory.entries.find(old_name);
+  if (entry == disk_->directory.entries.end()) return absl::NotFoundError(old_name);
+  disk_->directory.apply_change({old_name, new_name, entry->second});
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedFileSystem::remove_file(const std::string& name) { return rename_file(name, ""); }
+
+absl::Status SimulatedFileSystem::sync_directory() {
+  BATCHSTORE_RETURN_IF_ERROR(begin_operation(disk_->behavior.write_error_probability));
+  disk_->directory.sync();
+  return absl::OkStatus();
+}
+
+void SimulatedFileSystem::submit_job(JobQueue queue, Job job, JobCallback on_done) {
+  if (disk_->open_files == this) schedule_task({queue, std::move(job), std::move(on_done)}, draw_delay());
+}
+
+void SimulatedFileSystem::cancel_jobs() {
+  timer_->cancel();
+  const uint64_t remaining_operations = remaining_operations_;
+  std::array<bool, 3> is_interrupted{};
+  for (auto& [time, task] : std::exchange(tasks_, {})) {
+    if (task.job == nullptr || std::exchange(is_interrupted[static_cast<size_t>(task.queue)], true)) continue;
+    remaining_operations_ =
+        std::min(remaining_operations, disk_->random.draw_below(2U << disk_->random.draw_below(5)));
+    task.job().IgnoreError();
+  }
+  remaining_operations_ = remaining_operations;
+}
+
+void SimulatedFileSystem::crash() {
+  if (disk_->open_files != this) return;
+  cancel_jobs();
+  remaining_operations_ = 0;
+  disk_->open_files = nullptr;
+}
+
+void SimulatedFileSystem::stall_jobs(Duration duration) {
+  stall_end_ = std::max(stall_end_, runtime_.get_time() + duration);
+  set_timer();
+}
+
+absl::Status SimulatedFileSystem::begin_operation(double error_probability) {
+  if (remaining_operations_ == 0) return absl::AbortedError("the simulated process has crashed");
+  --remaining_operations_;
+  return disk_->random.draw_chance(error_probability) ? absl::UnavailableError("simulated I/O error")
+                                                      : absl::OkStatus();
+}
+
+absl::Status SimulatedFileSystem::begin_write() {
+  BATCHSTORE_RETURN_IF_ERROR(begin_operation(disk_->behavior.write_error_probability));
+  return disk_->behavior.is_full ? absl::ResourceExhaustedError("the simulated disk is full")
+                                 : absl::OkStatus();
+}
+
+void SimulatedFileSystem::schedule_task(Task task, Duration delay) {
+  Duration time = runtime_.get_time() + delay;
+  if (task.queue != JobQueue::kRead) {
+    Duration& last_time = last_times_[static_cast<size_t>(task.queue)][task.job == nullptr ? 1 : 0];
+    time = last_time = std::max(time, last_time);
+  }
+  tasks_.emplace(time, std::move(task));
+  set_timer();
+}
+
+// A job and its callback are separate events, so that other work can come between them.
+void SimulatedFileSystem::run_next_task() {
+  Task task = std::move(tasks_.extract(tasks_.begin()).mapped());
+  if (task.job != nullptr) {
+    task.status = std::exchange(task.job, nullptr)();
+    return schedule_task(std::move(task), draw_delay() / 2);
+  }
+  set_timer();
+  task.on_done(task.status);
+}
+
+void SimulatedFileSystem::set_timer() {
+  if (!tasks_.empty()) timer_->set_deadline(std::max(tasks_.begin()->first, stall_end_));
+}
+
+Duration SimulatedFileSystem::draw_delay() {
+  const DiskBehavior& behavior = disk_->behavior;
+  return behavior.min_delay +
+         Duration(disk_->random.draw_below((behavior.max_delay - behavior.min_delay).count() + 1));
+}
+
+}  // namespace batchstore
