@@ -21,7 +21,8 @@ using CallId = uint64_t;
 using StatusCallback = absl::AnyInvocable<void(Status)>;
 
 // Spans must stay valid until the call's callback runs. It runs exactly once, never inside the starting
-// call, and may start other calls. Destroying the core closes its connections and runs no callback.
+// call, and may start other calls. Destroying the core closes its connections and runs no callback; it must
+// not happen inside a callback.
 // Deadlines are instants on the runtime's clock. Contracts are those of batchstore/client.h.
 class ClientCore {
  public:
@@ -58,6 +59,10 @@ class ClientCore {
   void cancel_call(CallId call);
 
   const ClientStatistics& get_statistics() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace batchstore

@@ -1,0 +1,1 @@
+add_module(client_core batchstore_placement batchstore_protocol)

@@ -1,0 +1,1 @@
+add_module(client batchstore_client_core batchstore_config batchstore_io)

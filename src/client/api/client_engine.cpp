@@ -1,0 +1,38 @@
+#include "client/api/client_engine.h"
+
+#include "config/config_file.h"
+#include "io/tcp_network.h"
+
+namespace batchstore::client {
+namespace {
+
+Status convert_status(ErrorCode code, const absl::Status& status) {
+  return {code, std::string(status.message())};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::filesystem::path& cluster_file) {
+  absl::StatusOr<ClusterConfig> config = load_cluster_config(cluster_file);
+  if (!config.ok()) return convert_status(ErrorCode::kInvalidArgument, config.status());
+  const auto layout = make_layout(config->code, config->layout_server_count);
+  if (!layout.ok()) return convert_status(ErrorCode::kInvalidArgument, layout.status());
+  const absl::StatusOr<Secret> secret = read_secret_file(config->client_secret_file);
+  if (!secret.ok()) return convert_status(ErrorCode::kPermissionDenied, secret.status());
+  return std::make_shared<const ClusterAccess>(ClusterAccess{*std::move(config), *layout, *secret});
+}
+
+Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const ClusterAccess> access,
+                                                           const ClientOptions& options) {
+  absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::create();
+  if (!loop.ok()) return convert_status(ErrorCode::kUnavailable, loop.status());
+  auto engine = std::make_unique<ClientEngine>();
+  engine->access = std::move(access);
+  engine->loop = *std::move(loop);
+  engine->network = create_tcp_network(*engine->loop, Role::kClient, engine->access->secret);
+  engine->core = std::make_unique<ClientCore>(engine->access->config, engine->access->layout, *engine->loop,
+                                              *engine->network, options);
+  return engine;
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,32 @@
+// A client core with its event loop and TCP network.
+#pragma once
+
+#include "client/client_core.h"
+#include "io/event_loop.h"
+#include "io/secret.h"
+
+namespace batchstore::client {
+
+// Immutable.
+struct ClusterAccess {
+  ClusterConfig config;
+  std::shared_ptr<const Layout> layout;
+  Secret secret;
+};
+
+Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::filesystem::path& cluster_file);
+
+// Longer timeouts are shortened to this, so that a deadline never overflows.
+inline constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365 * 10);
+
+struct ClientEngine {
+  static Result<std::unique_ptr<ClientEngine>> create(std::shared_ptr<const ClusterAccess> access,
+                                                      const ClientOptions& options);
+
+  std::shared_ptr<const ClusterAccess> access;
+  std::unique_ptr<EventLoop> loop;
+  std::unique_ptr<Network> network;
+  std::unique_ptr<ClientCore> core;
+};
+
+}  // namespace batchstore::client

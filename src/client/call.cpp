@@ -1,0 +1,73 @@
+#include "client/call.h"
+
+#include <utility>
+
+namespace batchstore::client {
+
+void Call::finish(Status result) {
+  if (is_finished()) return;
+  result_ = std::move(result);
+  if (deadline_timer_) deadline_timer_->cancel();
+  stop();
+  registry_->finished_calls_.push_back(this);
+  if (!registry_->retire_timer_->is_set()) registry_->retire_timer_->set_deadline(Duration{});
+}
+
+CallRegistry::CallRegistry(Runtime& runtime)
+    : runtime_(runtime), retire_timer_(runtime.create_timer([this] { retire_finished_calls(); })) {}
+
+CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline) {
+  Call& started = *call;
+  started.registry_ = this;
+  started.id_ = next_id_++;
+  calls_.emplace_hint(calls_.end(), started.id_, std::move(call));
+  if (deadline != kNoDeadline) {
+    started.deadline_timer_ =
+        runtime_.create_timer([&started] { started.abort(started.describe_timeout()); });
+    started.deadline_timer_->set_deadline(deadline);
+  }
+  started.start();
+  return started.id_;
+}
+
+void CallRegistry::cancel_call(CallId id) {
+  const auto entry = calls_.find(id);
+  if (entry == calls_.end()) return;
+  Call& call = *entry->second;
+  call.abort({ErrorCode::kCancelled, "the call was cancelled"});
+  run_callback(call);
+}
+
+std::vector<Call*> CallRegistry::list_calls() const {
+  std::vector<Call*> calls;
+  for (const auto& [id, call] : calls_) calls.push_back(call.get());
+  return calls;
+}
+
+void CallRegistry::abort_all_calls(const Status& cause) {
+  for (Call* call : list_calls()) call->abort(cause);
+}
+
+void CallRegistry::notify_group_change() {
+  for (Call* call : list_calls()) {
+    if (!call->is_finished()) call->on_group_change();
+  }
+}
+
+Call* CallRegistry::find_call(CallId id) {
+  const auto entry = calls_.find(id);
+  return entry == calls_.end() || entry->second->is_finished() ? nullptr : entry->second.get();
+}
+
+void CallRegistry::run_callback(Call& call) {
+  if (call.on_complete_) std::exchange(call.on_complete_, nullptr)(*call.result_);
+}
+
+void CallRegistry::retire_finished_calls() {
+  for (Call* call : std::exchange(finished_calls_, {})) {
+    run_callback(*call);
+    calls_.erase(call->id_);
+  }
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,83 @@
+// The life cycle of a call: its deadline, its cancellation, and a callback that runs exactly once.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "client/client_core.h"
+
+namespace batchstore::client {
+
+class CallRegistry;
+
+class Call {
+ public:
+  explicit Call(StatusCallback on_complete) : on_complete_(std::move(on_complete)) {}
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  virtual ~Call() = default;
+
+  CallId get_id() const { return id_; }
+  bool is_finished() const { return result_.has_value(); }
+
+  // Stops the call's work at once. The callback runs, and the call is destroyed, later in this turn of the
+  // event loop, so the caller's stack never sees either. Does nothing if the call is finished.
+  void finish(Status result);
+  // Finishes a call that may be incomplete.
+  void abort(Status cause) { finish(get_abort_status(std::move(cause))); }
+
+  // A group has a new leader or view.
+  virtual void on_group_change() {}
+
+ protected:
+  virtual void start() = 0;
+  // Removes every reference to the call and its buffers. Runs once, possibly without start().
+  virtual void stop() = 0;
+  // Explains why the call is still incomplete at its deadline.
+  virtual Status describe_timeout() const = 0;
+  virtual Status get_abort_status(Status cause) const { return cause; }
+
+ private:
+  friend class CallRegistry;
+
+  CallRegistry* registry_ = nullptr;
+  CallId id_ = 0;
+  StatusCallback on_complete_;
+  std::optional<Status> result_;
+  std::unique_ptr<Timer> deadline_timer_;
+};
+
+class CallRegistry {
+ public:
+  static constexpr Duration kNoDeadline = Duration::max();
+
+  explicit CallRegistry(Runtime& runtime);
+
+  CallId start_call(std::unique_ptr<Call> call, Duration deadline);
+  // Runs the callback before it returns, unless it has run already.
+  void cancel_call(CallId id);
+  void abort_all_calls(const Status& cause);
+  void notify_group_change();
+
+  // Returns nullptr unless the call is in progress.
+  Call* find_call(CallId id);
+  bool has_calls() const { return !calls_.empty(); }
+
+ private:
+  friend class Call;
+
+  static void run_callback(Call& call);
+  // A copy, because a call can start another while the caller iterates.
+  std::vector<Call*> list_calls() const;
+  void retire_finished_calls();
+
+  Runtime& runtime_;
+  CallId next_id_ = 1;
+  absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
+  std::vector<Call*> finished_calls_;
+  std::unique_ptr<Timer> retire_timer_;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,103 @@
+#include "client/catalog_call.h"
+
+#include <fmt/core.h>
+
+#include "client/backoff.h"
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
+constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then another group is tried.
+
+}  // namespace
+
+CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogAction action,
+                         const TableSpec& table, ResultCallback on_complete)
+    : Call([this](Status status) {
+        on_result_(status.ok() ? Result<Catalog>(std::move(catalog_)) : Result<Catalog>(std::move(status)));
+      }),
+      context_(context),
+      groups_(groups),
+      request_{.action = action, .table = table},
+      on_result_(std::move(on_complete)),
+      group_(context.runtime.generate_random() % groups.size()) {}
+
+void CatalogCall::start() {
+  if (request_.action == CatalogAction::kCreate) {
+    const absl::Status status = validate_table(request_.table.name, request_.table.options);
+    if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
+    if (request_.table.creation_id == 0) request_.table.creation_id = context_.runtime.generate_random() | 1U;
+  }
+  retry_timer_ = context_.runtime.create_timer([this] {
+    if (is_awaiting_leader_) group_ = (group_ + 1) % groups_.size();
+    send_request();
+  });
+  send_request();
+}
+
+void CatalogCall::on_group_change() {
+  if (is_awaiting_leader_ && groups_[group_]->get_leader().require_leader()) send_request();
+}
+
+void CatalogCall::send_request() {
+  LeaderLink& leader = groups_[group_]->get_leader();
+  is_awaiting_leader_ = !leader.require_leader();
+  if (is_awaiting_leader_)
+    return retry_timer_->set_deadline(context_.runtime.get_time() + kLeaderSearchTimeout);
+  retry_timer_->cancel();
+  ++doubt_count_;
+  leader.send_request(request_, [&calls = context_.calls, id = get_id()](Bytes frame) {
+    Call* const call = calls.find_call(id);
+    return call == nullptr || static_cast<CatalogCall*>(call)->handle_reply(frame);
+  });
+}
+
+bool CatalogCall::handle_reply(Bytes frame) {
+  CatalogReply reply{.code = ReplyCode::kRetry, .cause = "the leader was lost"};
+  if (!frame.empty() && !decode_message(frame, reply)) return false;
+  const auto describe_failure = [&](ErrorCode code, std::string_view fallback) {
+    return Status{code, reply.cause.empty() ? fmt::format("table '{}' {}", request_.table.name, fallback)
+                                            : reply.cause};
+  };
+  switch (reply.code) {
+    case ReplyCode::kOk:
+      catalog_ = std::move(reply.catalog);
+      finish({});
+      return true;
+    case ReplyCode::kAlreadyExists:
+      finish(describe_failure(ErrorCode::kAlreadyExists, "already exists"));
+      return true;
+    case ReplyCode::kUnknownTable:
+      finish(describe_failure(ErrorCode::kNotFound, "does not exist"));
+      return true;
+    case ReplyCode::kInvalidArgument:
+      finish(describe_failure(ErrorCode::kInvalidArgument, "was rejected as invalid"));
+      return true;
+    case ReplyCode::kBusy:
+      --doubt_count_;
+      last_failure_ = {ErrorCode::kBusy, "the leader is overloaded and answered BUSY"};
+      break;
+    default:
+      last_failure_ = {ErrorCode::kUnavailable, reply.cause.empty() ? "etcd did not answer" : reply.cause};
+  }
+  retry_timer_->set_deadline(context_.runtime.get_time() +
+                             kRetryBackoff.draw_delay(context_.runtime, retry_count_++));
+  return true;
+}
+
+Status CatalogCall::describe_timeout() const {
+  Status status =
+      is_awaiting_leader_ || retry_count_ == 0 ? groups_[group_]->get_leader().check_leader() : Status{};
+  if (status.ok()) status = last_failure_;
+  status.message = "timed out accessing the table catalog: " + status.message;
+  return status;
+}
+
+Status CatalogCall::get_abort_status(Status cause) const {
+  if (doubt_count_ == 0 || request_.action == CatalogAction::kList) return cause;
+  return {ErrorCode::kOutcomeUnknown, "the change may have been applied: " + cause.message};
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,88 @@
+#include "client/client_core.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/decode_call.h"
+#include "client/import_call.h"
+#include "client/lookup_call.h"
+#include "client/write_call.h"
+
+namespace batchstore {
+
+struct ClientCore::State {
+  State(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime, Network& network,
+        const ClientOptions& options)
+      : context{config, std::move(layout), runtime, network, options} {
+    for (GroupId group = 0; group < config.group_count; ++group) {
+      groups.push_back(std::make_unique<client::GroupClient>(context, group));
+    }
+  }
+
+  std::shared_ptr<const client::TableContext> get_table(const TableSpec& spec) {
+    if (tables.size() > kMaxTableCount) tables.clear();
+    std::shared_ptr<const client::TableContext>& table = tables[spec.id];
+    if (!table || table->spec.state != spec.state) {
+      table = std::make_shared<client::TableContext>(spec, context.layout->get_parameters());
+    }
+    return table;
+  }
+
+  template <typename CallType, typename... Arguments>
+  CallId start_call(Duration deadline, Arguments&&... arguments) {
+    return context.calls.start_call(
+        std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...), deadline);
+  }
+
+  client::ClientContext context;
+  client::GroupClients groups;
+  client::WriteWindow write_window;
+  absl::flat_hash_map<TableId, std::shared_ptr<const client::TableContext>> tables;
+};
+
+ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime,
+                       Network& network, const ClientOptions& options)
+    : state_(std::make_unique<State>(config, std::move(layout), runtime, network, options)) {}
+
+ClientCore::~ClientCore() = default;
+
+CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
+                            std::span<Version> versions, Duration deadline, StatusCallback on_complete) {
+  return state_->start_call<client::LookupCall>(deadline, state_->get_table(table),
+                                                client::LookupArguments{ids, rows, versions},
+                                                std::move(on_complete));
+}
+
+CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
+                              Bytes rows, Version expected_version, std::span<Version> versions,
+                              Duration deadline, StatusCallback on_complete) {
+  return state_->start_call<client::WriteCall>(
+      deadline, state_->write_window, state_->get_table(table),
+      client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
+}
+
+CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
+                                  std::span<const StripeId> stripes, Duration deadline,
+                                  absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
+                                  StatusCallback on_complete) {
+  return state_->start_call<client::DecodeCall>(
+      deadline, state_->get_table(table), client::DecodeArguments{position, stripes, std::move(on_symbol)},
+      std::move(on_complete));
+}
+
+CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
+                                  absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
+  return state_->start_call<client::CatalogCall>(deadline, action, table, std::move(on_complete));
+}
+
+CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
+                                absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
+  return state_->start_call<client::ImportCall>(client::CallRegistry::kNoDeadline,
+                                                TableSpec{.name = name, .options = options},
+                                                std::move(source), std::move(on_complete));
+}
+
+void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }
+
+const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }
+
+}  // namespace batchstore

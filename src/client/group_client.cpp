@@ -1,0 +1,31 @@
+#include "client/group_client.h"
+
+namespace batchstore::client {
+
+GroupClient::GroupClient(ClientContext& context, GroupId group)
+    : context_(context),
+      leader_(context, group,
+              [this] {
+                reader_.schedule_admission();
+                writer_.on_view_change();
+                context_.calls.notify_group_change();
+              }),
+      servers_(context, leader_.get_view(), *this),
+      reader_(context, group, leader_, servers_),
+      writer_(context, leader_, servers_) {}
+
+bool GroupClient::on_peer_frame(PeerLink& peer, Bytes frame) {
+  if (get_message_type(frame) == MessageType::kSymbolReply) {
+    SymbolReply reply;
+    return decode_message(frame, reply) && reader_.handle_symbol(peer.get_index(), reply);
+  }
+  return dispatch_message<WriteReply>(
+      frame, [&](const WriteReply& reply) { writer_.handle_reply(peer.get_index(), reply); });
+}
+
+void GroupClient::on_peer_failure(PeerLink& peer) {
+  reader_.on_server_failure(peer);
+  writer_.on_server_failure(peer.get_index());
+}
+
+}  // namespace batchstore::client

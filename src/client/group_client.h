@@ -1,0 +1,31 @@
+// The connections to one group, and the read and write paths that share them.
+#pragma once
+
+#include "client/group_reader.h"
+#include "client/group_writer.h"
+
+namespace batchstore::client {
+
+class GroupClient final : private PeerLink::Observer {
+ public:
+  GroupClient(ClientContext& context, GroupId group);
+
+  LeaderLink& get_leader() { return leader_; }
+  GroupReader& get_reader() { return reader_; }
+  GroupWriter& get_writer() { return writer_; }
+
+ private:
+  bool on_peer_frame(PeerLink& peer, Bytes frame) override;
+  void on_peer_failure(PeerLink& peer) override;
+
+  ClientContext& context_;
+  LeaderLink leader_;
+  ServerLinks servers_;
+  GroupReader reader_;
+  GroupWriter writer_;
+};
+
+// Indexed by GroupId.
+using GroupClients = std::vector<std::unique_ptr<GroupClient>>;
+
+}  // namespace batchstore::client

@@ -1,0 +1,147 @@
+#include "client/group_import.h"
+
+#include <fmt/core.h>
+
+namespace batchstore::client {
+namespace {
+
+constexpr size_t kTotalWindowBytes = size_t{192} << 20U;  // Over all servers of the cluster.
+constexpr size_t kMinWindowRequests = 3;
+constexpr size_t kMaxRequestBytes = size_t{512} << 10U;
+constexpr size_t kTimeSliceBytes = size_t{1} << 20U;
+constexpr size_t kMaxCachedEncoders = 512;
+constexpr Duration kStallTimeout = std::chrono::seconds(5);
+
+ImportShape choose_shape(const ClientContext& context, const TableContext& table) {
+  const size_t server_count =
+      size_t{context.layout->get_parameters().position_count} * context.config.group_count;
+  const size_t window_bytes = std::min(kTotalWindowBytes / server_count, kMaxImportWindowBytes);
+  const size_t record_bytes = get_record_bytes(table.row_bytes);
+  const size_t request_bytes = std::min(window_bytes / kMinWindowRequests, kMaxRequestBytes);
+  const size_t request_stripes = std::max<size_t>(request_bytes / record_bytes, 1);
+  const size_t window_requests = std::max<size_t>(window_bytes / (request_stripes * record_bytes), 1);
+  return {table.spec.id, record_bytes, table.placement.get_bucket_stripes(),
+          std::min<size_t>(request_stripes, table.placement.get_stripe_count()), window_requests};
+}
+
+}  // namespace
+
+GroupImport::GroupImport(ClientContext& context, const TableContext& table, const RowSource& source,
+                         GroupId group, const GroupView& view, std::function<void()> on_change)
+    : context_(context),
+      table_(table),
+      source_(source),
+      group_(group),
+      symbols_(view.members.size()),
+      progress_time_(context.runtime.get_time()) {
+  const ImportShape shape = choose_shape(context, table);
+  for (Position position = 0; position < view.members.size(); ++position) {
+    ImportStream& stream =
+        streams_.emplace_back(context, shape, position, view.members[position].server, [this, on_change] {
+          progress_time_ = context_.runtime.get_time();
+          on_change();
+        });
+    if (view.members[position].is_active()) {
+      stream.start();
+    } else {
+      stream.leave_out("is down");
+    }
+  }
+}
+
+void GroupImport::update_blocked_positions() {
+  blocked_positions_ = {};
+  for (Position position = 0; position < streams_.size(); ++position) {
+    if (!streams_[position].accepts_symbol()) blocked_positions_.insert(position);
+  }
+}
+
+const StripeEncoder& GroupImport::get_encoder(Pattern pattern) {
+  if (encoders_.size() == kMaxCachedEncoders) encoders_.clear();
+  return encoders_.try_emplace(pattern, *context_.layout, pattern).first->second;
+}
+
+Status GroupImport::send_stripes() {
+  const Placement& placement = table_.placement;
+  update_blocked_positions();
+  for (size_t sent_bytes = 0; can_send() && sent_bytes < kTimeSliceBytes;) {
+    if (next_stripe_ >= placement.get_stripe_count()) {
+      for (ImportStream& stream : streams_) stream.send_last_request();
+      is_sent_ = true;
+    } else if (placement.get_group(next_stripe_) != group_) {
+      next_stripe_ += placement.get_bucket_stripes();
+    } else {
+      const Pattern pattern = placement.get_pattern(next_stripe_);
+      const StripeEncoder& encoder = get_encoder(pattern);
+      if (Status status = send_stripe(next_stripe_++, pattern, encoder); !status.ok()) return status;
+      sent_bytes += encoder.get_positions().size() * get_record_bytes(table_.row_bytes);
+    }
+    progress_time_ = context_.runtime.get_time();
+  }
+  return {};
+}
+
+Status GroupImport::send_stripe(StripeId stripe, Pattern pattern, const StripeEncoder& encoder) {
+  const size_t record_bytes = get_record_bytes(table_.row_bytes);
+  for (const Position position : encoder.get_positions()) {
+    symbols_[position] = streams_[position].append_symbol(stripe);
+  }
+  for (Slot slot = 0; slot < context_.layout->get_parameters().slot_count; ++slot) {
+    const MutableBytes record(symbols_[context_.layout->get_plain_position(pattern, slot)], record_bytes);
+    const std::optional<uint64_t> row = table_.placement.find_row(stripe, slot);
+    if (!row) {
+      std::ranges::fill(record, std::byte{0});
+      continue;
+    }
+    const MutableBytes content = record.first(table_.row_bytes);
+    if (Status status = source_.read_row(*row, content); !status.ok()) return status;
+    write_trailer(record, make_trailer(table_.spec.id, *row, kImportedVersion, content));
+    ++row_count_;
+  }
+  encoder.encode_stripe(symbols_, record_bytes);
+  for (const Position position : encoder.get_positions()) {
+    streams_[position].flush_if_full();
+    if (!streams_[position].accepts_symbol()) blocked_positions_.insert(position);
+  }
+  return {};
+}
+
+bool GroupImport::is_complete() const {
+  return is_sent_ && std::ranges::none_of(streams_, &ImportStream::is_awaiting_server);
+}
+
+PositionSet GroupImport::get_left_out_positions() const {
+  PositionSet positions;
+  for (Position position = 0; position < streams_.size(); ++position) {
+    if (streams_[position].get_phase() == ImportStream::Phase::kLeftOut) positions.insert(position);
+  }
+  return positions;
+}
+
+void GroupImport::leave_out_stalled_servers() {
+  if (context_.runtime.get_time() - progress_time_ < kStallTimeout) return;
+  PositionSet stalled;
+  for (Position position = 0; position < streams_.size(); ++position) {
+    if (streams_[position].is_awaiting_server()) stalled.insert(position);
+  }
+  if (stalled.empty() || !context_.layout->is_durable_without(stalled | get_left_out_positions())) return;
+  for (const Position position : stalled) streams_[position].leave_out("has stalled");
+}
+
+void GroupImport::apply_view(const GroupView& view) {
+  for (Position position = 0; position < streams_.size(); ++position) {
+    ImportStream& stream = streams_[position];
+    if (stream.get_phase() == ImportStream::Phase::kLeftOut) continue;
+    if (view.members[position].server != stream.get_server()) stream.leave_out("was replaced");
+  }
+}
+
+Status GroupImport::check_durability() const {
+  const PositionSet left_out = get_left_out_positions();
+  if (left_out.empty() || context_.layout->is_durable_without(left_out)) return {};
+  return {ErrorCode::kUnavailable,
+          fmt::format("table '{}' would not be durable without {} servers of group {}; for example, {}",
+                      table_.spec.name, left_out.size(), group_, streams_[*left_out.begin()].get_failure())};
+}
+
+}  // namespace batchstore::client

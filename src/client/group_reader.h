@@ -1,0 +1,90 @@
+// The read path of one group: admits targets in batches, gets their plans, reads and decodes the symbols,
+// and retries or hedges what fails or is late.
+#pragma once
+
+#include <deque>
+
+#include "client/hedge_policy.h"
+#include "client/leader_link.h"
+#include "client/read_batch.h"
+#include "client/read_window.h"
+#include "client/server_links.h"
+
+namespace batchstore::client {
+
+// Finishing a call releases all its batches at once. Their memory stays valid until the next create_batch
+// or admission, so code that may have finished a call checks ReadBatch::id before it continues.
+class GroupReader {
+ public:
+  GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerLinks& servers);
+
+  void add_part(ReadPart& part);
+  void remove_part(ReadPart& part);
+  // Explains why `part` is incomplete, as kUnavailable, kBusy or kTimeout.
+  Status describe_delay(const ReadPart& part) const;
+
+  void schedule_admission();
+  // Returns false if the reply is malformed.
+  bool handle_symbol(ServerId server, const SymbolReply& reply);
+  void on_server_failure(const PeerLink& server);
+
+ private:
+  // group_reader.cpp: batches and admission.
+  ReadBatch& create_batch(ReadPart& part);
+  ReadBatch* find_batch(uint64_t id);
+  void release_batch(ReadBatch& batch);
+  static void add_attempt(ReadBatch& batch, ReadTarget& target);
+  void close_attempt(ReadBatch& batch, ReadAttempt& attempt);
+  void release_batch_if_complete(ReadBatch& batch);
+  size_t get_row_cost(const ReadPart& part) const;
+  bool admit_batch(ReadPart& part);
+  void run_admission();
+
+  // group_reader_plans.cpp: from a plan request to the decoded targets.
+  void request_plan(ReadBatch& batch);
+  bool handle_plan_frame(uint64_t batch_id, Bytes frame);
+  bool is_plan_valid(const ReadBatch& batch) const;
+  void start_reads(ReadBatch& batch);
+  void send_reads(ReadBatch& batch);
+  void finish_attempt(ReadBatch& batch, ReadAttempt& attempt);
+
+  // group_reader_retries.cpp: failures, backoff and hedges.
+  void delay_batch(ReadBatch& batch, Duration min_delay);
+  void repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_delay);
+  void retry_attempt(ReadBatch& batch, ReadAttempt& attempt, RetryState retry);
+  void handle_undecodable_attempt(ReadBatch& batch, ReadAttempt& attempt);
+  void handle_verification_failure(ReadBatch& batch, ReadAttempt& attempt);
+  void handle_read_error(ReadBatch& batch, const SymbolRead& read, ReplyCode code);
+  void handle_server_failure(ReadBatch& batch, const SymbolRead& read);
+  static void set_batch_timer(ReadBatch& batch, Duration deadline);
+  void on_batch_timer(ReadBatch& batch);
+  PositionSet find_late_positions(const ReadBatch& batch, Duration now) const;
+  void hedge_late_reads(ReadBatch& batch, const PositionSet& late_positions, Duration now);
+
+  ClientContext& context_;
+  GroupId group_;
+  LeaderLink& leader_;
+  ServerLinks& servers_;
+  Duration round_duration_;
+  ReadWindow window_;
+  HedgePolicy hedging_;
+
+  absl::btree_map<CallId, ReadPart*> waiting_parts_;  // Those with targets to admit, served round-robin.
+  CallId last_admitted_call_ = 0;
+  size_t open_cost_ = 0;  // Of the open attempts that are being planned or read.
+  std::unique_ptr<Timer> admission_timer_;
+
+  uint64_t next_batch_id_ = 1;
+  absl::btree_map<uint64_t, std::unique_ptr<ReadBatch>> batches_;
+  std::vector<std::unique_ptr<ReadBatch>> free_batches_;
+  std::deque<uint64_t> queued_batches_;
+
+  // Reused between batches for their capacity.
+  PlanRequest plan_request_;
+  PlanReply plan_;
+  ReadRequest read_request_;
+  std::vector<uint32_t> first_reads_;  // By position: the head of a list in next_reads_.
+  std::vector<uint32_t> next_reads_;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,199 @@
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "client/group_reader.h"
+#include "client/row_ids.h"
+#include "common/check.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr uint32_t kNoRead = ~uint32_t{0};
+
+}  // namespace
+
+void GroupReader::request_plan(ReadBatch& batch) {
+  for (ReadAttempt& attempt : batch.attempts) {
+    if (attempt.target->is_done) close_attempt(batch, attempt);  // The attempt that it hedges was faster.
+  }
+  if (batch.open_count == 0) return release_batch(batch);
+  std::erase_if(batch.attempts, [](const ReadAttempt& attempt) { return !attempt.is_open; });
+
+  const ReadCall& call = *batch.part->call;
+  const PositionSet suspects =
+      batch.retry.ignores_suspects ? PositionSet{} : hedging_.get_suspects(context_.runtime.get_time());
+  batch.excluded_suspects = !suspects.empty();
+  PositionSet excluded = suspects | batch.retry.excluded;
+  if (const std::optional<Position> position = call.get_repaired_position()) excluded.insert(*position);
+
+  plan_request_.table = call.get_table().spec.id;
+  plan_request_.is_background = call.get_repaired_position().has_value();
+  plan_request_.excluded.clear();
+  for (const Position position : excluded) plan_request_.excluded.push_back(position);
+  plan_request_.items.clear();
+  for (const ReadAttempt& attempt : batch.attempts) {
+    const PlanItem& item = plan_request_.items.emplace_back(attempt.target->item);
+    // Most reads are direct, so a new connection's handshake can overlap the plan's round trip.
+    if (!excluded.contains(item.position) && leader_.get_view().members[item.position].is_active()) {
+      servers_.get_position_link(item.position).open();
+    }
+  }
+  batch.phase = ReadBatch::Phase::kPlanning;
+  open_cost_ += batch.open_count * get_row_cost(*batch.part);
+  leader_.send_request(plan_request_,
+                       [this, id = batch.id](Bytes frame) { return handle_plan_frame(id, frame); });
+}
+
+bool GroupReader::handle_plan_frame(uint64_t batch_id, Bytes frame) {
+  ReadBatch* const batch = find_batch(batch_id);
+  if (batch == nullptr) return true;
+  if (frame.empty()) {
+    repeat_plan(*batch, RetryCause::kTransient, Duration{});
+    return true;
+  }
+  if (!decode_message(frame, plan_)) return false;
+  ReadCall& call = *batch->part->call;
+  switch (plan_.code) {
+    case ReplyCode::kOk:
+      if (!is_plan_valid(*batch)) return false;
+      leader_.record_commit_index(plan_.snapshot);
+      start_reads(*batch);
+      break;
+    case ReplyCode::kBusy:
+      ++context_.statistics.busy_replies;
+      window_.record_busy();
+      repeat_plan(*batch, RetryCause::kBusy, plan_.retry_after_rounds * round_duration_);
+      break;
+    case ReplyCode::kUnknownTable:
+      call.finish(make_table_dropped_status(call.get_table()));
+      break;
+    case ReplyCode::kInvalidArgument:
+      call.finish(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("the leader of group {} rejected a plan request for table '{}'; check that the "
+                       "cluster file matches the cluster",
+                       group_, call.get_table().spec.name)});
+      break;
+    default:
+      repeat_plan(*batch, RetryCause::kTransient, Duration{});
+  }
+  return true;
+}
+
+bool GroupReader::is_plan_valid(const ReadBatch& batch) const {
+  const size_t position_count = first_reads_.size();
+  return plan_.set_sizes.size() == batch.attempts.size() &&
+         std::ranges::all_of(plan_.set_sizes, [&](size_t size) { return size <= position_count; }) &&
+         std::accumulate(plan_.set_sizes.begin(), plan_.set_sizes.end(), size_t{0}) == plan_.grants.size() &&
+         std::ranges::all_of(plan_.grants, [&](Grant grant) { return grant.position < position_count; });
+}
+
+void GroupReader::start_reads(ReadBatch& batch) {
+  if (plan_.roster_epoch > leader_.get_view().roster_epoch) {
+    BATCHSTORE_PROBE("client_plan_has_newer_roster");
+    leader_.refresh_view();
+    return repeat_plan(batch, RetryCause::kTransient, Duration{});
+  }
+  window_.record_plan(plan_);
+  const size_t scratch_bytes = batch.part->call->get_scratch_bytes(batch.is_hedge);
+  batch.scratch.resize(scratch_bytes * batch.attempts.size());
+  batch.phase = ReadBatch::Phase::kReading;
+  uint16_t last_offset = 0;
+  for (uint32_t index = 0; index < batch.attempts.size(); ++index) {
+    ReadAttempt& attempt = batch.attempts[index];
+    if (scratch_bytes != 0) attempt.scratch = &batch.scratch[index * scratch_bytes];
+    attempt.first_read = static_cast<uint32_t>(batch.reads.size());
+    attempt.set_size = plan_.set_sizes[index];
+    for (const Grant& grant : std::span(plan_.grants).subspan(attempt.first_read, attempt.set_size)) {
+      batch.reads.push_back({index, leader_.get_view().members[grant.position].server, grant});
+      last_offset = std::max(last_offset, grant.round_offset);
+    }
+    if (attempt.target->is_done) {
+      close_attempt(batch, attempt);
+    } else if (attempt.set_size == 0) {
+      handle_undecodable_attempt(batch, attempt);
+    }
+  }
+  batch.plan_time = context_.runtime.get_time();
+  batch.last_round_time = batch.plan_time + last_offset * round_duration_;
+  set_batch_timer(batch, batch.plan_time + hedging_.get_hedge_delay(batch.reads.size()));
+  send_reads(batch);
+  release_batch_if_complete(batch);
+}
+
+// Sends one ReadRequest per server.
+void GroupReader::send_reads(ReadBatch& batch) {
+  PositionSet positions;
+  next_reads_.resize(batch.reads.size());
+  for (auto index = static_cast<uint32_t>(batch.reads.size()); index-- > 0;) {
+    const Position position = batch.reads[index].grant.position;
+    next_reads_[index] = positions.contains(position) ? first_reads_[position] : kNoRead;
+    first_reads_[position] = index;
+    positions.insert(position);
+  }
+  ReadRequest& request = read_request_;
+  request.table = batch.part->call->get_table().spec.id;
+  request.with_versions = batch.part->call->get_repaired_position().has_value();
+  request.term = plan_.term;
+  request.snapshot = plan_.snapshot;
+  for (const Position position : positions) {
+    PeerLink& server = servers_.get_position_link(position);
+    const bool is_open = server.open();
+    request.position = position;
+    request.items.clear();
+    request.pins.clear();
+    for (uint32_t index = first_reads_[position]; index != kNoRead; index = next_reads_[index]) {
+      const SymbolRead& read = batch.reads[index];
+      const ReadAttempt& attempt = batch.attempts[read.attempt];
+      if (attempt.is_open && !is_open) handle_server_failure(batch, read);
+      if (!attempt.is_open) continue;
+      for (const Pin& pin : std::ranges::equal_range(plan_.pins, read.attempt, {}, &Pin::item)) {
+        request.pins.push_back({static_cast<uint32_t>(request.items.size()), pin.slot, pin.version});
+      }
+      request.items.push_back({batch.id << kReadIndexBits | index, attempt.target->item.stripe,
+                               plan_.round + read.grant.round_offset});
+    }
+    if (!request.items.empty()) server.send(request);
+  }
+}
+
+bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
+  if (reply.code == ReplyCode::kOk) {
+    ++context_.statistics.symbols_read;
+    hedging_.clear_suspicion(server, leader_.get_view());
+  }
+  ReadBatch* const batch = find_batch(reply.tag >> kReadIndexBits);
+  if (batch == nullptr) return true;
+  const size_t read_index = reply.tag & ((uint64_t{1} << kReadIndexBits) - 1);
+  if (read_index >= batch->reads.size() || batch->reads[read_index].server != server) return false;
+  SymbolRead& read = batch->reads[read_index];
+  ReadAttempt& attempt = batch->attempts[read.attempt];
+  ReadCall& call = *batch->part->call;
+  if (reply.code == ReplyCode::kOk && reply.symbol.size() != call.get_reply_bytes()) return false;
+  if (std::exchange(read.is_answered, true) || !attempt.is_open) return true;
+
+  if (attempt.target->is_done) {
+    close_attempt(*batch, attempt);
+  } else if (reply.code != ReplyCode::kOk) {
+    handle_read_error(*batch, read, reply.code);
+  } else {
+    call.add_symbol(attempt, read.grant.position, reply.symbol);
+    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt);
+  }
+  release_batch_if_complete(*batch);
+  return true;
+}
+
+void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt) {
+  ReadPart& part = *batch.part;
+  if (!part.call->verify_attempt(attempt)) return handle_verification_failure(batch, attempt);
+  close_attempt(batch, attempt);
+  if (batch.open_count == 0 && !batch.is_hedge) {
+    hedging_.record_batch(batch.reads.size(), context_.runtime.get_time() - batch.last_round_time);
+  }
+  part.call->deliver_attempt(attempt);
+  part.call->complete_target(part, *attempt.target);
+}
+
+}  // namespace batchstore::client

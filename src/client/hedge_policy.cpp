@@ -1,0 +1,74 @@
+#include "client/hedge_policy.h"
+
+#include <algorithm>
+
+namespace batchstore::client {
+namespace {
+
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
+constexpr int kMinHedgeRounds = 4;
+constexpr size_t kMaxSmallBatchReads = 256;
+
+// Hedges add at most a tenth to a sustained load. The refill by time lets a stalled client make progress.
+constexpr double kHedgesPerRead = 0.1;
+constexpr double kHedgesPerSecond = 20;
+constexpr double kInitialHedgeBudget = 64;
+constexpr double kMaxHedgeBudget = 1024;
+
+}  // namespace
+
+HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& layout)
+    : min_delay_(kMinHedgeDelay + kMinHedgeRounds * config.get_round_duration()),
+      max_delay_(std::max(min_delay_, config.timing.eviction_timeout / 2)),
+      fault_limit_(layout.fault_limit),
+      max_suspect_count_(std::max(layout.distance - 1, layout.position_count / 4)),
+      hedge_budget_(kInitialHedgeBudget),
+      suspect_expiries_(layout.position_count) {}
+
+Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
+  const LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
+  return std::clamp(2 * estimate.mean + 4 * estimate.deviation, min_delay_, max_delay_);
+}
+
+void HedgePolicy::record_batch(size_t read_count, Duration latency) {
+  LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
+  const Duration error = std::clamp(latency, Duration{}, max_delay_) - estimate.mean;
+  estimate.mean += error / 8;
+  estimate.deviation += (std::chrono::abs(error) - estimate.deviation) / 4;
+  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
+}
+
+bool HedgePolicy::is_general_delay(size_t late_server_count, size_t server_count) const {
+  return late_server_count > std::max({fault_limit_, server_count / 2, size_t{1}});
+}
+
+bool HedgePolicy::spend_hedge(Duration now) {
+  const double refill = kHedgesPerSecond * std::chrono::duration<double>(now - refill_time_).count();
+  refill_time_ = now;
+  hedge_budget_ = std::max(hedge_budget_, std::min(hedge_budget_ + refill, kInitialHedgeBudget));
+  if (hedge_budget_ < 1) return false;
+  hedge_budget_ -= 1;
+  return true;
+}
+
+void HedgePolicy::add_suspect(Position position, Duration expiry) {
+  suspects_.insert(position);
+  suspect_expiries_[position] = expiry;
+}
+
+void HedgePolicy::clear_suspicion(ServerId server, const GroupView& view) {
+  if (suspects_.empty()) return;
+  for (const Position position : suspects_) {
+    if (view.members[position].server == server) suspects_.erase(position);
+  }
+}
+
+PositionSet HedgePolicy::get_suspects(Duration now) {
+  if (suspects_.empty()) return {};
+  for (const Position position : suspects_) {
+    if (suspect_expiries_[position] <= now) suspects_.erase(position);
+  }
+  return suspects_.size() <= max_suspect_count_ ? suspects_ : PositionSet{};
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,48 @@
+// When a read counts as late, how many may be hedged, and which servers plans should avoid.
+#pragma once
+
+#include <array>
+
+#include "client/client_context.h"
+#include "protocol/group_view.h"
+
+namespace batchstore::client {
+
+class HedgePolicy {
+ public:
+  HedgePolicy(const ClusterConfig& config, const LayoutParameters& layout);
+
+  // Returns how long after its granted round a read of a batch with `read_count` reads is late.
+  Duration get_hedge_delay(size_t read_count) const;
+  // `latency` runs from the batch's last granted round to its completion.
+  void record_batch(size_t read_count, Duration latency);
+
+  // Returns whether so many servers are late that overload or a pause is likelier than their failure.
+  bool is_general_delay(size_t late_server_count, size_t server_count) const;
+  // Returns false if the hedge budget is exhausted.
+  bool spend_hedge(Duration now);
+
+  void add_suspect(Position position, Duration expiry);
+  void clear_suspicion(ServerId server, const GroupView& view);
+  // Returns no position if there are too many for failures to explain.
+  PositionSet get_suspects(Duration now);
+
+ private:
+  // Smoothed like TCP's round-trip time (RFC 6298).
+  struct LatencyEstimate {
+    Duration mean = std::chrono::milliseconds(10);
+    Duration deviation = std::chrono::milliseconds(10);
+  };
+
+  Duration min_delay_;
+  Duration max_delay_;
+  size_t fault_limit_;
+  size_t max_suspect_count_;
+  std::array<LatencyEstimate, 2> estimates_;  // Of small and of large batches.
+  double hedge_budget_;
+  Duration refill_time_{};
+  PositionSet suspects_;
+  std::vector<Duration> suspect_expiries_;  // By position.
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,156 @@
+#include "client/import_call.h"
+
+#include <fmt/core.h>
+
+namespace batchstore::client {
+namespace {
+
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+ImportCall::ImportCall(ClientContext& context, const GroupClients& groups, TableSpec table, RowSource source,
+                       ResultCallback on_complete)
+    : Call([this](Status status) {
+        on_result_(status.ok() ? Result<TableSpec>(spec_) : Result<TableSpec>(std::move(status)));
+      }),
+      context_(context),
+      groups_(groups),
+      spec_(std::move(table)),
+      source_(std::move(source)),
+      on_result_(std::move(on_complete)),
+      step_timer_(context.runtime.create_timer([this] { run_step(); })) {}
+
+void ImportCall::start() {
+  if (!source_.read_row) return finish({ErrorCode::kInvalidArgument, "RowSource::read_row is not set"});
+  spec_.state = TableState::kImporting;
+  spec_.creation_id = context_.runtime.generate_random() | 1U;
+  update_catalog(CatalogAction::kCreate);
+}
+
+// A creation that completes after this is dropped when its connection closes, or replaced by the next one.
+void ImportCall::stop() {
+  step_timer_->cancel();
+  imports_.clear();
+  if (phase_ != Phase::kCreating && phase_ != Phase::kPublished) update_catalog(CatalogAction::kDrop);
+}
+
+void ImportCall::update_catalog(CatalogAction action) {
+  auto on_complete = [&calls = context_.calls, id = get_id()](Result<Catalog> catalog) {
+    if (Call* call = calls.find_call(id)) static_cast<ImportCall*>(call)->handle_catalog(std::move(catalog));
+  };
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, action, spec_, on_complete),
+                            context_.runtime.get_time() + context_.options.timeout);
+}
+
+void ImportCall::handle_catalog(Result<Catalog> catalog) {
+  if (!catalog.ok()) {
+    Status status = catalog.get_status();
+    // An unpublished table is invisible, so the outcome of its creation does not concern the caller.
+    if (phase_ == Phase::kCreating && status.code == ErrorCode::kOutcomeUnknown) {
+      status.code = ErrorCode::kUnavailable;
+    }
+    return finish(std::move(status));
+  }
+  const auto table = std::ranges::find(catalog->tables, spec_.creation_id, &TableSpec::creation_id);
+  if (table == catalog->tables.end()) {
+    return finish(
+        {ErrorCode::kNotFound, fmt::format("table '{}' was dropped during its import", spec_.name)});
+  }
+  spec_ = *table;
+  if (phase_ == Phase::kPublishing) {
+    phase_ = Phase::kPublished;
+    return finish({});
+  }
+  table_.emplace(spec_, context_.layout->get_parameters());
+  enter_phase(Phase::kFetchingViews);
+}
+
+void ImportCall::enter_phase(Phase phase) {
+  phase_ = phase;
+  phase_time_ = progress_time_ = context_.runtime.get_time();
+  schedule_step();
+}
+
+void ImportCall::schedule_step() { step_timer_->set_deadline(Duration{}); }
+
+// Returns whether every group's view was requested in the current phase.
+bool ImportCall::refresh_views() {
+  bool are_current = true;
+  for (const auto& group : groups_) {
+    if (group->get_leader().get_view_time() >= phase_time_) continue;
+    group->get_leader().refresh_view();
+    are_current = false;
+  }
+  return are_current;
+}
+
+void ImportCall::run_step() {
+  if (phase_ == Phase::kCreating || phase_ == Phase::kPublishing) return;
+  step_timer_->set_deadline(context_.runtime.get_time() + kStallCheckInterval);
+  Status status;
+  if (phase_ == Phase::kStreaming) {
+    status = stream_symbols();
+  } else if (refresh_views()) {
+    if (phase_ == Phase::kConfirmingViews) {
+      status = publish_table();
+    } else {
+      for (GroupId group = 0; group < groups_.size(); ++group) {
+        imports_.emplace_back(context_, *table_, source_, group, groups_[group]->get_leader().get_view(),
+                              [this] {
+                                progress_time_ = context_.runtime.get_time();
+                                schedule_step();
+                              });
+      }
+      enter_phase(Phase::kStreaming);
+    }
+  }
+  if (status.ok() && context_.runtime.get_time() - progress_time_ > context_.options.timeout) {
+    status = describe_timeout();
+  }
+  if (!status.ok()) finish(std::move(status));
+}
+
+Status ImportCall::stream_symbols() {
+  uint64_t row_count = 0;
+  for (GroupImport& import : imports_) {
+    import.leave_out_stalled_servers();
+    if (Status status = import.check_durability(); !status.ok()) return status;
+    if (Status status = import.send_stripes(); !status.ok()) return status;
+    if (import.can_send()) schedule_step();
+    row_count += import.get_row_count();
+  }
+  const bool has_progressed = std::exchange(reported_row_count_, row_count) != row_count;
+  if (has_progressed) progress_time_ = context_.runtime.get_time();
+  if (source_.on_progress && !source_.on_progress(row_count)) {
+    return {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", spec_.name)};
+  }
+  if (std::ranges::all_of(imports_, &GroupImport::is_complete)) enter_phase(Phase::kConfirmingViews);
+  return {};
+}
+
+Status ImportCall::publish_table() {
+  for (GroupId group = 0; group < groups_.size(); ++group) {
+    imports_[group].apply_view(groups_[group]->get_leader().get_view());
+    if (Status status = imports_[group].check_durability(); !status.ok()) return status;
+  }
+  enter_phase(Phase::kPublishing);
+  update_catalog(CatalogAction::kPublish);
+  return {};
+}
+
+Status ImportCall::describe_timeout() const {
+  Status status{ErrorCode::kTimeout, "no server made progress"};
+  for (const auto& group : groups_) {
+    if (Status leader = group->get_leader().check_leader(); !leader.ok()) status = std::move(leader);
+  }
+  status.message = fmt::format("timed out importing table '{}': {}", spec_.name, status.message);
+  return status;
+}
+
+Status ImportCall::get_abort_status(Status cause) const {
+  if (phase_ != Phase::kPublishing) return cause;
+  return {ErrorCode::kOutcomeUnknown, "the table may have been published: " + cause.message};
+}
+
+}  // namespace batchstore::client

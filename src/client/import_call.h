@@ -1,0 +1,55 @@
+// Creates a table as kImporting, streams its symbols to every group, and publishes it once it is durable.
+#pragma once
+
+#include "client/catalog_call.h"
+#include "client/group_import.h"
+
+namespace batchstore::client {
+
+class ImportCall final : public Call {
+ public:
+  using ResultCallback = absl::AnyInvocable<void(Result<TableSpec>)>;
+
+  ImportCall(ClientContext& context, const GroupClients& groups, TableSpec table, RowSource source,
+             ResultCallback on_complete);
+
+  void on_group_change() override { schedule_step(); }
+
+ private:
+  enum class Phase : uint8_t {
+    kCreating,
+    kFetchingViews,
+    kStreaming,
+    kConfirmingViews,
+    kPublishing,
+    kPublished
+  };
+
+  void start() override;
+  void stop() override;
+  Status describe_timeout() const override;
+  Status get_abort_status(Status cause) const override;
+  void update_catalog(CatalogAction action);
+  void handle_catalog(Result<Catalog> catalog);
+  void enter_phase(Phase phase);
+  void schedule_step();
+  void run_step();
+  bool refresh_views();
+  Status stream_symbols();
+  Status publish_table();
+
+  ClientContext& context_;
+  const GroupClients& groups_;
+  TableSpec spec_;
+  RowSource source_;
+  ResultCallback on_result_;
+  Phase phase_ = Phase::kCreating;
+  Duration phase_time_{};
+  Duration progress_time_{};
+  uint64_t reported_row_count_ = 0;
+  std::optional<TableContext> table_;
+  std::deque<GroupImport> imports_;
+  std::unique_ptr<Timer> step_timer_;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,103 @@
+#include "client/import_stream.h"
+
+#include <fmt/core.h>
+
+#include "client/backoff.h"
+#include "common/check.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr Backoff kProbeBackoff{std::chrono::milliseconds(5), std::chrono::milliseconds(200)};
+
+}  // namespace
+
+ImportStream::ImportStream(ClientContext& context, const ImportShape& shape, Position position,
+                           ServerId server, Callback on_change)
+    : context_(context),
+      shape_(shape),
+      on_change_(std::move(on_change)),
+      peer_(context, context.config.servers[server], server, Duration{}, *this),
+      request_{.table = shape.table, .position = position},
+      symbols_(shape.request_stripes * shape.record_bytes),
+      probe_timer_(context.runtime.create_timer([this] { send_request(); })) {}
+
+void ImportStream::start() {
+  peer_.open();
+  send_request();  // Empty: tests whether the server knows the table.
+}
+
+bool ImportStream::accepts_symbol() const {
+  return phase_ == Phase::kLeftOut ||
+         (phase_ == Phase::kStreaming && unanswered_count_ < shape_.window_requests);
+}
+
+std::byte* ImportStream::append_symbol(StripeId stripe) {
+  if (phase_ == Phase::kLeftOut) return symbols_.data();  // Other symbols may be computed from this one.
+  std::vector<ImportRequest::Run>& runs = request_.runs;
+  if (runs.empty() || stripe % shape_.bucket_stripes == 0 ||
+      runs.back().first_stripe + runs.back().stripe_count != stripe) {
+    runs.push_back({stripe, 0});
+  }
+  ++runs.back().stripe_count;
+  ++total_count_;
+  return &symbols_[buffered_count_++ * shape_.record_bytes];
+}
+
+void ImportStream::flush_if_full() {
+  if (phase_ == Phase::kStreaming && buffered_count_ == shape_.request_stripes) send_request();
+}
+
+void ImportStream::send_last_request() {
+  if (phase_ != Phase::kStreaming) return;
+  phase_ = Phase::kSyncing;
+  request_.is_last = true;
+  request_.total_stripe_count = total_count_;
+  send_request();
+}
+
+void ImportStream::send_request() {
+  request_.symbols = Bytes(symbols_).first(buffered_count_ * shape_.record_bytes);
+  request_.symbols_hash = hash_bytes(request_.symbols);
+  peer_.send(request_);
+  request_.runs.clear();
+  buffered_count_ = 0;
+  ++unanswered_count_;
+}
+
+void ImportStream::leave_out(std::string_view cause) {
+  BATCHSTORE_PROBE("client_import_left_out_server");
+  failure_ = fmt::format("{} {}", peer_.describe_peer(), cause);
+  phase_ = Phase::kLeftOut;
+  unanswered_count_ = 0;
+  probe_timer_->cancel();
+  peer_.close();
+}
+
+bool ImportStream::on_peer_frame(PeerLink& /*peer*/, Bytes frame) {
+  ImportReply reply;
+  if (!decode_message(frame, reply) || unanswered_count_ == 0) return false;
+  --unanswered_count_;
+  if (reply.code == ReplyCode::kRetry && phase_ == Phase::kConnecting) {
+    probe_timer_->set_deadline(context_.runtime.get_time() +
+                               kProbeBackoff.draw_delay(context_.runtime, probe_count_++));
+    return true;
+  }
+  if (reply.code != ReplyCode::kOk) {
+    leave_out(fmt::format("refused the symbols with reply code {}", static_cast<int>(reply.code)));
+  } else if (phase_ == Phase::kConnecting) {
+    phase_ = Phase::kStreaming;
+  } else if (phase_ == Phase::kSyncing && unanswered_count_ == 0) {
+    phase_ = Phase::kDurable;
+  }
+  on_change_();
+  return true;
+}
+
+// Also when it is durable: a server that stops now may return without its disk.
+void ImportStream::on_peer_failure(PeerLink& /*peer*/) {
+  leave_out("is unreachable");
+  on_change_();
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,77 @@
+#include "client/lookup_call.h"
+
+#include <fmt/core.h>
+
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+
+void LookupCall::start() {
+  const TableContext& table = get_table();
+  const std::span<const int64_t> ids = arguments_.ids;
+  Status status = validate_row_arguments(table, ids, arguments_.rows.size(), arguments_.versions.size());
+  if (!status.ok()) return finish(std::move(status));
+  ClientContext& context = get_context();
+  context.statistics.requested_rows += ids.size();
+  if (context.options.deduplicate) repeats_ = RepeatIndex(ids);
+  reserve_targets(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (repeats_.is_repeat(index)) continue;
+    const RowLocation row = table.placement.locate_row(static_cast<uint64_t>(ids[index]));
+    const Position position = context.layout->get_plain_position(row.pattern, row.slot);
+    add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index);
+  }
+  submit_targets();
+}
+
+MutableBytes LookupCall::get_output(size_t index) const {
+  return arguments_.rows.subspan(index * get_table().row_bytes, get_table().row_bytes);
+}
+
+MutableBytes LookupCall::get_content(const ReadAttempt& attempt) const {
+  if (attempt.scratch != nullptr) return {attempt.scratch, get_table().row_bytes};
+  return get_output(attempt.target->index);
+}
+
+void LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes symbol) {
+  const MutableBytes content = get_content(attempt);
+  if (attempt.received_count == 0) {
+    std::memcpy(content.data(), symbol.data(), content.size());
+  } else {
+    xor_bytes(content, symbol.first(content.size()));
+  }
+  const RowTrailer trailer = read_trailer(symbol);
+  attempt.trailer.version ^= trailer.version;
+  attempt.trailer.hash ^= trailer.hash;
+}
+
+bool LookupCall::verify_attempt(const ReadAttempt& attempt) const {
+  const TableSpec& table = get_table().spec;
+  if (table.state == TableState::kImported && attempt.trailer.version == 0) return false;
+  const auto row = static_cast<uint64_t>(arguments_.ids[attempt.target->index]);
+  return verify_row(table.id, row, get_content(attempt), attempt.trailer);
+}
+
+void LookupCall::deliver_attempt(const ReadAttempt& attempt) {
+  deliver_row(attempt.target->index, get_content(attempt), attempt.trailer.version);
+}
+
+void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
+  const TableSpec& table = get_table().spec;
+  if (version == 0) {
+    if (table.options.unwritten_rows == UnwrittenRows::kError) {
+      return finish({ErrorCode::kUnwrittenRow, fmt::format("row {} of table '{}' was never written",
+                                                           arguments_.ids[index], table.name)});
+    }
+    fill_initial_content(table.options, static_cast<uint64_t>(arguments_.ids[index]), get_output(index));
+    content = get_output(index);
+  }
+  do {
+    const MutableBytes output = get_output(index);
+    if (output.data() != content.data()) std::memcpy(output.data(), content.data(), output.size());
+    if (!arguments_.versions.empty()) arguments_.versions[index] = version;
+    index = repeats_.get_next(index);
+  } while (index != RepeatIndex::kEnd);
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,39 @@
+// Reads rows into the caller's buffer.
+#pragma once
+
+#include "client/read_call.h"
+#include "client/row_ids.h"
+
+namespace batchstore::client {
+
+struct LookupArguments {
+  std::span<const int64_t> ids;
+  MutableBytes rows;
+  std::span<Version> versions;
+};
+
+class LookupCall final : public ReadCall {
+ public:
+  LookupCall(ClientContext& context, std::span<const std::unique_ptr<GroupClient>> groups,
+             std::shared_ptr<const TableContext> table, const LookupArguments& arguments,
+             StatusCallback on_complete)
+      : ReadCall(context, groups, std::move(table), std::nullopt, std::move(on_complete)),
+        arguments_(arguments) {}
+
+  // A hedge races an attempt that decodes in the caller's buffer, so it needs its own.
+  size_t get_scratch_bytes(bool is_hedge) const override { return is_hedge ? get_table().row_bytes : 0; }
+  void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
+  bool verify_attempt(const ReadAttempt& attempt) const override;
+  void deliver_attempt(const ReadAttempt& attempt) override;
+
+ private:
+  void start() override;
+  MutableBytes get_output(size_t index) const;
+  MutableBytes get_content(const ReadAttempt& attempt) const;
+  void deliver_row(uint32_t index, Bytes content, Version version);
+
+  LookupArguments arguments_;
+  RepeatIndex repeats_;
+};
+
+}  // namespace batchstore::client

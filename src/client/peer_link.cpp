@@ -1,0 +1,81 @@
+#include "client/peer_link.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "client/backoff.h"
+#include "common/check.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr Duration kFirstReconnectDelay = std::chrono::milliseconds(40);
+constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
+
+}  // namespace
+
+PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index,
+                   Duration max_reconnect_delay, Observer& observer)
+    : context_(context),
+      observer_(observer),
+      index_(index),
+      node_(node),
+      max_reconnect_delay_(max_reconnect_delay) {}
+
+bool PeerLink::connect() {
+  if (context_.runtime.get_time() < reconnect_time_) return false;
+  connection_ = context_.network.connect(node_.address, *this);
+  return true;
+}
+
+void PeerLink::close() {
+  if (connection_ != 0) context_.network.close(std::exchange(connection_, 0));
+  silence_timer_.reset();
+}
+
+void PeerLink::report_silence() {
+  if (silence_timer_ || connection_ == 0) return;
+  silence_timer_ = context_.runtime.create_timer([this] {
+    BATCHSTORE_PROBE("client_closed_silent_connection");
+    fail_connection(absl::DeadlineExceededError("no reply"));
+  });
+  silence_timer_->set_deadline(context_.runtime.get_time() + add_jitter(context_.runtime, kSilenceTimeout));
+}
+
+std::string PeerLink::describe_peer() const {
+  const std::string peer = fmt::format("{} at {}", node_.name, node_.address);
+  return last_error_.ok() ? peer : fmt::format("{} ({})", peer, std::string(last_error_.message()));
+}
+
+void PeerLink::fail_connection(const absl::Status& cause) {
+  last_error_ = cause;
+  const Backoff backoff{kFirstReconnectDelay, max_reconnect_delay_};
+  reconnect_time_ = context_.runtime.get_time() + backoff.draw_delay(context_.runtime, failure_count_++);
+  close();
+  observer_.on_peer_failure(*this);
+}
+
+void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes frame) {
+  if (get_message_type(frame) == MessageType::kProtocolError) [[unlikely]] {
+    ProtocolError error;
+    const bool is_valid = decode_message(frame, error);
+    return fail_connection(
+        absl::InternalError(is_valid ? "protocol error: " + error.cause : "protocol error"));
+  }
+  silence_timer_.reset();
+  if (failure_count_ != 0) {
+    failure_count_ = 0;
+    last_error_ = absl::OkStatus();
+  }
+  if (!observer_.on_peer_frame(*this, frame)) {
+    fail_connection(absl::InternalError(
+        fmt::format("malformed frame of type {} and {} bytes", static_cast<int>(frame[0]), frame.size())));
+  }
+}
+
+void PeerLink::on_disconnect(ConnectionId /*connection*/, const absl::Status& cause) {
+  fail_connection(cause);
+}
+
+}  // namespace batchstore::client

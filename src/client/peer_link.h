@@ -1,0 +1,66 @@
+// A connection to one node that is opened on demand, with backoff after failures.
+#pragma once
+
+#include "client/client_context.h"
+#include "protocol/message.h"
+
+namespace batchstore::client {
+
+class PeerLink final : private NetworkHandler {
+ public:
+  // Called from the event loop, never inside a call to the link.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Returns false if `frame` is malformed, which fails the connection.
+    virtual bool on_peer_frame(PeerLink& peer, Bytes frame) = 0;
+    // No request sent so far will be answered.
+    virtual void on_peer_failure(PeerLink& peer) = 0;
+  };
+
+  // `index` identifies the peer to the observer.
+  PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index, Duration max_reconnect_delay,
+           Observer& observer);
+  PeerLink(const PeerLink&) = delete;
+  PeerLink& operator=(const PeerLink&) = delete;
+  ~PeerLink() override { close(); }
+
+  // Connects if necessary. Returns false during the backoff after a failure.
+  bool open() { return connection_ != 0 || connect(); }
+  void close();
+
+  // Requires a successful open().
+  template <typename Message>
+  void send(const Message& message) {
+    send_message(context_.network, connection_, message);
+  }
+
+  // A reply is overdue. Unless a frame arrives within a few seconds the connection fails: after a partition,
+  // a new connection recovers sooner than TCP's retransmission backoff.
+  void report_silence();
+
+  uint32_t get_index() const { return index_; }
+  Duration get_reconnect_time() const { return reconnect_time_; }
+  const absl::Status& get_last_error() const { return last_error_; }
+  // Returns the node's name and address, and the cause of its last failure if it has not answered since.
+  std::string describe_peer() const;
+
+ private:
+  bool connect();
+  void fail_connection(const absl::Status& cause);
+  void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
+  void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
+
+  ClientContext& context_;
+  Observer& observer_;
+  ConnectionId connection_ = 0;
+  uint32_t index_;
+  uint32_t failure_count_ = 0;
+  std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
+  const NodeConfig& node_;
+  Duration max_reconnect_delay_;
+  Duration reconnect_time_ = Duration::min();
+  absl::Status last_error_;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,87 @@
+// What lookups and symbol decodes have in common: targets, each the XOR of one recovery set.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/client_context.h"
+#include "protocol/read_messages.h"
+
+namespace batchstore::client {
+
+class GroupClient;
+class ReadCall;
+struct ReadBatch;
+
+// One row or symbol to read.
+struct ReadTarget {
+  PlanItem item;
+  uint32_t index = 0;         // Into the call's ids or stripes.
+  uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
+  bool is_done = false;
+};
+
+// One attempt to read a target from one recovery set.
+struct ReadAttempt {
+  ReadTarget* target = nullptr;
+  std::byte* scratch = nullptr;  // get_scratch_bytes() bytes, or nullptr if that is 0.
+  RowTrailer trailer;
+  uint32_t first_read = 0;  // Into ReadBatch::reads.
+  uint16_t set_size = 0;
+  uint16_t received_count = 0;
+  bool is_open = true;
+  bool has_conflict = false;  // Two symbols disagree on the version of a row.
+};
+
+// A call's targets in one group.
+struct ReadPart {
+  ReadCall* call = nullptr;
+  std::vector<ReadTarget> targets;
+  size_t admitted_count = 0;
+  size_t done_count = 0;
+  absl::InlinedVector<ReadBatch*, 2> batches;
+};
+
+class ReadCall : public Call {
+ public:
+  const TableContext& get_table() const { return *table_; }
+  // The position that is decoded from the others at background priority, or nullopt for a lookup.
+  std::optional<Position> get_repaired_position() const { return repaired_position_; }
+  size_t get_reply_bytes() const { return reply_bytes_; }
+
+  virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
+  // XORs in the symbol of `position`, which has get_reply_bytes() bytes.
+  virtual void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
+  // Both require every symbol of the recovery set.
+  virtual bool verify_attempt(const ReadAttempt& attempt) const = 0;
+  virtual void deliver_attempt(const ReadAttempt& attempt) = 0;
+
+  // Counts a delivered target, and finishes the call after the last.
+  void complete_target(ReadPart& part, ReadTarget& target);
+
+ protected:
+  ReadCall(ClientContext& context, std::span<const std::unique_ptr<GroupClient>> groups,
+           std::shared_ptr<const TableContext> table, std::optional<Position> repaired_position,
+           StatusCallback on_complete);
+
+  ClientContext& get_context() const { return context_; }
+  void reserve_targets(size_t target_count);
+  void add_target(GroupId group, const PlanItem& item, size_t index) {
+    parts_[group].targets.push_back({.item = item, .index = static_cast<uint32_t>(index)});
+  }
+  void submit_targets();
+
+ private:
+  void stop() override;
+  Status describe_timeout() const override;
+
+  ClientContext& context_;
+  std::span<const std::unique_ptr<GroupClient>> groups_;
+  std::shared_ptr<const TableContext> table_;
+  std::optional<Position> repaired_position_;
+  size_t reply_bytes_;
+  std::vector<ReadPart> parts_;  // By group.
+  size_t target_count_ = 0;
+  size_t done_count_ = 0;
+};
+
+}  // namespace batchstore::client
