@@ -104,7 +104,6 @@ int main(int argc, char** argv) {
   namespace bs = batchstore;
   const std::map<std::string, bs::Backend> backends = {
       {"network", {bs::run_network_server, bs::run_network_client}},
-      {"uring", {bs::run_uring_server, bs::run_uring_client}},
       {"epoll", {bs::run_epoll_server, bs::run_epoll_client}}};
   bs::Workload workload;
   std::string backend = "network";

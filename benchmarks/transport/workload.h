@@ -61,7 +61,5 @@ void run_network_client(const Workload& workload, RequestSource& source);
 // The roofline: the same bytes through bare sockets, with no framing, authentication, copies or limits.
 void run_epoll_server(const Workload& workload, uint16_t port);
 void run_epoll_client(const Workload& workload, RequestSource& source);
-void run_uring_server(const Workload& workload, uint16_t port);
-void run_uring_client(const Workload& workload, RequestSource& source);
 
 }  // namespace batchstore
