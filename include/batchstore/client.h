@@ -120,6 +120,11 @@ class Client {
   Result<std::vector<TableInfo>> list_tables() const;
   Status drop_table(const std::string& name) const;
 
+  // Optional. Connects to every leader and in-sync server now, so that the first lookups do not wait for
+  // handshakes. Spends no token. Succeeds once each server has answered or refused; after kTimeout the
+  // client remains usable.
+  Status open_connections(std::chrono::nanoseconds timeout) const;
+
   ClientStatistics get_statistics() const;
 
   struct State;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/connect_call.h"
 #include "client/decode_call.h"
 #include "client/import_call.h"
 #include "client/lookup_call.h"
@@ -79,6 +80,10 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
   return state_->start_call<client::ImportCall>(client::CallRegistry::kNoDeadline,
                                                 TableSpec{.name = name, .options = options},
                                                 std::move(source), std::move(on_complete));
+}
+
+CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {
+  return state_->start_call<client::ConnectCall>(deadline, std::move(on_complete));
 }
 
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }

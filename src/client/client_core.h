@@ -55,6 +55,8 @@ class ClientCore {
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source,
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
 
+  CallId open_connections(Duration deadline, StatusCallback on_complete);
+
   // Runs the callback of a call in progress before it returns. Unknown ids are ignored.
   void cancel_call(CallId call);
 

@@ -1,6 +1,8 @@
 // The connections to one group, and the read and write paths that share them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/group_reader.h"
 #include "client/group_writer.h"
 
@@ -14,7 +16,13 @@ class GroupClient final : private PeerLink::Observer {
   GroupReader& get_reader() { return reader_; }
   GroupWriter& get_writer() { return writer_; }
 
+  // Connects to each in-sync server and sends it a request that costs no token. The calls are notified of a
+  // group change once every server has answered or failed.
+  void probe_servers();
+  bool has_unanswered_probes() const { return !probed_servers_.empty(); }
+
  private:
+  void finish_probe(ServerId server);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
   void on_peer_failure(PeerLink& peer) override;
 
@@ -23,6 +31,7 @@ class GroupClient final : private PeerLink::Observer {
   ServerLinks servers_;
   GroupReader reader_;
   GroupWriter writer_;
+  absl::flat_hash_set<ServerId> probed_servers_;
 };
 
 // Indexed by GroupId.

@@ -97,6 +97,13 @@ Status Client::drop_table(const std::string& name) const {
   return update_catalog(*state_, CatalogAction::kDrop, *table).get_status();
 }
 
+Status Client::open_connections(std::chrono::nanoseconds timeout) const {
+  const auto start_call = [](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+    return core.open_connections(deadline, std::move(on_complete));
+  };
+  return state_->thread->submit_call(timeout, nullptr, start_call).wait();
+}
+
 ClientStatistics Client::get_statistics() const { return state_->thread->get_statistics(); }
 
 }  // namespace batchstore
