@@ -14,5 +14,9 @@ namespace batchstore {
 void exit_on_error(const absl::Status& status);
 
 void add_code_command(CLI::App& app);
+void add_import_command(CLI::App& app);
+void add_export_command(CLI::App& app);
+void add_table_command(CLI::App& app);
+void add_bench_command(CLI::App& app);
 
 }  // namespace batchstore

@@ -19,6 +19,10 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
   app.set_version_flag("--version", BATCHSTORE_VERSION);
   add_code_command(app);
+  add_import_command(app);
+  add_export_command(app);
+  add_table_command(app);
+  add_bench_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-add_module(tensor_file batchstore_common nlohmann_json::nlohmann_json)
+add_module(tensor_file batchstore_client nlohmann_json::nlohmann_json)

@@ -29,11 +29,11 @@ class HeaderParser {
     while (!consume_token("}")) {
       const std::optional<std::string_view> key = consume_string();
       if (!key || !consume_token(":")) return make_syntax_error("a quoted key and ':'");
-      if (absl::Status status = parse_value(*key); !status.ok()) return status;
+      BATCHSTORE_RETURN_IF_ERROR(parse_value(*key));
       if (!consume_token(",") && !text_.starts_with('}')) return make_syntax_error("',' or '}'");
     }
     if (layout_.element.bytes == 0 || !has_order_ || !has_shape_) {
-      return make_input_error("the .npy header lacks one of 'descr', 'fortran_order' and 'shape'");
+      return make_invalid_argument("the .npy header lacks one of 'descr', 'fortran_order' and 'shape'");
     }
     return layout_;
   }
@@ -42,7 +42,8 @@ class HeaderParser {
   absl::Status parse_value(std::string_view key) {
     if (key == "descr") return parse_element_type();
     if (key == "shape") return parse_shape();
-    if (key != "fortran_order") return make_input_error("unknown .npy header key {}", quote_excerpt(key));
+    if (key != "fortran_order")
+      return make_invalid_argument("unknown .npy header key {}", quote_excerpt(key));
     has_order_ = true;
     layout_.is_fortran_order = consume_token("True");
     if (layout_.is_fortran_order || consume_token("False")) return absl::OkStatus();
@@ -50,22 +51,23 @@ class HeaderParser {
   }
 
   absl::Status parse_element_type() {
-    if (consume_token("[")) return make_input_error("structured dtypes are not supported; save one field");
+    if (consume_token("["))
+      return make_invalid_argument("structured dtypes are not supported; save one field");
     const std::optional<std::string_view> description = consume_string();
     if (!description) return make_syntax_error("a dtype string");
     std::string_view code = *description;
     layout_.is_big_endian = code.starts_with('>');
     if (code.find_first_of("<>|=") == 0) code.remove_prefix(1);
     if (code.starts_with('O')) {
-      return make_input_error("dtype object (pickled data) is not supported; save a numeric array");
+      return make_invalid_argument("dtype object (pickled data) is not supported; save a numeric array");
     }
     for (const ElementType& element : kElementTypes) {
       if (element.npy_code != code) continue;
       layout_.element = element;
       return absl::OkStatus();
     }
-    return make_input_error("dtype {} is not supported; convert the array with astype()",
-                            quote_excerpt(*description));
+    return make_invalid_argument("dtype {} is not supported; convert the array with astype()",
+                                 quote_excerpt(*description));
   }
 
   absl::Status parse_shape() {
@@ -76,7 +78,8 @@ class HeaderParser {
       uint64_t length = 0;
       const auto [end, error] = std::from_chars(text_.data(), text_.data() + text_.size(), length);
       if (error != std::errc{}) return make_syntax_error("a non-negative 64-bit axis length");
-      if (layout_.shape.size() == kMaxAxes) return make_input_error("the shape has over {} axes", kMaxAxes);
+      if (layout_.shape.size() == kMaxAxes)
+        return make_invalid_argument("the shape has over {} axes", kMaxAxes);
       layout_.shape.push_back(length);
       text_.remove_prefix(static_cast<size_t>(end - text_.data()));
       consume_token("L");  // Python 2 wrote this suffix.
@@ -107,7 +110,7 @@ class HeaderParser {
   }
 
   absl::Status make_syntax_error(std::string_view expected) const {
-    return make_input_error("malformed .npy header: expected {} at {}", expected, quote_excerpt(text_));
+    return make_invalid_argument("malformed .npy header: expected {} at {}", expected, quote_excerpt(text_));
   }
 
   std::string_view text_;
@@ -125,30 +128,33 @@ bool has_npy_magic(Bytes file) {
 absl::StatusOr<TensorLayout> parse_npy(Bytes file) {
   const std::string_view text(reinterpret_cast<const char*>(file.data()), file.size());
   if (text.starts_with("PK")) {
-    return make_input_error("the file is a zip archive (.npz or .pt); save the array with numpy.save");
+    return make_invalid_argument("the file is a zip archive (.npz or .pt); save the array with numpy.save");
   }
   if (!has_npy_magic(file)) {
-    return make_input_error("not a .npy file: it starts with {}, not \"\\x93NUMPY\"", quote_excerpt(text));
+    return make_invalid_argument("not a .npy file: it starts with {}, not \"\\x93NUMPY\"",
+                                 quote_excerpt(text));
   }
-  if (text.size() < kLengthOffset + 4) return make_input_error("the file is truncated inside its header");
+  if (text.size() < kLengthOffset + 4)
+    return make_invalid_argument("the file is truncated inside its header");
   const auto major_version = static_cast<uint8_t>(text[kMagic.size()]);
   const auto minor_version = static_cast<uint8_t>(text[kMagic.size() + 1]);
   if (major_version < 1 || major_version > 3 || minor_version != 0) {
-    return make_input_error(".npy version {}.{} is not 1.0, 2.0 or 3.0", major_version, minor_version);
+    return make_invalid_argument(".npy version {}.{} is not 1.0, 2.0 or 3.0", major_version, minor_version);
   }
   const size_t length_bytes = major_version == 1 ? 2 : 4;
   uint32_t header_bytes = 0;
   std::memcpy(&header_bytes, &text[kLengthOffset], length_bytes);
   if (header_bytes > kMaxHeaderBytes) {
-    return make_input_error("the .npy header has {} bytes; the limit is {}", header_bytes, kMaxHeaderBytes);
+    return make_invalid_argument("the .npy header has {} bytes; the limit is {}", header_bytes,
+                                 kMaxHeaderBytes);
   }
   const std::string_view header = text.substr(kLengthOffset + length_bytes, header_bytes);
-  if (header.size() < header_bytes) return make_input_error("the file is truncated inside its header");
+  if (header.size() < header_bytes) return make_invalid_argument("the file is truncated inside its header");
 
   absl::StatusOr<TensorLayout> layout = HeaderParser(header).parse_dictionary();
   if (!layout.ok()) return layout;
   layout->data_offset = kLengthOffset + length_bytes + header_bytes;
-  if (absl::Status status = check_file_size(*layout, file.size()); !status.ok()) return status;
+  BATCHSTORE_RETURN_IF_ERROR(check_file_size(*layout, file.size()));
   return layout;
 }
 

@@ -36,24 +36,26 @@ absl::StatusOr<TensorLayout> parse_entry(const json& entry, uint64_t data_start,
   const auto offsets = get_integer_list(entry, "data_offsets");
   const auto code = entry.find("dtype");
   if (!shape || !offsets || offsets->size() != 2 || code == entry.end() || !code->is_string()) {
-    return make_input_error("the tensor's header entry needs a valid dtype, shape and data_offsets");
+    return make_invalid_argument("the tensor's header entry needs a valid dtype, shape and data_offsets");
   }
   const auto* element =
       std::find_if(std::begin(kElementTypes), std::end(kElementTypes), [&](const ElementType& candidate) {
         return candidate.safetensors_code == code->get_ref<const std::string&>();
       });
-  if (element == std::end(kElementTypes)) return make_input_error("dtype {} is not supported", code->dump());
+  if (element == std::end(kElementTypes))
+    return make_invalid_argument("dtype {} is not supported", code->dump());
 
   const uint64_t begin = offsets->front();
   const uint64_t end = offsets->back();
   if (end > file_bytes - data_start) {
-    return make_input_error("the file is truncated: the tensor ends at data byte {}, but the file has {}",
-                            end, file_bytes - data_start);
+    return make_invalid_argument(
+        "the file is truncated: the tensor ends at data byte {}, but the file has {}", end,
+        file_bytes - data_start);
   }
   TensorLayout layout{.element = *element, .shape = *shape, .data_offset = data_start + begin};
   if (begin > end || get_data_bytes(layout) != end - begin) {
-    return make_input_error("data_offsets [{}, {}] do not match shape {} of {}", begin, end,
-                            format_shape(*shape), element->name);
+    return make_invalid_argument("data_offsets [{}, {}] do not match shape {} of {}", begin, end,
+                                 format_shape(*shape), element->name);
   }
   return layout;
 }
@@ -62,34 +64,37 @@ absl::StatusOr<TensorLayout> parse_entry(const json& entry, uint64_t data_start,
 
 absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name) {
   uint64_t header_bytes = 0;
-  if (file.size() < sizeof header_bytes) return make_input_error("the file is truncated inside its header");
+  if (file.size() < sizeof header_bytes)
+    return make_invalid_argument("the file is truncated inside its header");
   std::memcpy(&header_bytes, file.data(), sizeof header_bytes);
   if (header_bytes > kMaxHeaderBytes) {
-    return make_input_error("not a .safetensors file: its header length {} exceeds {}", header_bytes,
-                            kMaxHeaderBytes);
+    return make_invalid_argument("not a .safetensors file: its header length {} exceeds {}", header_bytes,
+                                 kMaxHeaderBytes);
   }
   const uint64_t data_start = sizeof header_bytes + header_bytes;
-  if (data_start > file.size()) return make_input_error("the file is truncated inside its header");
+  if (data_start > file.size()) return make_invalid_argument("the file is truncated inside its header");
 
   const auto* text = reinterpret_cast<const char*>(file.data());
   json header = json::parse(text + sizeof header_bytes, text + data_start, nullptr, false);
-  if (!header.is_object()) return make_input_error("not a .safetensors file: the header is no JSON object");
+  if (!header.is_object())
+    return make_invalid_argument("not a .safetensors file: the header is no JSON object");
   header.erase(kMetadataKey);
   if (tensor_name.empty() && header.size() != 1) {
-    return make_input_error("the file has {} tensors; choose one of {} with --tensor", header.size(),
-                            list_tensor_names(header));
+    return make_invalid_argument("the file has {} tensors; choose one of {} with --tensor", header.size(),
+                                 list_tensor_names(header));
   }
   const auto entry = tensor_name.empty() ? header.begin() : header.find(std::string(tensor_name));
   if (entry == header.end()) {
-    return make_input_error("no tensor is named \"{}\"; the file has {}", tensor_name,
-                            list_tensor_names(header));
+    return make_invalid_argument("no tensor is named \"{}\"; the file has {}", tensor_name,
+                                 list_tensor_names(header));
   }
   return parse_entry(*entry, data_start, file.size());
 }
 
 absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,
                                                     uint64_t row_count, uint32_t dimension) {
-  if (tensor_name == kMetadataKey) return make_input_error("the tensor name {} is reserved", kMetadataKey);
+  if (tensor_name == kMetadataKey)
+    return make_invalid_argument("the tensor name {} is reserved", kMetadataKey);
   const ElementType& element = get_element_type(data_type);
   json header;
   header[std::string(tensor_name)] = {{"dtype", element.safetensors_code},

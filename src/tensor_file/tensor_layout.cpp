@@ -19,12 +19,14 @@ std::optional<uint64_t> get_data_bytes(const TensorLayout& layout) {
 
 absl::Status check_file_size(const TensorLayout& layout, uint64_t file_bytes) {
   const std::optional<uint64_t> expected_bytes = get_data_bytes(layout);
-  if (!expected_bytes) return make_input_error("shape {} exceeds 2^63 bytes", format_shape(layout.shape));
+  if (!expected_bytes)
+    return make_invalid_argument("shape {} exceeds 2^63 bytes", format_shape(layout.shape));
   const uint64_t actual_bytes = file_bytes - layout.data_offset;
   if (actual_bytes == *expected_bytes) return absl::OkStatus();
-  return make_input_error("the file is {}: shape {} of {} needs {} bytes of data, but the file has {}",
-                          actual_bytes < *expected_bytes ? "truncated" : "longer than its shape",
-                          format_shape(layout.shape), layout.element.name, *expected_bytes, actual_bytes);
+  return make_invalid_argument("the file is {}: shape {} of {} needs {} bytes of data, but the file has {}",
+                               actual_bytes < *expected_bytes ? "truncated" : "longer than its shape",
+                               format_shape(layout.shape), layout.element.name, *expected_bytes,
+                               actual_bytes);
 }
 
 std::string format_shape(const std::vector<uint64_t>& shape) {

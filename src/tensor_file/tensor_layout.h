@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "batchstore/table_options.h"
+#include "config/errors.h"
 
 namespace batchstore {
 
@@ -55,10 +56,5 @@ absl::Status check_file_size(const TensorLayout& layout, uint64_t file_bytes);
 
 // Returns the shape in Python's notation: "(3,)", "(3, 4)".
 std::string format_shape(const std::vector<uint64_t>& shape);
-
-template <typename... Arguments>
-absl::Status make_input_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return absl::InvalidArgumentError(fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 }  // namespace batchstore

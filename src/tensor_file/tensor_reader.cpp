@@ -21,17 +21,13 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr uint64_t kTransposeBlockBytes = 16 << 20;
 
-absl::Status add_path(const std::filesystem::path& path, const absl::Status& error) {
-  return make_input_error("{}: {}", path.string(), std::string(error.message()));
-}
-
 absl::StatusOr<TensorLayout> describe_raw_file(Bytes file, const TensorSelection& selection) {
-  if (!selection.data_type) return make_input_error("a raw file needs --dtype");
-  if (has_npy_magic(file)) return make_input_error("the file is .npy, not raw; omit --shape");
+  if (!selection.data_type) return make_invalid_argument("a raw file needs --dtype");
+  if (has_npy_magic(file)) return make_invalid_argument("the file is .npy, not raw; omit --shape");
   const ElementType& element = get_element_type(*selection.data_type);
   const uint64_t row_bytes = uint64_t{selection.raw_dimension} * element.bytes;
   if (file.size() % row_bytes != 0) {
-    return make_input_error(
+    return make_invalid_argument(
         "the file is truncated or the shape is wrong: {} bytes are no multiple of a row of {} {} ({} bytes)",
         file.size(), selection.raw_dimension, element.name, row_bytes);
   }
@@ -41,17 +37,18 @@ absl::StatusOr<TensorLayout> describe_raw_file(Bytes file, const TensorSelection
 absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes file,
                                         const TensorSelection& selection) {
   if (find_format_by_extension(path) == FileFormat::kSafetensors) {
-    if (selection.raw_dimension != 0) return make_input_error("--shape applies to raw files only");
+    if (selection.raw_dimension != 0) return make_invalid_argument("--shape applies to raw files only");
     return parse_safetensors(file, selection.tensor_name);
   }
-  if (!selection.tensor_name.empty()) return make_input_error("--tensor applies to .safetensors files only");
+  if (!selection.tensor_name.empty())
+    return make_invalid_argument("--tensor applies to .safetensors files only");
   if (selection.raw_dimension != 0) return describe_raw_file(file, selection);
   if (!find_format_by_extension(path) && !has_npy_magic(file)) {
-    return make_input_error("not a .npy or .safetensors file; for raw binary, pass --shape and --dtype");
+    return make_invalid_argument("not a .npy or .safetensors file; for raw binary, pass --shape and --dtype");
   }
   absl::StatusOr<TensorLayout> layout = parse_npy(file);
   if (layout.ok() && layout->element.data_type == DataType::kBfloat16 && !selection.data_type) {
-    return make_input_error("the dtype is a 2-byte void; if it holds bfloat16, pass --dtype bfloat16");
+    return make_invalid_argument("the dtype is a 2-byte void; if it holds bfloat16, pass --dtype bfloat16");
   }
   return layout;
 }
@@ -59,22 +56,23 @@ absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes
 // Applies the caller's `data_type`, and checks that the tensor can be a table.
 absl::Status interpret_as_matrix(TensorLayout& layout, std::optional<DataType> data_type) {
   if (layout.shape.size() != 2 || layout.shape[0] == 0 || layout.shape[1] == 0) {
-    return make_input_error("shape {} is not a non-empty 2-D (rows, dimension)", format_shape(layout.shape));
+    return make_invalid_argument("shape {} is not a non-empty 2-D (rows, dimension)",
+                                 format_shape(layout.shape));
   }
   if (data_type == DataType::kBfloat16 && !layout.element.data_type && layout.element.bytes == 2) {
     layout.element = get_element_type(*data_type);
   }
   if (!layout.element.data_type) {
-    return make_input_error("dtype {} is not a table type; convert the array with astype()",
-                            layout.element.name);
+    return make_invalid_argument("dtype {} is not a table type; convert the array with astype()",
+                                 layout.element.name);
   }
   if (data_type && data_type != layout.element.data_type) {
-    return make_input_error("the dtype is {}, but --dtype is {}; import does not convert values",
-                            layout.element.name, get_element_type(*data_type).name);
+    return make_invalid_argument("the dtype is {}, but --dtype is {}; import does not convert values",
+                                 layout.element.name, get_element_type(*data_type).name);
   }
   if (layout.shape[1] > kMaxRowBytes / layout.element.bytes) {
-    return make_input_error("shape {} of {} has rows above the limit of {} bytes", format_shape(layout.shape),
-                            layout.element.name, kMaxRowBytes);
+    return make_invalid_argument("shape {} of {} has rows above the limit of {} bytes",
+                                 format_shape(layout.shape), layout.element.name, kMaxRowBytes);
   }
   return absl::OkStatus();
 }
@@ -90,7 +88,7 @@ std::optional<FileFormat> find_format_by_extension(const std::filesystem::path& 
 
 absl::Status make_file_error(const std::filesystem::path& path, std::string_view action) {
   const std::string cause = std::generic_category().message(errno);
-  return make_input_error("{}: {}: {}", path.string(), action, cause);
+  return make_invalid_argument("{}: {}: {}", path.string(), action, cause);
 }
 
 TensorReader::TensorReader(std::filesystem::path path, FileHandle file, TensorLayout layout)
@@ -100,8 +98,8 @@ absl::StatusOr<TensorReader> TensorReader::open_tensor(const std::filesystem::pa
                                                        const TensorSelection& selection) {
   struct stat attributes {};
   if (stat(path.c_str(), &attributes) != 0) return make_file_error(path, "cannot open");
-  if (!S_ISREG(attributes.st_mode)) return make_input_error("{}: not a regular file", path.string());
-  if (attributes.st_size == 0) return make_input_error("{}: the file is empty", path.string());
+  if (!S_ISREG(attributes.st_mode)) return make_invalid_argument("{}: not a regular file", path.string());
+  if (attributes.st_size == 0) return make_invalid_argument("{}: the file is empty", path.string());
   FileHandle file(std::fopen(path.c_str(), "rbe"));
   if (!file) return make_file_error(path, "cannot open");
 
@@ -111,7 +109,7 @@ absl::StatusOr<TensorReader> TensorReader::open_tensor(const std::filesystem::pa
   if (mapping == MAP_FAILED) return make_file_error(path, "cannot map");
   auto layout = parse_file(path, {static_cast<const std::byte*>(mapping), file_bytes}, selection);
   munmap(mapping, file_bytes);
-  if (!layout.ok()) return add_path(path, layout.status());
+  if (!layout.ok()) return add_error_context(path.string(), layout.status());
   return TensorReader(path, std::move(file), *std::move(layout));
 }
 
@@ -120,7 +118,7 @@ absl::StatusOr<TensorReader> TensorReader::open_matrix(const std::filesystem::pa
   absl::StatusOr<TensorReader> reader = open_tensor(path, selection);
   if (!reader.ok()) return reader;
   const absl::Status status = interpret_as_matrix(reader->layout_, selection.data_type);
-  if (!status.ok()) return add_path(path, status);
+  if (!status.ok()) return add_error_context(path.string(), status);
   return reader;
 }
 
@@ -129,12 +127,12 @@ absl::StatusOr<TensorReader> TensorReader::open_ids(const std::filesystem::path&
   if (!reader.ok()) return reader;
   TensorLayout& layout = reader->layout_;
   if (layout.element.name.find("int") == std::string_view::npos) {
-    return make_input_error("{}: ids must be integers, but the dtype is {}", path.string(),
-                            layout.element.name);
+    return make_invalid_argument("{}: ids must be integers, but the dtype is {}", path.string(),
+                                 layout.element.name);
   }
   if (std::count_if(layout.shape.begin(), layout.shape.end(), [](uint64_t size) { return size > 1; }) > 1) {
-    return make_input_error("{}: ids must be 1-D, but the shape is {}; flatten the array with ravel()",
-                            path.string(), format_shape(layout.shape));
+    return make_invalid_argument("{}: ids must be 1-D, but the shape is {}; flatten the array with ravel()",
+                                 path.string(), format_shape(layout.shape));
   }
   layout.shape = {get_data_bytes(layout).value_or(0) / layout.element.bytes, 1};
   layout.is_fortran_order = false;
@@ -147,7 +145,7 @@ absl::Status TensorReader::read_elements(uint64_t first_element, MutableBytes el
   const ssize_t read_bytes = pread(fileno(file_.get()), elements.data(), elements.size(), offset);
   if (read_bytes < 0) return make_file_error(path_, "cannot read");
   if (static_cast<size_t>(read_bytes) != elements.size()) {
-    return make_input_error("{}: the file was truncated while it was read", path_.string());
+    return make_invalid_argument("{}: the file was truncated while it was read", path_.string());
   }
   for (size_t index = 0; layout_.is_big_endian && index < elements.size(); index += element_bytes) {
     std::reverse(&elements[index], &elements[index] + element_bytes);
@@ -164,19 +162,19 @@ absl::Status TensorReader::read_ids(uint64_t first_index, std::span<int64_t> ids
                                     uint64_t table_row_count) const {
   const size_t element_bytes = layout_.element.bytes;
   Buffer elements(ids.size() * element_bytes);
-  if (absl::Status status = read_elements(first_index, elements); !status.ok()) return status;
+  BATCHSTORE_RETURN_IF_ERROR(read_elements(first_index, elements));
   const size_t unused_bits = 64 - 8 * element_bytes;
   for (size_t index = 0; index < ids.size(); ++index) {
     uint64_t bits = 0;
     std::memcpy(&bits, &elements[index * element_bytes], element_bytes);
     const int64_t signed_id = static_cast<int64_t>(bits << unused_bits) >> unused_bits;
     if (signed_id < 0 && layout_.element.name.starts_with("int")) {
-      return make_input_error("{}: id {} at index {} is negative", path_.string(), signed_id,
-                              first_index + index);
+      return make_invalid_argument("{}: id {} at index {} is negative", path_.string(), signed_id,
+                                   first_index + index);
     }
     if (bits >= table_row_count) {
-      return make_input_error("{}: id {} at index {} is out of range for a table of {} rows", path_.string(),
-                              bits, first_index + index, table_row_count);
+      return make_invalid_argument("{}: id {} at index {} is out of range for a table of {} rows",
+                                   path_.string(), bits, first_index + index, table_row_count);
     }
     ids[index] = static_cast<int64_t>(bits);
   }
@@ -187,7 +185,7 @@ absl::Status TensorReader::convert_to_c_order(const std::function<bool()>& shoul
   if (!layout_.is_fortran_order) return absl::OkStatus();
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::temp_directory_path(error);
-  if (error) return make_input_error("TMPDIR is not a usable directory: {}", error.message());
+  if (error) return make_invalid_argument("TMPDIR is not a usable directory: {}", error.message());
   std::string copy_path = directory / "batchstore-XXXXXX";
   FileHandle copy(fdopen(mkostemp(copy_path.data(), O_CLOEXEC), "w+b"));
   if (!copy || unlink(copy_path.c_str()) != 0) return make_file_error(directory, "cannot create a file");

@@ -1,0 +1,1 @@
+add_module(bench batchstore_client batchstore_config batchstore_tensor_file)

@@ -1,0 +1,69 @@
+// The settings of `batchstore bench`. docs/bench.md describes each.
+#pragma once
+
+#include <optional>
+
+#include "batchstore/client.h"
+#include "bench/trace.h"
+
+namespace batchstore {
+
+constexpr Duration convert_to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+constexpr double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+struct BenchOptions {
+  std::filesystem::path cluster_file;
+  ClientOptions client;
+  std::function<bool()> is_cancelled;  // Optional. Polled while a phase runs.
+
+  std::string table_name;
+  uint64_t row_count = 0;
+  uint32_t row_bytes = 4096;
+  bool is_sparse = false;
+  uint64_t sparse_written_row_count = 0;
+
+  std::optional<Trace> trace;  // Replaces the settings from here to `hot_shift_seconds`.
+  uint32_t worker_count = 1;
+  double seconds = 10;
+  double zipf_exponent = 0;
+  double rate = 0;         // Requested rows per second, of all workers together.
+  uint32_t in_flight = 0;  // Nonzero: a closed loop with this many reads per worker.
+  uint32_t batch_size = 64;
+  double update_rate = 0;
+  bool has_uniform_updates = false;
+  bool is_lock_step = false;
+  double burst_seconds = 0;
+  uint32_t burst_row_count = 1;
+  double hot_shift_seconds = 0;
+
+  uint64_t seed = 0;
+  uint32_t first_worker = 0;
+  double warmup_seconds = 0;
+  uint32_t warmup_in_flight = 0;
+  double start_at = 0;  // Unix time.
+  uint64_t observed_row_count = 0;
+  bool has_timeline = false;
+  bool has_histograms = false;
+
+  bool finds_goodput = false;
+  double latency_bound_ms = 0;
+  double goodput_precision = 0.03;
+};
+
+// One period of load. Its settings override those of BenchOptions.
+struct Phase {
+  uint32_t index = 0;     // Varies the random sequences.
+  Duration start_time{};  // On the steady clock, which all processes of a machine share.
+  Duration duration{};
+  double rate = 0;
+  uint32_t in_flight = 0;
+};
+
+inline Duration get_steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
+inline Duration get_wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+}  // namespace batchstore

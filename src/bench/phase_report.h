@@ -1,0 +1,18 @@
+// Turns a phase's measurements into the JSON of docs/bench.md.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "bench/worker.h"
+
+namespace batchstore {
+
+using BenchReport = nlohmann::ordered_json;
+
+// Call it after the phase has ended.
+BenchReport make_phase_report(const BenchContext& context, const Phase& phase);
+
+// Returns [id, version, tag, first end time, last read start time] per observed version.
+BenchReport describe_observations(const Verifier& verifier);
+
+}  // namespace batchstore

@@ -1,0 +1,179 @@
+#include "bench/worker.h"
+
+#include <algorithm>
+#include <ctime>
+#include <random>
+
+#include "bench/row_content.h"
+
+namespace batchstore {
+namespace {
+
+// Open-loop limits per stream. A request beyond them waits, and its latency includes the wait.
+constexpr size_t kMaxCallsInFlight = 1024;
+constexpr size_t kMinCallsInFlight = 2;
+constexpr size_t kBufferBytesOfAllWorkers = size_t{1} << 31U;
+constexpr size_t kMaxBufferBytesPerWorker = size_t{128} << 20U;
+// Bounds the delay until a worker notices an abort, or replaces a failed call of a closed loop.
+constexpr Duration kMaxSleep = std::chrono::milliseconds(100);
+
+Duration get_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+uint64_t draw_entropy() {
+  std::random_device device;
+  return uint64_t{device()} << 32U | device();
+}
+
+Worker::Worker(const BenchContext& context, uint32_t index, Client client, Table table)
+    : context_(context),
+      index_(index),
+      max_rows_in_flight_(
+          std::min(kBufferBytesOfAllWorkers / context.options.worker_count, kMaxBufferBytesPerWorker) /
+          context.options.row_bytes),
+      tags_(draw_entropy()),
+      client_(std::move(client)),
+      table_(std::move(table)) {}
+
+void Worker::run_phase(const Phase& phase) {
+  const ClientStatistics initial_statistics = client_.get_statistics();
+  const Duration initial_cpu_time = get_cpu_time();
+  std::unique_lock lock(mutex_);
+  phase_ = phase;
+  for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite, RequestKind::kBurst}) {
+    Stream& stream = streams_[static_cast<size_t>(kind)];
+    stream = {kind, make_request_source(context_.options, phase, index_, kind)};
+    stream.has_next_request = stream.source(stream.next_request);
+  }
+  while (true) {
+    for (Stream& stream : streams_) {
+      Call* call = take_due_call(stream, get_phase_time());
+      if (call == nullptr) continue;
+      lock.unlock();
+      start_call(*call);
+      lock.lock();
+    }
+    const Duration now = get_phase_time();
+    const std::optional<Duration> wake_time = find_wake_time(now);
+    if (!wake_time) break;
+    if (*wake_time > now) capacity_changed_.wait_for(lock, *wake_time - now);
+  }
+  lock.unlock();
+  context_.measurements.record_usage(initial_statistics, client_.get_statistics(),
+                                     get_cpu_time() - initial_cpu_time);
+}
+
+bool Worker::is_closed_loop(const Stream& stream) const {
+  return stream.kind == RequestKind::kRead && phase_.in_flight != 0;
+}
+
+bool Worker::is_at_limit(const Stream& stream) const {
+  if (is_closed_loop(stream)) return stream.call_count >= phase_.in_flight;
+  return stream.call_count >= kMaxCallsInFlight ||
+         (stream.call_count >= kMinCallsInFlight && stream.row_count >= max_rows_in_flight_);
+}
+
+Worker::Call* Worker::take_due_call(Stream& stream, Duration now) {
+  if (load_atomically(context_.measurements.get_totals().is_aborted) != 0 ||
+      (is_closed_loop(stream) && now >= phase_.duration)) {
+    stream.has_next_request = false;
+  }
+  if (!stream.has_next_request || stream.next_request.time > now || is_at_limit(stream)) return nullptr;
+  if (idle_calls_.empty()) idle_calls_.push_back(calls_.emplace_back(std::make_unique<Call>()).get());
+  Call* call = idle_calls_.back();
+  idle_calls_.pop_back();
+  call->stream = &stream;
+  call->tag = tags_.draw_bits() | 2U;  // Neither 0 nor kImportedTag.
+  std::swap(call->request, stream.next_request);
+  if (is_closed_loop(stream)) call->request.time = now;
+  ++stream.call_count;
+  stream.row_count += call->request.ids.size();
+  stream.has_next_request = stream.source(stream.next_request);
+  return call;
+}
+
+void Worker::release_call(Call& call) {
+  --call.stream->call_count;
+  call.stream->row_count -= call.request.ids.size();
+  idle_calls_.push_back(&call);
+}
+
+// Returns nullopt once the phase is complete.
+std::optional<Duration> Worker::find_wake_time(Duration now) const {
+  Duration wake_time = now + kMaxSleep;
+  bool is_complete = true;
+  for (const Stream& stream : streams_) {
+    if (stream.has_next_request || stream.call_count != 0) is_complete = false;
+    if (stream.has_next_request && !is_at_limit(stream)) {
+      wake_time = std::min(wake_time, stream.next_request.time);
+    }
+  }
+  return is_complete ? std::nullopt : std::optional(wake_time);
+}
+
+void Worker::start_call(Call& call) {
+  const std::vector<int64_t>& ids = call.request.ids;
+  const size_t row_bytes = context_.options.row_bytes;
+  call.versions.assign(ids.size(), 0);
+  call.minimum_versions.resize(ids.size());
+  const Duration timeout = call.request.time + context_.options.client.timeout - get_phase_time();
+  if (timeout <= Duration{}) {
+    return finish_call(call,
+                       {ErrorCode::kTimeout, "--timeout passed before the worker could start the call"});
+  }
+  // One large call of a trace must not leave a large buffer in every Call that it passes through.
+  if (call.rows.size() > std::max<size_t>(4 * ids.size(), context_.options.batch_size) * row_bytes) {
+    call.rows = Buffer();
+  }
+  if (call.rows.size() < ids.size() * row_bytes) call.rows.resize(ids.size() * row_bytes);
+  const MutableBytes rows(call.rows.data(), ids.size() * row_bytes);
+  const bool is_write = call.stream->kind == RequestKind::kWrite;
+  for (size_t index = 0; is_write && index < ids.size(); ++index) {
+    fill_row(ids[index], call.tag, rows.subspan(index * row_bytes, row_bytes));
+  }
+  context_.verifier.get_minimum_versions(ids, call.minimum_versions);
+  call.wall_start_time = get_wall_time();
+  CallOptions options{timeout, call.versions,
+                      [this, &call](const Status& status) { finish_call(call, status); }};
+  if (is_write) {
+    table_.put_async(ids, rows, std::move(options));
+  } else {
+    table_.get_async(ids, rows, std::move(options));
+  }
+}
+
+void Worker::finish_call(Call& call, const Status& status) {
+  Stream& stream = *call.stream;
+  const std::vector<int64_t>& ids = call.request.ids;
+  CallOutcome outcome{stream.kind, call.request.time, get_phase_time(), ids.size()};
+  const CallRecord record{ids, call.minimum_versions, call.versions,
+                          static_cast<uint64_t>(call.wall_start_time.count() / 1000),
+                          static_cast<uint64_t>(get_wall_time().count() / 1000 + 1)};
+  if (!status.ok()) outcome.error = status.message;
+  if (stream.kind == RequestKind::kWrite) {
+    outcome.verdict = context_.verifier.check_write(record, call.tag);
+  } else if (status.ok()) {
+    const MutableBytes rows(call.rows.data(), ids.size() * context_.options.row_bytes);
+    outcome.verdict = context_.verifier.check_read(record, rows);
+  }
+  context_.measurements.record_call(phase_, outcome);
+
+  std::unique_lock lock(mutex_);
+  const bool was_at_limit = is_at_limit(stream);
+  release_call(call);
+  // A closed loop continues on the client's thread, which saves two context switches per call.
+  Call* next_call = status.ok() && is_closed_loop(stream) ? take_due_call(stream, get_phase_time()) : nullptr;
+  if (next_call != nullptr) {
+    lock.unlock();
+    start_call(*next_call);
+  } else if (was_at_limit || !stream.has_next_request) {
+    capacity_changed_.notify_one();
+  }
+}
+
+}  // namespace batchstore

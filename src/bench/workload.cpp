@@ -1,0 +1,107 @@
+#include "bench/workload.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "bench/random.h"
+
+namespace batchstore {
+namespace {
+
+// Draws the requests of one kind for one worker.
+class SyntheticSource {
+ public:
+  SyntheticSource(const BenchOptions& options, const Phase& phase, uint32_t worker, RequestKind kind)
+      : options_(options),
+        phase_(phase),
+        kind_(kind),
+        common_seed_(derive_seed(options.seed, phase.index)),
+        // All workers draw the same bursts.
+        random_(derive_seed(derive_seed(common_seed_, static_cast<uint64_t>(kind)),
+                            kind == RequestKind::kBurst ? 0 : uint64_t{options.first_worker} + worker)),
+        ranks_(options.row_count,
+               kind == RequestKind::kWrite && options.has_uniform_updates ? 0 : options.zipf_exponent) {}
+
+  bool operator()(Request& request) {
+    const std::optional<Duration> time = draw_time();
+    if (!time || *time >= phase_.duration) return false;
+    request.time = *time;
+    request.ids.resize(get_request_size());
+    const uint64_t offset =
+        get_hot_set_offset(is_closed_loop() ? get_steady_time() - phase_.start_time : *time);
+    for (int64_t& id : request.ids) id = static_cast<int64_t>((draw_rank() + offset) % options_.row_count);
+    return true;
+  }
+
+ private:
+  bool is_closed_loop() const { return kind_ == RequestKind::kRead && phase_.in_flight != 0; }
+
+  size_t get_request_size() const {
+    if (kind_ == RequestKind::kWrite) return 1;
+    return kind_ == RequestKind::kRead ? options_.batch_size : options_.burst_row_count;
+  }
+
+  std::optional<Duration> draw_time() {
+    if (is_closed_loop()) return Duration{};
+    if (kind_ == RequestKind::kBurst) {
+      if (options_.burst_seconds == 0) return std::nullopt;
+      return convert_to_duration(options_.burst_seconds * (static_cast<double>(request_count_++) + 0.5));
+    }
+    const double row_rate = kind_ == RequestKind::kRead ? phase_.rate : options_.update_rate;
+    if (row_rate == 0) return std::nullopt;
+    if (kind_ == RequestKind::kRead && options_.is_lock_step) {
+      return get_step_period(options_, phase_) * request_count_++;
+    }
+    const auto rows_per_arrival = static_cast<double>(get_request_size() * options_.worker_count);
+    seconds_ -= std::log1p(-random_.draw_fraction()) * rows_per_arrival / row_rate;
+    return convert_to_duration(std::min(seconds_, convert_to_seconds(kMaxPhaseDuration)));
+  }
+
+  // Bursts go to the colder half of the ranks.
+  uint64_t draw_rank() {
+    if (kind_ != RequestKind::kBurst) return ranks_.draw_rank(random_);
+    return options_.row_count - 1 - random_.draw_below((options_.row_count + 1) / 2);
+  }
+
+  // Returns the id of the hottest row at `time`.
+  uint64_t get_hot_set_offset(Duration time) const {
+    if (options_.hot_shift_seconds == 0) return 0;
+    const int64_t shift_count = time / convert_to_duration(options_.hot_shift_seconds);
+    return shift_count <= 0 ? 0 : derive_seed(~common_seed_, shift_count) % options_.row_count;
+  }
+
+  const BenchOptions& options_;
+  Phase phase_;
+  RequestKind kind_;
+  uint64_t common_seed_;
+  RandomSource random_;
+  ZipfDistribution ranks_;
+  int64_t request_count_ = 0;
+  double seconds_ = 0;
+};
+
+RequestSource make_replay_source(std::span<const Request> requests) {
+  return [requests](Request& request) mutable {
+    if (requests.empty()) return false;
+    request = requests.front();
+    requests = requests.subspan(1);
+    return true;
+  };
+}
+
+}  // namespace
+
+RequestSource make_request_source(const BenchOptions& options, const Phase& phase, uint32_t worker,
+                                  RequestKind kind) {
+  if (!options.trace) return SyntheticSource(options, phase, worker, kind);
+  if (kind == RequestKind::kBurst) return make_replay_source({});
+  const WorkerTrace& trace = options.trace->workers[worker];
+  return make_replay_source(kind == RequestKind::kRead ? trace.reads : trace.writes);
+}
+
+Duration get_step_period(const BenchOptions& options, const Phase& phase) {
+  const double seconds = static_cast<double>(options.worker_count) * options.batch_size / phase.rate;
+  return convert_to_duration(std::clamp(seconds, 1e-6, convert_to_seconds(kMaxPhaseDuration)));
+}
+
+}  // namespace batchstore

@@ -1,0 +1,37 @@
+#include "cli/client_support.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include "io/tcp_network.h"
+#include "tensor_file/table_transfer.h"
+
+namespace batchstore {
+
+void exit_on_error(const Status& status) { exit_on_error(convert_client_status(status)); }
+
+void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
+  command.add_option("--cluster", arguments.cluster_file, "The cluster.toml file")->required();
+  command.add_option("--timeout", arguments.timeout_seconds, "Seconds before a call fails")
+      ->check(make_range_validator(0.001, 86400))
+      ->capture_default_str();
+}
+
+Client connect_or_exit(const ConnectionArguments& arguments) {
+  raise_open_file_limit();
+  const std::chrono::duration<double> timeout(arguments.timeout_seconds);
+  return get_value_or_exit(Client::connect(
+      arguments.cluster_file,
+      {.cache_bytes = 0, .timeout = std::chrono::duration_cast<std::chrono::nanoseconds>(timeout)}));
+}
+
+CLI::Validator make_range_validator(double minimum, double maximum) {
+  const auto check_range = [=](const std::string& text) {
+    double value = 0;
+    if (absl::SimpleAtod(text, &value) && value >= minimum && value <= maximum) return std::string();
+    return fmt::format("{} is not a number from {} to {}", text, minimum, maximum);
+  };
+  return {check_range, ""};
+}
+
+}  // namespace batchstore

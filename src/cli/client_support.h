@@ -1,0 +1,33 @@
+// What the commands that use the client library share.
+#pragma once
+
+#include <chrono>
+
+#include "batchstore/client.h"
+#include "cli/commands.h"
+
+namespace batchstore {
+
+void exit_on_error(const Status& status);
+
+template <typename T>
+T get_value_or_exit(Result<T> result) {
+  exit_on_error(result.get_status());
+  return std::move(*result);
+}
+
+struct ConnectionArguments {
+  std::filesystem::path cluster_file;
+  double timeout_seconds = std::chrono::duration<double>(ClientOptions().timeout).count();
+};
+
+// Adds --cluster and --timeout.
+void add_connection_options(CLI::App& command, ConnectionArguments& arguments);
+
+// Returns a client without a cache, or exits.
+Client connect_or_exit(const ConnectionArguments& arguments);
+
+// Accepts a finite number in [minimum, maximum].
+CLI::Validator make_range_validator(double minimum, double maximum);
+
+}  // namespace batchstore

@@ -1,0 +1,117 @@
+// batchstore table list, describe, create and drop.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/client_support.h"
+#include "protocol/row_values.h"
+
+namespace batchstore {
+namespace {
+
+// In the order of UnwrittenRows.
+constexpr std::array<const char*, 3> kUnwrittenRowsNames = {"zeros", "random", "error"};
+
+struct TableArguments {
+  ConnectionArguments connection;
+  std::string name;
+  TableOptions options;
+  std::string data_type = "float32";
+  std::string unwritten_rows = "zeros";
+  bool prints_json = false;
+};
+
+nlohmann::ordered_json describe_table(const TableInfo& table) {
+  const TableOptions& options = table.options;
+  nlohmann::ordered_json description = {
+      {"name", table.name},
+      {"rows", options.row_count},
+      {"dim", options.dimension},
+      {"dtype", get_data_type_name(options.data_type)},
+      {"row_bytes", get_row_bytes(options)},
+      {"unwritten_rows", kUnwrittenRowsNames.at(static_cast<size_t>(options.unwritten_rows))}};
+  if (options.unwritten_rows == UnwrittenRows::kRandom) {
+    description["initial_seed"] = options.initial_seed;
+    description["initial_scale"] = options.initial_scale;
+  }
+  return description;
+}
+
+void run_list(TableArguments& arguments) {
+  const auto tables = get_value_or_exit(connect_or_exit(arguments.connection).list_tables());
+  if (arguments.prints_json) {
+    auto descriptions = nlohmann::ordered_json::array();
+    for (const TableInfo& table : tables) descriptions.push_back(describe_table(table));
+    fmt::print("{}\n", nlohmann::ordered_json{{"tables", descriptions}}.dump());
+    return;
+  }
+  constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {}\n";
+  fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", "NAME");
+  for (const auto& [name, options] : tables) {
+    fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
+               name);
+  }
+}
+
+void run_describe(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  const nlohmann::ordered_json description = describe_table(table.get_info());
+  if (arguments.prints_json) return fmt::print("{}\n", description.dump());
+  for (const auto& [key, value] : description.items()) {
+    fmt::print("{:<15} {}\n", key, value.is_string() ? value.get<std::string>() : value.dump());
+  }
+}
+
+void run_create(TableArguments& arguments) {
+  const absl::StatusOr<DataType> data_type = parse_data_type(arguments.data_type);
+  exit_on_error(data_type.status());
+  arguments.options.data_type = *data_type;
+  arguments.options.unwritten_rows = static_cast<UnwrittenRows>(
+      std::ranges::find(kUnwrittenRowsNames, arguments.unwritten_rows) - kUnwrittenRowsNames.begin());
+  get_value_or_exit(connect_or_exit(arguments.connection).create_table(arguments.name, arguments.options));
+  fmt::print("Created {}\n", arguments.name);
+}
+
+void run_drop(TableArguments& arguments) {
+  exit_on_error(connect_or_exit(arguments.connection).drop_table(arguments.name));
+  fmt::print("Dropped {}\n", arguments.name);
+}
+
+void add_create_options(CLI::App& command, TableArguments& arguments) {
+  command.add_option("--rows", arguments.options.row_count, "Number of rows")
+      ->required()
+      ->check(make_range_validator(1, kMaxRowCount));
+  command.add_option("--dim", arguments.options.dimension, "Elements per row")->required();
+  command.option_defaults()->always_capture_default();
+  command.add_option("--dtype", arguments.data_type, "Element type");
+  command.add_option("--unwritten-rows", arguments.unwritten_rows, "A row's value before its first write")
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kUnwrittenRowsNames.begin(), kUnwrittenRowsNames.end())));
+  command.add_option("--initial-seed", arguments.options.initial_seed, "Seed of random initial values");
+  command.add_option("--initial-scale", arguments.options.initial_scale, "Bound of random initial values");
+}
+
+}  // namespace
+
+void add_table_command(CLI::App& app) {
+  auto arguments = std::make_shared<TableArguments>();
+  CLI::App& table = *app.add_subcommand("table", "List, describe, create or drop tables");
+  table.require_subcommand(1);
+  const auto add_action = [&](const char* name, const char* description, void (*run)(TableArguments&)) {
+    CLI::App* command = table.add_subcommand(name, description);
+    add_connection_options(*command, arguments->connection);
+    return command->callback([arguments, run] { run(*arguments); });
+  };
+  CLI::App* list = add_action("list", "List the tables", run_list);
+  CLI::App* describe = add_action("describe", "Show a table's shape and options", run_describe);
+  CLI::App* create = add_action("create", "Create a table with no row written", run_create);
+  CLI::App* drop = add_action("drop", "Delete a table and free its space", run_drop);
+  for (CLI::App* command : {describe, create, drop}) {
+    command->add_option("table", arguments->name, "The table's name")->required();
+  }
+  for (CLI::App* command : {list, describe})
+    command->add_flag("--json", arguments->prints_json, "Print JSON");
+  add_create_options(*create, *arguments);
+}
+
+}  // namespace batchstore

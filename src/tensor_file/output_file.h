@@ -1,0 +1,28 @@
+// A file that replaces its destination only when it is complete.
+#pragma once
+
+#include "tensor_file/tensor_reader.h"
+
+namespace batchstore {
+
+// Destroying it before commit_file deletes the temporary file.
+class OutputFile {
+ public:
+  OutputFile() = default;
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile();
+
+  // Creates a temporary file next to `path`. Fails if `path` exists and is not a regular file.
+  absl::Status open_file(const std::filesystem::path& path);
+  absl::Status append_bytes(Bytes data);
+  // Syncs the file, and renames it to the destination.
+  absl::Status commit_file();
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  FileHandle file_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,139 @@
+#include <algorithm>
+#include <deque>
+#include <numeric>
+
+#include "tensor_file/npy_format.h"
+#include "tensor_file/output_file.h"
+#include "tensor_file/safetensors_format.h"
+#include "tensor_file/table_transfer.h"
+
+namespace batchstore {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMaxLookupsInFlight = 8;
+constexpr size_t kMinLookupRows = 16;
+constexpr size_t kMaxLookupRows = 8192;
+constexpr size_t kMaxLookupBytes = 4 << 20;
+// Lookups double in size while they are faster than this, and halve otherwise. That keeps them inside the
+// client's timeout at any read budget.
+constexpr auto kTargetLatency = std::chrono::milliseconds(250);
+constexpr auto kProgressInterval = std::chrono::milliseconds(100);
+
+struct Lookup {
+  std::vector<int64_t> ids;
+  Buffer rows;
+  Clock::time_point start_time;
+  std::optional<Operation> operation;
+};
+
+// Keeps several lookups in flight while it writes the oldest.
+class Exporter {
+ public:
+  Exporter(const Table& table, const ExportOptions& options) : table_(table), options_(options) {}
+  Exporter(const Exporter&) = delete;
+  Exporter& operator=(const Exporter&) = delete;
+  ~Exporter() {
+    for (const Lookup& lookup : lookups_) lookup.operation->cancel();
+  }
+
+  Status export_rows(const std::filesystem::path& path) {
+    absl::Status status = open_ids();
+    if (status.ok()) status = write_header(path);
+    while (status.ok() && written_row_count_ < row_count_) {
+      if (lookups_.size() < kMaxLookupsInFlight && requested_row_count_ < row_count_) {
+        status = start_lookup();
+        continue;
+      }
+      if (!report_progress()) return {ErrorCode::kCancelled, "the export was cancelled"};
+      const std::optional<Status> result = lookups_.front().operation->wait_for(kProgressInterval);
+      if (result && !result->ok()) return *result;
+      if (result) status = write_oldest_lookup();
+    }
+    if (status.ok()) status = output_.commit_file();
+    if (status.ok()) report_progress();
+    return convert_file_status(status);
+  }
+
+ private:
+  bool report_progress() const {
+    return !options_.on_progress || options_.on_progress(written_row_count_, row_count_);
+  }
+
+  // Checks every id first, so that a bad one fails before any row is read.
+  absl::Status open_ids() {
+    if (options_.ids_path.empty()) return absl::OkStatus();
+    BATCHSTORE_ASSIGN_OR_RETURN(ids_reader_, TensorReader::open_ids(options_.ids_path));
+    row_count_ = ids_reader_->get_row_count();
+    std::vector<int64_t> ids;
+    for (uint64_t index = 0; index < row_count_; index += ids.size()) {
+      ids.resize(std::min(kMaxLookupRows, row_count_ - index));
+      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(index, ids, shape_.row_count));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status write_header(const std::filesystem::path& path) {
+    const auto format = options_.format.value_or(find_format_by_extension(path).value_or(FileFormat::kNpy));
+    std::string header;
+    if (format == FileFormat::kSafetensors) {
+      const std::string& name = options_.tensor_name.empty() ? table_.get_info().name : options_.tensor_name;
+      BATCHSTORE_ASSIGN_OR_RETURN(
+          header, make_safetensors_header(name, shape_.data_type, row_count_, shape_.dimension));
+    } else if (!options_.tensor_name.empty()) {
+      return make_invalid_argument("--tensor applies to .safetensors files only");
+    } else if (format == FileFormat::kNpy) {
+      header = make_npy_header(shape_.data_type, row_count_, shape_.dimension);
+    }
+    BATCHSTORE_RETURN_IF_ERROR(output_.open_file(path));
+    return output_.append_bytes(std::as_bytes(std::span(header)));
+  }
+
+  absl::Status start_lookup() {
+    Lookup lookup = std::move(unused_lookup_);
+    lookup.ids.resize(std::min(lookup_row_count_, row_count_ - requested_row_count_));
+    lookup.rows.resize(lookup.ids.size() * get_row_bytes(shape_));
+    if (ids_reader_) {
+      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(requested_row_count_, lookup.ids, shape_.row_count));
+    } else {
+      std::iota(lookup.ids.begin(), lookup.ids.end(), requested_row_count_);
+    }
+    requested_row_count_ += lookup.ids.size();
+    lookup.start_time = Clock::now();
+    lookup.operation = table_.get_async(lookup.ids, lookup.rows);
+    lookups_.push_back(std::move(lookup));
+    return absl::OkStatus();
+  }
+
+  absl::Status write_oldest_lookup() {
+    unused_lookup_ = std::move(lookups_.front());
+    lookups_.pop_front();
+    const size_t row_count = unused_lookup_.ids.size();
+    const bool was_fast = Clock::now() - unused_lookup_.start_time < kTargetLatency;
+    lookup_row_count_ = std::clamp(was_fast ? row_count * 2 : row_count / 2, kMinLookupRows,
+                                   std::min(kMaxLookupRows, kMaxLookupBytes / get_row_bytes(shape_)));
+    written_row_count_ += row_count;
+    return output_.append_bytes(unused_lookup_.rows);
+  }
+
+  const Table& table_;
+  const ExportOptions& options_;
+  const TableOptions& shape_ = table_.get_info().options;
+  uint64_t row_count_ = shape_.row_count;
+  uint64_t requested_row_count_ = 0;
+  uint64_t written_row_count_ = 0;
+  size_t lookup_row_count_ = kMinLookupRows;
+  std::optional<TensorReader> ids_reader_;
+  OutputFile output_;
+  std::deque<Lookup> lookups_;
+  Lookup unused_lookup_;  // Its buffers are reused by the next lookup.
+};
+
+}  // namespace
+
+Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options) {
+  return Exporter(table, options).export_rows(path);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,39 @@
+// Streams tables from and to tensor files in bounded memory. See docs/data.md.
+// A file that is malformed, unreadable or unwritable gives ErrorCode::kInvalidArgument.
+#pragma once
+
+#include "batchstore/client.h"
+#include "tensor_file/tensor_reader.h"
+
+namespace batchstore {
+
+// Receives the rows transferred so far and their total. Returning false cancels the transfer, which then
+// fails with ErrorCode::kCancelled. An import may call it on the client's I/O thread.
+using ProgressCallback = std::function<bool(uint64_t row_count, uint64_t total_row_count)>;
+
+struct ImportOptions {
+  TensorSelection selection;
+  std::optional<uint64_t> expected_row_count;  // Of all files together.
+  ProgressCallback on_progress;                // Optional.
+};
+
+// Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before
+// anything is sent, and the table appears only when it is complete.
+Result<Table> import_files(const Client& client, const std::string& name,
+                           std::span<const std::filesystem::path> paths, const ImportOptions& options = {});
+
+struct ExportOptions {
+  std::optional<FileFormat> format;  // Default: by the path's extension, else .npy.
+  std::string tensor_name;           // For .safetensors. Default: the table's name.
+  std::filesystem::path ids_path;    // A .npy file of the ids to export, in order. Empty: all rows.
+  ProgressCallback on_progress;      // Optional.
+};
+
+// Replaces `path` atomically and durably. After a failure, `path` is unchanged.
+Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options = {});
+
+Status convert_file_status(const absl::Status& status);
+// Keeps only the message of an error.
+absl::Status convert_client_status(const Status& status);
+
+}  // namespace batchstore

@@ -1,0 +1,1 @@
+add_module_test(bench batchstore_bench)

@@ -1,0 +1,102 @@
+#include "bench/workload.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+
+#include "bench/random.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::vector<Request> list_requests(const BenchOptions& options, uint32_t worker, RequestKind kind) {
+  RequestSource source = make_request_source(options, {.duration = 10s, .rate = options.rate}, worker, kind);
+  std::vector<Request> requests;
+  for (Request request; source(request);) requests.push_back(request);
+  return requests;
+}
+
+int64_t find_hottest_id(const std::vector<Request>& requests, Duration begin, Duration end) {
+  std::map<int64_t, int> counts;
+  for (const Request& request : requests) {
+    for (const int64_t id : request.ids) counts[id] += request.time >= begin && request.time < end ? 1 : 0;
+  }
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+TEST(Zipf, MatchesTheExactDistribution) {
+  constexpr int kRankCount = 200;
+  constexpr int kSampleCount = 2'000'000;
+  for (const double exponent : {0.0, 0.5, 0.99, 1.0, 1.1, 1.3, 2.0}) {
+    const ZipfDistribution distribution(kRankCount, exponent);
+    RandomSource random(1);
+    std::vector<int> counts(kRankCount);
+    for (int sample = 0; sample < kSampleCount; ++sample) ++counts.at(distribution.draw_rank(random));
+    double total_weight = 0;
+    for (int rank = 1; rank <= kRankCount; ++rank) total_weight += std::pow(rank, -exponent);
+    double chi_squared = 0;
+    for (int rank = 1; rank <= kRankCount; ++rank) {
+      const double expected = kSampleCount * std::pow(rank, -exponent) / total_weight;
+      chi_squared += std::pow(counts[rank - 1] - expected, 2) / expected;
+    }
+    EXPECT_LT(chi_squared, 282) << exponent;  // The 99.99th percentile for 199 degrees of freedom.
+  }
+}
+
+TEST(Zipf, CoversTwoBillionRows) {
+  const ZipfDistribution distribution(2'000'000'000, 1);
+  RandomSource random(1);
+  int upper_half_count = 0;
+  for (int sample = 0; sample < 1'000'000; ++sample) {
+    const uint64_t rank = distribution.draw_rank(random);
+    ASSERT_LT(rank, 2'000'000'000);
+    upper_half_count += rank >= 1'000'000'000 ? 1 : 0;
+  }
+  EXPECT_NEAR(upper_half_count, 1e6 * std::log(2) / (std::log(2e9) + std::numbers::egamma), 800);
+}
+
+TEST(Workload, ArrivalsArePoissonAtTheRequestedRowRate) {
+  const BenchOptions options{.row_count = 1000, .worker_count = 4, .rate = 32'000, .batch_size = 8};
+  const std::vector<Request> requests = list_requests(options, 0, RequestKind::kRead);
+  EXPECT_NEAR(requests.size(), 10'000, 400);
+  int long_gap_count = 0;
+  for (size_t index = 1; index < requests.size(); ++index) {
+    long_gap_count += requests[index].time - requests[index - 1].time > 1ms ? 1 : 0;
+  }
+  EXPECT_NEAR(long_gap_count, 10'000 / std::numbers::e, 250);
+  EXPECT_EQ(requests[0].ids, list_requests(options, 0, RequestKind::kRead)[0].ids);
+  EXPECT_NE(requests[0].ids, list_requests(options, 1, RequestKind::kRead)[0].ids);
+  EXPECT_TRUE(list_requests(options, 0, RequestKind::kWrite).empty());
+}
+
+TEST(Workload, UpdatesFollowTheHotSetUnlessUniform) {
+  BenchOptions options{.row_count = 1'000'000, .zipf_exponent = 1.3, .rate = 6400, .update_rate = 100};
+  options.hot_shift_seconds = 5;
+  const std::vector<Request> reads = list_requests(options, 0, RequestKind::kRead);
+  const std::vector<Request> writes = list_requests(options, 1, RequestKind::kWrite);
+  EXPECT_EQ(find_hottest_id(reads, 0s, 5s), 0);
+  EXPECT_NE(find_hottest_id(reads, 5s, 10s), 0);
+  EXPECT_EQ(find_hottest_id(writes, 5s, 10s), find_hottest_id(reads, 5s, 10s));
+  options.has_uniform_updates = true;
+  const std::vector<Request> uniform_writes = list_requests(options, 1, RequestKind::kWrite);
+  EXPECT_LT(std::ranges::count_if(uniform_writes, [](const Request& write) { return write.ids[0] < 10; }), 2);
+}
+
+TEST(Workload, WorkersShareStepTimesAndBurstRows) {
+  BenchOptions options{.row_count = 1000, .worker_count = 2, .rate = 1280, .is_lock_step = true};
+  options.burst_seconds = 2;
+  const std::vector<Request> steps = list_requests(options, 1, RequestKind::kRead);
+  ASSERT_EQ(steps.size(), 100);
+  EXPECT_EQ(steps[7].time, 700ms);
+  const std::vector<Request> bursts = list_requests(options, 1, RequestKind::kBurst);
+  ASSERT_EQ(bursts.size(), 5);
+  EXPECT_EQ(bursts[3].time, 7s);
+  EXPECT_GE(bursts[3].ids[0], 500);
+  EXPECT_EQ(bursts[3].ids, list_requests(options, 0, RequestKind::kBurst)[3].ids);
+}
+
+}  // namespace
+}  // namespace batchstore
