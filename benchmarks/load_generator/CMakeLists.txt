@@ -1,0 +1,3 @@
+find_package(benchmark REQUIRED GLOBAL)
+add_executable(load_generator_benchmark load_generator_benchmark.cpp)
+target_link_libraries(load_generator_benchmark PRIVATE batchstore_bench benchmark::benchmark_main)

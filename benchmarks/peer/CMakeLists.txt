@@ -1,0 +1,2 @@
+add_executable(redis_peer redis_peer.cpp)
+target_link_libraries(redis_peer PRIVATE batchstore_reference_harness)

@@ -1,0 +1,2 @@
+add_module(reference_harness batchstore_bench)
+target_include_directories(batchstore_reference_harness PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)

@@ -1,0 +1,132 @@
+#!/usr/bin/env python3
+"""Runs the benchmark matrix on local clusters, and writes its tables and plots. See docs/bench.md."""
+
+import argparse
+import dataclasses
+import signal
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from reporting.matrix import DEFAULT_LAYOUTS, Point, Scale, Workload, list_points
+from reporting.plots import plot_bars, plot_codes
+from reporting.processes import BenchmarkError, Result
+from reporting.results import ResultStore
+from reporting.systems import Environment, start_system
+from reporting.tables import collect_grids, format_number, format_table, update_document
+
+ROOT = Path(__file__).resolve().parent.parent
+PLOTTED_TABLES = ("goodput", "latency", "throughput", "efficiency")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--suite", action="append", choices=list(DEFAULT_LAYOUTS), help="default: all")
+    parser.add_argument("--layout", action="append", default=[], help="a code, 'redis' or 'sockets'")
+    parser.add_argument("--workload", action="append", help="a row label of the tables; default: all")
+    parser.add_argument("--cache", choices=["on", "off"], help="default: both")
+    parser.add_argument("--repeats", type=int, default=1, help="passes over the whole selection")
+    parser.add_argument("--rerun", action="store_true", help="measure stored points again")
+    parser.add_argument("--list", action="store_true", help="print the selected points and exit")
+    parser.add_argument("--tables-only", action="store_true", help="measure nothing")
+    parser.add_argument("--results-directory", type=Path, default=ROOT / "docs" / "results")
+    parser.add_argument("--build-directory", type=Path, default=ROOT / "build" / "release")
+    parser.add_argument("--data-directory", type=Path, default=Path(tempfile.gettempdir()))
+    for field in dataclasses.fields(Scale):
+        name = "--" + field.name.replace("_", "-")
+        parser.add_argument(name, type=field.type, default=field.default, help="default: %(default)s")
+    return parser.parse_args()
+
+
+def select_points(arguments: argparse.Namespace, scale: Scale) -> list[Point]:
+    return [
+        point
+        for suite in arguments.suite or DEFAULT_LAYOUTS
+        for point in list_points(suite, arguments.layout, scale)
+        if point.workload.name in (arguments.workload or [point.workload.name])
+        and arguments.cache in (None, "on" if point.has_cache else "off")
+    ]
+
+
+def describe_point(point: Point) -> str:
+    return f"{point.suite}: {point.layout}: {point.workload.name}{', cache' if point.has_cache else ''}"
+
+
+def measure_cluster(environment: Environment, points: list[Point], store: ResultStore, repeat: int) -> int:
+    """Measure `points`, which share one cluster. Return the number that failed."""
+    failure_count = 0
+    results: dict[tuple[Workload, bool], Result] = {}  # Two suites may contain the same measurement.
+    with start_system(environment, points[0]) as measure_point:
+        for point in sorted(points, key=lambda point: point.workload.down_count):
+            start_time = time.monotonic()
+            key = (point.workload, point.has_cache)
+            try:
+                result = results[key] = results.get(key) or measure_point(point)
+            except BenchmarkError as error:
+                print(f"{describe_point(point)}: {error}", file=sys.stderr)
+                failure_count += 1
+                continue
+            store.add_result(point, environment.scale, repeat, result)
+            value = f"{point.workload.metric} {format_number(result[point.workload.metric])}"
+            print(f"{describe_point(point)}: {value} [{time.monotonic() - start_time:.0f} s]", flush=True)
+    return failure_count
+
+
+def measure_points(environment: Environment, points: list[Point], store: ResultStore, repeat: int) -> int:
+    """Measure `points` on one cluster after another. Return the number that failed."""
+    points_by_cluster: dict[tuple[str, int], list[Point]] = defaultdict(list)
+    for point in points:
+        points_by_cluster[point.layout, point.read_budget].append(point)
+    failure_count = 0
+    for (layout, _), cluster_points in points_by_cluster.items():
+        try:
+            failure_count += measure_cluster(environment, cluster_points, store, repeat)
+        except BenchmarkError as error:
+            print(f"{layout}: {error}", file=sys.stderr)
+            failure_count += len(cluster_points)
+    return failure_count
+
+
+def write_tables_and_plots(store: ResultStore) -> None:
+    grids = collect_grids(store.records)
+    if not grids:
+        return
+    tables = {name: format_table(title, grid) for name, (title, grid) in grids.items()}
+    sections = "".join(f"\n## {name}\n\n{table}" for name, table in tables.items())
+    (store.directory / "tables.md").write_text(f"# Tables generated by benchmarks/report.py\n{sections}")
+    for document in store.directory.parent.glob("*.md"):
+        update_document(document, tables)
+    for name, (title, grid) in grids.items():
+        if name == "codes":
+            plot_codes(grid, store.directory / "codes.png")
+        elif name in PLOTTED_TABLES:
+            plot_bars(title, grid, store.directory / f"{name}.png")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    scale = Scale(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Scale)})
+    points = select_points(arguments, scale)
+    if not points:
+        sys.exit("No point matches the selection; --list shows the points.")
+    if arguments.list:
+        print("\n".join(map(describe_point, points)))
+        return
+    store = ResultStore(arguments.results_directory.resolve())
+    if not arguments.tables_only and store.has_other_scale(scale):
+        sys.exit(f"{store.directory} holds results at another scale; pass another --results-directory.")
+    environment = Environment(scale, arguments.build_directory.resolve(), arguments.data_directory.resolve())
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    failure_count = 0
+    for repeat in range(0 if arguments.tables_only else arguments.repeats):
+        pending = [point for point in points if arguments.rerun or not store.has_result(point, scale, repeat)]
+        failure_count += measure_points(environment, pending, store, repeat)
+    write_tables_and_plots(store)
+    if failure_count:
+        sys.exit(f"{failure_count} points failed.")
+
+
+if __name__ == "__main__":
+    main()

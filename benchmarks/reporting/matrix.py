@@ -1,0 +1,116 @@
+"""The benchmark matrix: which workloads run on which clusters."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+DEFAULT_CODE = "simplex15,simplex15"
+REDIS = "redis"
+SOCKETS = "sockets"
+DEFAULT_LAYOUTS = {
+    "tokens": (DEFAULT_CODE, "replica3", "replica14"),
+    "codes": (
+        DEFAULT_CODE,
+        "parity4,simplex7,simplex15",
+        "parity3,parity5,simplex31",
+        "parity4,parity8,simplex15",
+        "parity3,parity3,parity3,parity3,parity3",
+        "simplex127",
+        "lifted8",
+        "replica4",
+        "replica14",
+    ),
+    "cpu": (DEFAULT_CODE, SOCKETS, REDIS),
+}
+ZIPF_EXPONENTS = (0, 0.9, 0.99, 1.1, 1.3)
+UPDATES_PER_TOKEN = 200 / (480 * 500)
+DOWN_FRACTION = 0.05
+
+
+@dataclass(frozen=True)
+class Scale:
+    """The size of a run. The defaults are the one-machine scale model."""
+
+    servers: int = 480
+    workers: int = 300
+    rows: int = 200_000
+    read_budget: int = 500
+    cache_bytes: int = 32 << 20
+    warmup_seconds: float = 4
+    trial_seconds: float = 1.5
+
+    def get_token_rate(self) -> int:
+        return self.servers * self.read_budget
+
+
+@dataclass(frozen=True)
+class Workload:
+    name: str
+    options: str  # For `batchstore bench`, or for the reference program of the layout.
+    metric: str = "goodput"  # The field of the result that tables show.
+    down_count: int = 0
+
+
+@dataclass(frozen=True)
+class Point:
+    """One measurement. Points with equal layouts and read budgets share a cluster."""
+
+    suite: str
+    layout: str
+    read_budget: int
+    workload: Workload
+    has_cache: bool = False
+
+
+def list_token_workloads(scale: Scale) -> list[Workload]:
+    """Return the workloads that the read budget limits. Those with servers down come last."""
+    update_rate = scale.get_token_rate() * UPDATES_PER_TOKEN
+    common = f"--workers {scale.workers} --seconds {scale.trial_seconds}"
+    steady = f"{common} --update-rate {update_rate:g} --uniform-updates"
+    search = f"{steady} --find-goodput --precision 0.05"
+    hot_search = f"{common} --find-goodput --precision 0.05 --zipf 1.1"
+    light = f"{steady} --zipf 1.1 --rate {scale.get_token_rate() / 4:g}"
+    down_count = max(1, round(scale.servers * DOWN_FRACTION))
+    return [
+        *(Workload(f"Zipf {exponent}", f"{search} --zipf {exponent}") for exponent in ZIPF_EXPONENTS),
+        Workload("Zipf 1.1, batch 8", f"{search} --zipf 1.1 --batch 8"),
+        Workload("Zipf 1.3, batch 1", f"{search} --zipf 1.3 --batch 1"),
+        Workload("Zipf 1.1, moving hot set", f"{search} --zipf 1.1 --hot-shift-interval 0.5"),
+        Workload("Zipf 1.1, 10x updates on hot rows", f"{hot_search} --update-rate {10 * update_rate:g}"),
+        Workload("Burst on a cold row", f"{light} --burst-interval 0.25", "burst_p99_ms"),
+        Workload("Lock step, slowest batch", f"{light} --lock-step", "step_p50_ms"),
+        Workload("Zipf 1.1, 5% of servers down", f"{search} --zipf 1.1", down_count=down_count),
+    ]
+
+
+def list_cpu_workloads(scale: Scale, layout: str) -> Iterator[Workload]:
+    """Yield closed loops on uniform ids. Larger lookups get fewer workers, to bound their buffers."""
+    for batch, in_flight, worker_limit, row_bytes in (
+        (64, 1, scale.workers, 4096),
+        (64, 8, scale.workers, 4096),
+        (4096, 1, 32, 4096),
+        (65536, 1, 16, 4096),
+        (64, 8, scale.workers, 512),
+        (4096, 1, 32, 512),
+    ):
+        name = f"{batch:,} ids, {in_flight} in flight, {row_bytes:,} B"
+        options = (
+            f"--workers {min(scale.workers, worker_limit)} --batch {batch} --in-flight {in_flight} "
+            f"--seconds {scale.trial_seconds}"
+        )
+        if layout != SOCKETS:
+            yield Workload(name, f"{options} --row-bytes {row_bytes}", "rows_per_second")
+        elif (batch, row_bytes) == (64, 4096):
+            yield Workload(name, options, "rows_per_second")
+
+
+def list_points(suite: str, layouts: Sequence[str], scale: Scale) -> Iterator[Point]:
+    for layout in layouts or DEFAULT_LAYOUTS[suite]:
+        if suite == "cpu":
+            yield from (Point(suite, layout, 0, workload) for workload in list_cpu_workloads(scale, layout))
+        elif layout not in (REDIS, SOCKETS):
+            for workload in list_token_workloads(scale):
+                if suite == "tokens":
+                    yield Point(suite, layout, scale.read_budget, workload)
+                    yield Point(suite, layout, scale.read_budget, workload, has_cache=True)
+                elif workload.name in ("Zipf 0", "Zipf 1.1", "Burst on a cold row"):
+                    yield Point(suite, layout, scale.read_budget, workload)

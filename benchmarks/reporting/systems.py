@@ -1,0 +1,144 @@
+"""The systems under test. Each context manager starts one, yields a function that measures a point on it,
+and stops it."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from reporting.matrix import REDIS, SOCKETS, Point, Scale
+from reporting.processes import BenchmarkError, Result, run_command, run_json_command, run_with_cpu_usage
+
+Measure = Callable[[Point], Result]
+
+EVICTION_WAIT_SECONDS = 2
+REDIS_START_TIMEOUT_SECONDS = 60
+
+
+@dataclass(frozen=True)
+class Environment:
+    scale: Scale
+    build_directory: Path
+    data_directory: Path
+
+
+def list_bench_options(point: Point, scale: Scale) -> list[object]:
+    options: list[object] = ["--rows", scale.rows, *point.workload.options.split()]
+    if point.has_cache:
+        warmup = ["--warmup", scale.warmup_seconds, "--warmup-in-flight", 2]
+        return [*options, "--cache-bytes", scale.cache_bytes, *warmup]
+    return [*options, "--cache-bytes", 0, *(["--warmup", 0.5] if point.read_budget == 0 else [])]
+
+
+def kill_servers(nodes: list[Result], down_count: int) -> None:
+    """Kill random members of group 0 until `down_count` servers are down, and clear their pids."""
+    servers = [node for node in nodes if node["role"] == "server"]
+    missing_count = down_count - sum(node["pid"] is None for node in servers)
+    members = [node for node in servers if node["pid"] and node["group"] == 0 and node["state"] == "in_sync"]
+    for node in random.sample(members, missing_count):
+        os.kill(node["pid"], signal.SIGKILL)
+        node["pid"] = None
+    time.sleep(EVICTION_WAIT_SECONDS if missing_count else 0)
+
+
+@contextlib.contextmanager
+def start_batchstore(environment: Environment, first: Point, directory: Path) -> Iterator[Measure]:
+    executable, scale = environment.build_directory / "batchstore", environment.scale
+    code = run_json_command([executable, "code", "info", first.layout, "--json"])
+    code.pop("generator_columns", None)
+    options: list[object] = ["--servers", scale.servers, "--code", first.layout]
+    # Spares must not replace the servers that a workload has killed.
+    options += ["--read-budget", first.read_budget, "--set", "timing.replacement_delay_ms=3600000"]
+
+    def measure_point(point: Point) -> Result:
+        nodes = run_json_command([executable, "cluster", "status", "--dir", directory, "--json"])["nodes"]
+        kill_servers(nodes, point.workload.down_count)
+        command = [executable, "bench", "--cluster", directory / "cluster.toml", "--json"]
+        process_ids = [node["pid"] for node in nodes if node["pid"]]
+        return run_with_cpu_usage([*command, *list_bench_options(point, scale)], process_ids) | {"code": code}
+
+    try:
+        run_command([executable, "cluster", "up", "--dir", directory, *options])
+        yield measure_point
+    finally:
+        if (directory / "cluster.toml").exists():
+            run_command([executable, "cluster", "down", "--dir", directory])
+
+
+def find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [listener.getsockname()[1] for listener in sockets]
+
+
+def wait_for_log_line(process: subprocess.Popen[bytes], log_file: Path, text: str) -> None:
+    deadline = time.monotonic() + REDIS_START_TIMEOUT_SECONDS
+    while not (log_file.exists() and text in log_file.read_text()):
+        if process.poll() is not None or time.monotonic() > deadline:
+            raise BenchmarkError(f"a Redis node did not log {text!r}:\n{log_file.read_text()}")
+        time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
+    """Start nodes in cluster mode that never meet, so that gossip costs the peer no CPU time."""
+    executable = shutil.which("valkey-server") or "redis-server"
+    scale = environment.scale
+    free_ports = find_free_ports(2 * scale.servers)
+    ports, bus_ports = free_ports[::2], free_ports[1::2]
+    version = run_command([executable, "--version"]).strip()
+    peer: list[object] = [environment.build_directory / "redis_peer", "--rows", scale.rows]
+    peer += ["--ports", ",".join(map(str, ports))]
+    nodes: dict[Path, subprocess.Popen[bytes]] = {}
+
+    def measure_point(point: Point) -> Result:
+        command = [*peer, *point.workload.options.split()]
+        run_command([*command, "--load-only"])
+        process_ids = [process.pid for process in nodes.values()]
+        modes = {"MGET": command, "GET": [*command, "--pipelined-gets"]}
+        results = {mode: run_with_cpu_usage(arguments, process_ids) for mode, arguments in modes.items()}
+        metrics = ("rows_per_second", "rows_per_cpu_second")
+        best = {metric: max(result[metric] for result in results.values()) for metric in metrics}
+        return best | {"modes": results, "version": version}
+
+    try:
+        for port, bus_port in zip(ports, bus_ports, strict=True):
+            node_file = directory / f"{port}.conf"
+            node_file.write_text(f"{port:040x} :0@0 myself,master - 0 0 0 connected 0-16383\n")
+            log_file = directory / f"{port}.log"
+            log_file.touch()
+            command = [executable, "--bind", "127.0.0.1", "--port", port, "--dir", directory, "--save", ""]
+            command += ["--cluster-enabled", "yes", "--cluster-port", bus_port, "--logfile", log_file]
+            nodes[log_file] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
+        for log_file, process in nodes.items():
+            wait_for_log_line(process, log_file, "Cluster state changed: ok")
+        yield measure_point
+    finally:
+        for process in nodes.values():
+            process.kill()
+        for process in nodes.values():
+            process.wait()
+
+
+@contextlib.contextmanager
+def start_system(environment: Environment, first: Point) -> Iterator[Measure]:
+    """Start the system for the layout and read budget of `first`."""
+    if first.layout == SOCKETS:
+        command = [environment.build_directory / "socket_roofline", "--servers", environment.scale.servers]
+        yield lambda point: run_with_cpu_usage([*command, *point.workload.options.split()], [])
+        return
+    with tempfile.TemporaryDirectory(prefix="batchstore-", dir=environment.data_directory) as name:
+        if first.layout == REDIS:
+            system = start_redis(environment, Path(name))
+        else:
+            system = start_batchstore(environment, first, Path(name))
+        with system as measure_point:
+            yield measure_point

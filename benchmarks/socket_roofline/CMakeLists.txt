@@ -1,0 +1,2 @@
+add_executable(socket_roofline socket_roofline.cpp)
+target_link_libraries(socket_roofline PRIVATE batchstore_reference_harness)
