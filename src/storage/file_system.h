@@ -28,7 +28,8 @@ class File {
   virtual absl::StatusOr<uint64_t> get_size() = 0;
 
   virtual absl::Status write(uint64_t offset, Bytes data) = 0;
-  // Makes `data` and the file size durable. `offset` and the size are multiples of kBlockBytes.
+  // Makes `data` and the file size durable. `offset` and the size are multiples of kBlockBytes. Only one
+  // thread at a time may call this.
   virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
   virtual absl::Status truncate(uint64_t size) = 0;
   // Starts to write dirty pages to the device, without making them durable.

@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
+#include "common/check.h"
 #include "config/errors.h"
 #include "io/file_descriptor.h"
 
@@ -50,20 +52,20 @@ class PosixFile final : public File {
     return attributes.st_size;
   }
 
-  absl::Status write(uint64_t offset, Bytes data) override {
-    while (!data.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          ::pwrite(descriptor_.get(), data.data(), data.size(), static_cast<off_t>(offset)));
-      if (count < 0) return make_errno_status("write", path_);
-      data = data.subspan(count);
-      offset += count;
-    }
-    return absl::OkStatus();
-  }
+  absl::Status write(uint64_t offset, Bytes data) override { return write_fully(descriptor_, offset, data); }
 
+  // Bypasses the page cache, which saves a third of the CPU time; see journal/symbol-store.md.
   absl::Status write_durably(uint64_t offset, Bytes data) override {
-    BATCHSTORE_RETURN_IF_ERROR(write(offset, data));
-    return sync();
+    if (!durable_descriptor_.is_open()) BATCHSTORE_RETURN_IF_ERROR(open_durable_descriptor());
+    struct alignas(kBlockBytes) Block {
+      std::array<std::byte, kBlockBytes> bytes;
+    };
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(data.size() / kBlockBytes);
+    const MutableBytes aligned_data =
+        std::as_writable_bytes(std::span(blocks.get(), data.size() / kBlockBytes));
+    BATCHSTORE_CHECK(aligned_data.size() == data.size());
+    std::ranges::copy(data, aligned_data.begin());
+    return write_fully(durable_descriptor_, offset, aligned_data);
   }
 
   absl::Status truncate(uint64_t size) override {
@@ -80,7 +82,26 @@ class PosixFile final : public File {
   }
 
  private:
+  absl::Status write_fully(const FileDescriptor& descriptor, uint64_t offset, Bytes data) const {
+    while (!data.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pwrite(descriptor.get(), data.data(), data.size(), static_cast<off_t>(offset)));
+      if (count < 0) return make_errno_status("write", path_);
+      data = data.subspan(count);
+      offset += count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status open_durable_descriptor() {
+    durable_descriptor_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CLOEXEC | O_DSYNC));
+    if (!durable_descriptor_.is_open()) return make_errno_status("open", path_);
+    ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT);  // Where this is refused, O_DSYNC suffices.
+    return absl::OkStatus();
+  }
+
   const FileDescriptor descriptor_;
+  FileDescriptor durable_descriptor_;
   const std::filesystem::path path_;
   std::atomic<bool> supports_nowait_ = true;
 };

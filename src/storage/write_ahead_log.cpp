@@ -143,7 +143,8 @@ absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
     BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, 0)));
   }
   const uint64_t end_offset = write_offset_ + closed.batch.get_encoded_bytes();
-  if (end_offset > log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(grow_file(log, end_offset));
+  // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
+  if (end_offset >= log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(grow_file(log, end_offset));
   const Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
   return log.file->write_durably(std::exchange(write_offset_, end_offset), encoded);
 }

@@ -15,10 +15,10 @@ void apply_to_entries(const SimulatedDirectory::Change& change, SimulatedDirecto
 
 }  // namespace
 
-uint64_t SimulatedInode::draw_used_offset(DiskRandom& random) const {
-  const auto sector = std::next(sectors_.begin(), static_cast<ptrdiff_t>(random.draw_below(sectors_.size())));
+uint64_t SimulatedInode::draw_used_offset(simulation::Random& random) const {
+  const auto sector = std::next(sectors_.begin(), static_cast<ptrdiff_t>(random.draw_index(sectors_.size())));
   const uint64_t start = sector->first * kSectorBytes;
-  return start + random.draw_below(std::min(kSectorBytes, size_ - start));
+  return start + random.draw_index(std::min(kSectorBytes, size_ - start));
 }
 
 void SimulatedInode::read(uint64_t offset, MutableBytes output) const {
@@ -75,14 +75,14 @@ void SimulatedInode::fail_sync() {
   for (auto& [index, history] : unsynced_sectors_) history.is_skipped_by_sync = true;
 }
 
-void SimulatedInode::lose_power(DiskRandom& random, double loss_probability) {
+void SimulatedInode::lose_power(simulation::Random& random, double loss_probability) {
   for (const auto& [index, history] : unsynced_sectors_) {
-    if (!random.draw_chance(loss_probability)) continue;
+    if (!random.draw_boolean(loss_probability)) continue;
     set_sector(index,
-               history.versions[loss_probability < 1 ? random.draw_below(history.versions.size()) : 0]);
+               history.versions[loss_probability < 1 ? random.draw_index(history.versions.size()) : 0]);
   }
   const uint64_t new_size =
-      size_ != durable_size_ && random.draw_chance(loss_probability) ? durable_size_ : size_;
+      size_ != durable_size_ && random.draw_boolean(loss_probability) ? durable_size_ : size_;
   size_ = UINT64_MAX / 2;  // Reverted sectors may lie beyond either size.
   truncate(new_size);
   unsynced_sectors_.clear();
@@ -121,15 +121,12 @@ void SimulatedDirectory::sync() {
   unsynced_changes.clear();
 }
 
-void SimulatedDirectory::lose_power(DiskRandom& random) {
-  constexpr std::array kLossProbabilities = {0.0, 0.1, 0.5, 0.5, 1.0, 1.0};
-  const auto draw_probability = [&] {
-    return kLossProbabilities[random.draw_below(kLossProbabilities.size())];
-  };
+void SimulatedDirectory::lose_power(simulation::Random& random) {
+  const auto draw_probability = [&] { return random.draw_element({0.0, 0.1, 0.5, 0.5, 1.0, 1.0}); };
   entries = durable_entries;
   const double change_loss_probability = draw_probability();
   for (const Change& change : unsynced_changes) {
-    if (!random.draw_chance(change_loss_probability)) apply_to_entries(change, entries);
+    if (!random.draw_boolean(change_loss_probability)) apply_to_entries(change, entries);
   }
   for (const auto& [name, inode] : entries) inode->lose_power(random, draw_probability());
   *this = copy_durably();  // Separates names that a partly lost rename left on one inode.
@@ -137,7 +134,7 @@ void SimulatedDirectory::lose_power(DiskRandom& random) {
 
 SimulatedDirectory SimulatedDirectory::copy_durably() const {
   SimulatedDirectory copy;
-  DiskRandom unused_random(0);
+  simulation::Random unused_random(0);
   for (const auto& [name, inode] : entries) {
     copy.entries[name] = std::make_shared<SimulatedInode>(*inode);
     copy.entries[name]->lose_power(unused_random, 0);

@@ -8,23 +8,9 @@
 #include <memory>
 #include <string>
 
-#include "common/types.h"
+#include "simulation/world/random.h"
 
 namespace batchstore {
-
-// SplitMix64. Its state is 8 bytes, and its output is the same with every standard library.
-class DiskRandom {
- public:
-  explicit DiskRandom(uint64_t seed) : state_(mix_bits(seed)) {}
-  uint64_t draw_bits() { return mix_bits(state_ += 0x9e3779b97f4a7c15ULL); }
-  uint64_t draw_below(uint64_t limit) { return draw_bits() % limit; }
-  bool draw_chance(double probability) {
-    return probability > 0 && static_cast<double>(draw_bits() >> 11U) * 0x1p-53 < probability;
-  }
-
- private:
-  uint64_t state_;
-};
 
 class SimulatedInode {
  public:
@@ -33,7 +19,7 @@ class SimulatedInode {
   uint64_t get_size() const { return size_; }
   uint64_t get_used_bytes() const { return sectors_.size() * kSectorBytes; }
   // Returns the offset of a random byte of a sector that is not all zero. There must be such a sector.
-  uint64_t draw_used_offset(DiskRandom& random) const;
+  uint64_t draw_used_offset(simulation::Random& random) const;
 
   void read(uint64_t offset, MutableBytes output) const;
   void write(uint64_t offset, Bytes data);
@@ -46,7 +32,7 @@ class SimulatedInode {
   // Leaves the unsynced sectors unsynced until they are written again.
   void fail_sync();
   // Reverts each unsynced change with `loss_probability`.
-  void lose_power(DiskRandom& random, double loss_probability);
+  void lose_power(simulation::Random& random, double loss_probability);
 
  private:
   using Sector = std::shared_ptr<const std::array<std::byte, kSectorBytes>>;  // Null if all zero.
@@ -76,7 +62,7 @@ struct SimulatedDirectory {
 
   void apply_change(Change change);
   void sync();
-  void lose_power(DiskRandom& random);
+  void lose_power(simulation::Random& random);
   // Returns a deep copy in which everything is durable.
   SimulatedDirectory copy_durably() const;
 

@@ -13,7 +13,7 @@ const SimulatedDirectory::Entries::value_type* draw_file(SimulatedDiskState& dis
     if (entry.first.starts_with(name_prefix) && entry.second->get_used_bytes() > 0)
       candidates.push_back(&entry);
   }
-  return candidates.empty() ? nullptr : candidates[disk.random.draw_below(candidates.size())];
+  return candidates.empty() ? nullptr : candidates[disk.random.draw_index(candidates.size())];
 }
 
 bool damage_random_offset(SimulatedDiskState& disk, const std::string& name_prefix,
@@ -26,7 +26,7 @@ bool damage_random_offset(SimulatedDiskState& disk, const std::string& name_pref
 }  // namespace
 
 SimulatedDisk::SimulatedDisk(uint64_t seed)
-    : state_(std::make_shared<SimulatedDiskState>(SimulatedDiskState{DiskRandom(seed)})) {}
+    : state_(std::make_shared<SimulatedDiskState>(SimulatedDiskState{simulation::Random(seed)})) {}
 
 std::unique_ptr<FileSystem> SimulatedDisk::open_file_system(Runtime& runtime) {
   crash_process();
@@ -70,7 +70,7 @@ bool SimulatedDisk::flip_random_bit(const std::string& name_prefix) {
   return damage_random_offset(*state_, name_prefix, [&](SimulatedInode& inode, uint64_t offset) {
     std::byte value{};
     inode.read(offset, {&value, 1});
-    value ^= std::byte{1} << state_->random.draw_below(8);
+    value ^= std::byte{1} << state_->random.draw_index(8);
     inode.corrupt_range(offset, {&value, 1});
   });
 }
@@ -79,7 +79,7 @@ bool SimulatedDisk::zero_random_range(const std::string& name_prefix) {
   return damage_random_offset(*state_, name_prefix, [&](SimulatedInode& inode, uint64_t offset) {
     constexpr uint64_t kSectorBytes = SimulatedInode::kSectorBytes;
     inode.corrupt_range(offset - offset % kSectorBytes,
-                        Buffer((1 + state_->random.draw_below(16)) * kSectorBytes));
+                        Buffer((1 + state_->random.draw_index(16)) * kSectorBytes));
   });
 }
 

@@ -19,7 +19,7 @@ class SimulatedFile final : public File {
 
   bool try_read(uint64_t offset, MutableBytes output) override {
     return offset + output.size() <= inode_->get_size() &&
-           !disk_.random.draw_chance(disk_.behavior.cache_miss_probability) && read(offset, output).ok();
+           !disk_.random.draw_boolean(disk_.behavior.cache_miss_probability) && read(offset, output).ok();
   }
 
   absl::StatusOr<uint64_t> get_size() override { return inode_->get_size(); }
@@ -47,7 +47,7 @@ class SimulatedFile final : public File {
   absl::Status sync() override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(0));
     ++disk_.sync_count;
-    if (disk_.random.draw_chance(disk_.behavior.write_error_probability)) {
+    if (disk_.random.draw_boolean(disk_.behavior.write_error_probability)) {
       inode_->fail_sync();
       return absl::UnavailableError("simulated I/O error in a sync");
     }
@@ -112,7 +112,7 @@ void SimulatedFileSystem::cancel_jobs() {
   for (auto& [time, task] : std::exchange(tasks_, {})) {
     if (task.job == nullptr || std::exchange(is_interrupted[static_cast<size_t>(task.queue)], true)) continue;
     remaining_operations_ =
-        std::min(remaining_operations, disk_->random.draw_below(2U << disk_->random.draw_below(5)));
+        std::min(remaining_operations, disk_->random.draw_index(2U << disk_->random.draw_index(5)));
     task.job().IgnoreError();
   }
   remaining_operations_ = remaining_operations;
@@ -133,8 +133,8 @@ void SimulatedFileSystem::stall_jobs(Duration duration) {
 absl::Status SimulatedFileSystem::begin_operation(double error_probability) {
   if (remaining_operations_ == 0) return absl::AbortedError("the simulated process has crashed");
   --remaining_operations_;
-  return disk_->random.draw_chance(error_probability) ? absl::UnavailableError("simulated I/O error")
-                                                      : absl::OkStatus();
+  return disk_->random.draw_boolean(error_probability) ? absl::UnavailableError("simulated I/O error")
+                                                       : absl::OkStatus();
 }
 
 absl::Status SimulatedFileSystem::begin_write() {
@@ -170,8 +170,7 @@ void SimulatedFileSystem::set_timer() {
 
 Duration SimulatedFileSystem::draw_delay() {
   const DiskBehavior& behavior = disk_->behavior;
-  return behavior.min_delay +
-         Duration(disk_->random.draw_below((behavior.max_delay - behavior.min_delay).count() + 1));
+  return disk_->random.draw_duration(behavior.min_delay, behavior.max_delay);
 }
 
 }  // namespace batchstore

@@ -11,7 +11,7 @@ namespace batchstore {
 class SimulatedFileSystem;
 
 struct SimulatedDiskState {
-  DiskRandom random;
+  simulation::Random random;
   DiskBehavior behavior;
   SimulatedDirectory directory;
   SimulatedFileSystem* open_files = nullptr;

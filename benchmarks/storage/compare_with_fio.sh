@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Alternates fio and the given benchmark programs on 2 GB of data. Reads run with a 256 MB memory limit.
+# Needs root and a memory cgroup (version 1) in which it may create a child.
+# Usage: compare_with_fio.sh DIRECTORY PROGRAM...
+set -euo pipefail
+directory=$(mktemp -d "$1/compare.XXXXXX")
+shift
+cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" {print $3}' /proc/self/cgroup)/store-benchmark-$$
+trap 'rm -rf "$directory"; rmdir "$cgroup"' EXIT
+mkdir "$cgroup"
+echo 256000000 >"$cgroup/memory.limit_in_bytes"
+
+run_fio() {
+  fio --name=fio --filename="$directory/fio" --size=2g --direct=1 --ioengine=libaio --output-format=json "$@" |
+    jq -r --arg label "fio $*" '.jobs[0] | "\($label): \(.read.iops + .write.iops | round)/s," +
+      " \((.read.bw_bytes + .write.bw_bytes) / 1e6 | round) MB/s"'
+}
+
+for _ in $(seq "${REPEATS:-3}"); do
+  run_fio --rw=write --bs=1m --iodepth=8 --end_fsync=1
+  for block_size in 4k 8k; do run_fio --rw=randread --bs=$block_size --iodepth=64 --runtime=3; done
+  rm "$directory/fio"
+  for program in "$@"; do
+    basename "$program"
+    mkdir "$directory/store"
+    sync -f "$directory"
+    "$program" --directory "$directory/store" import
+    for file in "$directory"/store/*; do dd if="$file" iflag=nocache count=0 status=none; done
+    (echo $BASHPID >"$cgroup/cgroup.procs" && exec "$program" --directory "$directory/store" --seconds 3 read)
+    rm -r "$directory/store"
+    sync -f "$directory"
+  done
+done

@@ -1,0 +1,164 @@
+// Measures imports, opening, random reads and synced updates of the symbol store. See docs/storage.md.
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <random>
+
+#include "io/event_loop.h"
+#include "storage/posix_file_system.h"
+#include "storage/symbol_store.h"
+#include "workload.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TableId kTable = 1;
+constexpr uint32_t kBucketStripes = 256;
+
+// The server holds every second bucket.
+StripeId get_stripe(uint64_t index) {
+  return index / kBucketStripes * 2 * kBucketStripes + index % kBucketStripes;
+}
+
+Duration convert_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
+
+struct OpenStore : StoreObserver {
+  OpenStore(const std::string& directory, uint32_t symbol_bytes)
+      : files(open_posix_file_system(directory, *loop).value()),
+        store(SymbolStore::open(*files, *loop, *this, {}).value()) {
+    store->create_table({kTable, symbol_bytes, kBucketStripes, uint64_t{1} << 36U});
+  }
+
+  void replay_record(Bytes /*record*/) override {}
+  void write_snapshot(absl::FunctionRef<void(Bytes)> /*emit_record*/) override {}
+  void on_store_failure(const absl::Status& cause) override {
+    abort_on_failed_check(cause.ToString().c_str(), __FILE__, __LINE__);
+  }
+
+  std::unique_ptr<EventLoop> loop = EventLoop::create().value();
+  std::unique_ptr<FileSystem> files;
+  std::unique_ptr<SymbolStore> store;
+};
+
+void run_import(const Workload& workload, uint32_t run_symbols) {
+  constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
+  OpenStore open(workload.directory, workload.symbol_bytes);
+  Buffer symbols = make_incompressible_bytes(size_t{run_symbols} * workload.symbol_bytes);
+  std::vector<uint64_t> tags(run_symbols);
+  const UsageMeter meter(workload.directory);
+  for (uint64_t index = 0; index < workload.symbol_count; index += run_symbols) {
+    while (open.store->get_buffered_bytes() > kMaxBufferedBytes) open.loop->run();
+    for (size_t i = 0; i < run_symbols; ++i) {
+      tags[i] = mix_bits(index + i);
+      stamp_symbol(MutableBytes(symbols).subspan(i * workload.symbol_bytes, workload.symbol_bytes),
+                   index + i);
+    }
+    open.store->import_symbols(kTable, get_stripe(index), tags, symbols, [&] { open.loop->stop(); });
+  }
+  bool is_durable = false;
+  open.store->sync_imports(kTable, [&] {
+    is_durable = true;
+    open.loop->stop();
+  });
+  while (!is_durable) open.loop->run();
+  meter.print_report("import", open.store->get_symbol_count(), workload.symbol_bytes);
+}
+
+void run_reads(const Workload& workload) {
+  const UsageMeter open_meter(workload.directory);
+  OpenStore open(workload.directory, workload.symbol_bytes);
+  fmt::print("open: {} symbols in {:.2f} s\n", open.store->get_symbol_count(), open_meter.get_seconds());
+  uint64_t started_count = 0;
+  uint64_t finished_count = 0;
+  bool is_waiting = false;
+  const UsageMeter meter(workload.directory);
+  while (started_count % 256 != 0 || meter.get_seconds() < workload.seconds) {
+    is_waiting = started_count - finished_count == workload.queue_depth;
+    if (is_waiting) open.loop->run();
+    const uint64_t index = mix_bits(++started_count) % workload.symbol_count;
+    open.store->read_symbol(kTable, get_stripe(index), [&, index](SymbolState, Bytes symbol) {
+      verify_symbol(symbol, index);
+      ++finished_count;
+      if (std::exchange(is_waiting, false)) open.loop->stop();
+    });
+  }
+  meter.print_report("read", finished_count, workload.symbol_bytes);
+}
+
+// Each update is a synced record and an unsynced symbol write. Arrivals are Poisson and open loop, and a
+// latency runs from the scheduled time.
+void run_updating_server(const Workload& workload, const std::string& directory, Duration start_delay,
+                         std::span<Duration> latencies) {
+  const auto spawn_time = std::chrono::steady_clock::now();
+  OpenStore open(directory, workload.symbol_bytes);
+  const Buffer symbol = make_incompressible_bytes(workload.symbol_bytes);
+  std::mt19937_64 random(open.loop->generate_random());
+  std::exponential_distribution<double> draw_gap(static_cast<double>(latencies.size()) / workload.seconds);
+  Duration due_time = open.loop->get_time() + start_delay - (std::chrono::steady_clock::now() - spawn_time) +
+                      convert_seconds(draw_gap(random));
+  size_t started_count = 0;
+  std::unique_ptr<Timer> timer = open.loop->create_timer([&] {
+    for (; started_count < latencies.size() && due_time <= open.loop->get_time();
+         due_time += convert_seconds(draw_gap(random))) {
+      open.store->write_symbol(kTable, get_stripe(random() % workload.symbol_count), random(), symbol, {});
+      open.store->append_record(symbol);
+      open.store->sync([&, due_time, index = started_count++] {
+        latencies[index] = open.loop->get_time() - due_time;
+        if (index + 1 == latencies.size()) open.loop->stop();
+      });
+    }
+    if (started_count < latencies.size()) timer->set_deadline(due_time);
+  });
+  timer->set_deadline(due_time);
+  open.loop->run();
+}
+
+void run_updates(const Workload& workload, size_t server_count, double rate) {
+  const auto update_count = static_cast<size_t>(rate * workload.seconds);
+  void* memory = mmap(nullptr, server_count * update_count * sizeof(Duration), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  BATCHSTORE_CHECK(memory != MAP_FAILED);
+  const std::span latencies(static_cast<Duration*>(memory), server_count * update_count);
+  const UsageMeter meter(workload.directory);
+  for (size_t server = 0; server < server_count; ++server) {
+    const pid_t process = fork();
+    BATCHSTORE_CHECK(process >= 0);
+    if (process > 0) continue;
+    run_updating_server(workload, fmt::format("{}/{}", workload.directory, server), 2s,
+                        latencies.subspan(server * update_count, update_count));
+    _exit(0);
+  }
+  for (int status = 0; wait(&status) > 0;) BATCHSTORE_CHECK(status == 0);
+  meter.print_report("update, start-up included", latencies.size(), workload.symbol_bytes);
+  std::ranges::sort(latencies);
+  fmt::print("latency at {:.0f} updates/s: p50 {:.2f} ms, p99 {:.2f} ms\n",
+             rate * static_cast<double>(server_count), latencies[latencies.size() / 2] / 1.0ms,
+             latencies[latencies.size() * 99 / 100] / 1.0ms);
+}
+
+}  // namespace
+}  // namespace batchstore
+
+int main(int argc, char** argv) {
+  using namespace batchstore;
+  CLI::App app("Benchmarks the symbol store");
+  Workload workload;
+  workload.add_options(app);
+  uint32_t run_symbols = kBucketStripes;
+  size_t server_count = 450;
+  double rate = 29;
+  app.add_option("--run-symbols", run_symbols, "Symbols per import call")
+      ->check(CLI::IsMember({1, 4, 16, 64, 256}));
+  app.add_option("--servers", server_count, "Processes that update")->check(CLI::PositiveNumber);
+  app.add_option("--rate", rate, "Updates per second and server")->check(CLI::PositiveNumber);
+  app.add_subcommand("import", "Fills an empty store")->callback([&] { run_import(workload, run_symbols); });
+  app.add_subcommand("read", "Opens a filled store and reads at random")->callback([&] {
+    run_reads(workload);
+  });
+  app.add_subcommand("update", "Runs many stores on one disk")->callback([&] {
+    run_updates(workload, server_count, rate);
+  });
+  CLI11_PARSE(app, argc, argv);
+}

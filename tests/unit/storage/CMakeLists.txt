@@ -1,0 +1,1 @@
+add_module_test(storage batchstore_simulated_disk batchstore_simulated_world)

@@ -1,0 +1,120 @@
+// The store on real files and threads.
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <numeric>
+
+#include "storage/posix_file_system.h"
+#include "unit/io/loop_fixture.h"
+#include "unit/storage/store_harness.h"
+
+namespace batchstore {
+namespace {
+
+constexpr TableShape kShape{1, 4240, 256, uint64_t{1} << 36U};
+
+class PosixStoreTest : public LoopTest, public StoreDriver {
+ protected:
+  void SetUp() override { reopen_store(); }
+  void TearDown() override { close_store(); }
+  bool wait_until(const std::function<bool()>& condition) override { return run_until(condition); }
+
+  void reopen_store() {
+    close_store();
+    files = open_posix_file_system(directory_, *loop_).value();
+    ASSERT_EQ(open_store_on(*loop_), absl::OkStatus());
+  }
+
+  uint64_t measure_disk_bytes() const {
+    uint64_t disk_bytes = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      struct stat attributes {};
+      if (::stat(entry.path().c_str(), &attributes) == 0) disk_bytes += attributes.st_blocks * 512;
+    }
+    return disk_bytes;
+  }
+
+  ScratchDirectory scratch_;
+  std::filesystem::path directory_ = scratch_ / "parent" / "data %s $x";
+};
+
+TEST_F(PosixStoreTest, RefusesADirectoryThatIsInUse) {
+  const absl::Status status = open_posix_file_system(directory_, *loop_).status();
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr(directory_.string() + " is in use"));
+}
+
+TEST_F(PosixStoreTest, RefusesAPathThatIsAFile) {
+  std::ofstream(scratch_ / "file") << "content";
+  const absl::Status status = open_posix_file_system(scratch_ / "file", *loop_).status();
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("Not a directory"));
+}
+
+TEST_F(PosixStoreTest, TheLargestTableIsSparseAndUsesABoundedNumberOfFiles) {
+  constexpr TableShape kLargeShape{2, 67'000, 256, uint64_t{1} << 36U};
+  options.max_open_files = 2;
+  reopen_store();
+  EXPECT_LT(measure_disk_bytes(), 64U << 10U);
+  store->create_table(kLargeShape);
+  const std::vector<StripeId> stripes = {0, uint64_t{1} << 31U, uint64_t{1} << 35U,
+                                         kLargeShape.stripe_count - 1};
+  for (const StripeId stripe : stripes) write_symbol(kLargeShape, stripe, stripe + 1);
+  ASSERT_TRUE(sync_store());
+  reopen_store();
+  for (const StripeId stripe : stripes) EXPECT_EQ(read_symbol(kLargeShape, stripe), stripe + 1);
+  EXPECT_EQ(read_symbol(kLargeShape, 1), kAbsentTag);
+  EXPECT_EQ(store->find_next_symbol(kLargeShape.id, 1), stripes[1]);
+  EXPECT_LT(measure_disk_bytes(), 2U << 20U);
+}
+
+TEST_F(PosixStoreTest, ImportsSurviveARestartAndADropFreesTheirSpace) {
+  store->create_table(kShape);
+  std::vector<uint64_t> tags(kShape.bucket_stripes);
+  std::iota(tags.begin(), tags.end(), 1);
+  for (StripeId stripe = 0; stripe < 2048; stripe += 512) ASSERT_TRUE(import_symbols(kShape, stripe, tags));
+  ASSERT_TRUE(sync_imports(kShape));
+  reopen_store();
+  EXPECT_EQ(store->get_symbol_count(), 1024U);
+  EXPECT_EQ(read_bucket_tags(kShape, 6), tags);
+  EXPECT_EQ(read_symbol(kShape, 512 + 255), 256U);
+  EXPECT_GT(measure_disk_bytes(), 4U << 20U);
+  store->drop_table(kShape.id);
+  EXPECT_TRUE(run_until([&] { return measure_disk_bytes() < 1U << 20U; }));
+}
+
+TEST_F(PosixStoreTest, ReadsSeeTheNewestSymbolDuringFlushesAndCheckpoints) {
+  options.checkpoint_log_bytes = 16U << 10U;
+  reopen_store();
+  store->create_table(kShape);
+  std::array<uint64_t, 37> expected_tags{};
+  for (uint64_t tag = 1; tag <= 600; ++tag) {
+    write_symbol(kShape, tag % 37, expected_tags[tag % 37] = tag);
+    ASSERT_EQ(read_symbol(kShape, tag * 7 % 37), expected_tags[tag * 7 % 37]);
+    ASSERT_TRUE(tag % 10 != 0 || sync_store());
+  }
+  EXPECT_GT(observer.snapshot_count, 0U);
+  reopen_store();
+  EXPECT_EQ(observer.record_ids.size(), 600U);
+  for (StripeId stripe = 0; stripe < 37; ++stripe)
+    EXPECT_EQ(read_symbol(kShape, stripe), expected_tags[stripe]);
+}
+
+TEST_F(PosixStoreTest, ADeletedSymbolFileIsCorruptUntilRewritten) {
+  store->create_table(kShape);
+  ASSERT_TRUE(import_symbols(kShape, 0, {1, 2}) && sync_imports(kShape));
+  const std::vector<std::string> names = files->list_files().value();
+  for (const std::string& name : names) {
+    if (name.starts_with("symbols-")) std::filesystem::remove(directory_ / name);
+  }
+  reopen_store();
+  EXPECT_EQ(read_symbol(kShape, 0), kCorruptTag);
+  EXPECT_THAT(read_bucket_tags(kShape, 0), testing::IsEmpty());
+  ASSERT_TRUE(import_symbols(kShape, 0, {4, 8}));
+  EXPECT_EQ(read_symbol(kShape, 0), 4U);
+  EXPECT_EQ(read_bucket_tags(kShape, 0).at(1), 8U);
+  EXPECT_EQ(store->get_bucket_digest(kShape.id, 0), 12U);
+}
+
+}  // namespace
+}  // namespace batchstore

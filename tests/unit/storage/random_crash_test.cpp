@@ -1,0 +1,227 @@
+// Runs random calls, crashes and damage against StoreModel.
+#include <gtest/gtest-spi.h>
+
+#include "unit/storage/store_model.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+using enum StoreChange::Kind;
+
+// Indexed by id - 1. The last table's stripes are spread over several files.
+const std::vector<TableShape> kShapes = {
+    {1, 28, 16, 60}, {2, 1300, 4, 1000}, {3, 4240, 256, uint64_t{1} << 36U}};
+
+enum class Faults : uint8_t { kCrashes, kCrashesAndDamage, kIgnoredSyncs };
+
+class CrashScenario : public StoreHarness {
+ public:
+  CrashScenario(uint64_t seed, Faults faults) : StoreHarness(seed), faults_(faults), random_(~seed) {
+    options = {.checkpoint_log_bytes = random_.draw_element<uint64_t>({1, 8192, 1 << 20}),
+               .max_open_files = random_.draw_element<size_t>({1, 512})};
+    observer.max_record_bytes = random_.draw_element({8, 700});
+    disk.get_behavior().cache_miss_probability = random_.draw_element({0.0, 0.3, 1.0});
+  }
+
+  // Returns false if a recovered store is no prefix of the changes, or does not open.
+  bool run() {
+    for (int crash_count = 0; crash_count < 5; ++crash_count) {
+      if (!recover_store()) return false;
+      verify_metadata();
+      if (is_damaged_ && random_.draw_boolean(0.5)) repair_store();
+      disk.get_behavior().ignores_sync = faults_ == Faults::kIgnoredSyncs;
+      disk.get_behavior().write_error_probability = random_.draw_element({0.0, 0.0, 0.02});
+      for (size_t count = random_.draw_index(80); count > 0; --count) run_random_step();
+      crash_randomly();
+    }
+    return recover_store();
+  }
+
+ private:
+  void crash_randomly() {
+    if (random_.draw_boolean(0.5)) close_store();
+    random_.draw_boolean(0.6) ? disk.lose_power() : disk.crash_process();
+  }
+
+  bool recover_store() {
+    while (random_.draw_boolean(0.4)) {  // Crashes during the recovery, too.
+      restart_process();
+      disk.limit_operations(random_.draw_index(50));
+      if (absl::IsDataLoss(open_store_on(*runtime))) return false;
+      crash_randomly();
+    }
+    disk.get_behavior().write_error_probability = 0;
+    if (!reopen_store().ok()) return false;
+    StoreContent found;
+    for (const TableId id : store->list_tables()) {
+      auto& symbols = found[id];
+      for (auto stripe = store->find_next_symbol(id, 0); stripe;
+           stripe = store->find_next_symbol(id, *stripe + 1)) {
+        symbols[*stripe] = read_symbol(kShapes[id - 1], *stripe);
+        if (symbols[*stripe] == kCorruptTag && !is_damaged_) return false;
+      }
+    }
+    const std::optional<StoreContent> content = model_.find_prefix(found, observer.record_ids);
+    if (content) model_ = StoreModel(*content, observer.record_ids);
+    return content.has_value();
+  }
+
+  void run_random_step() {
+    const TableShape& shape = kShapes[random_.draw_index(kShapes.size())];
+    if (!model_.get_content().contains(shape.id)) {
+      model_.add_change({kCreateTable, shape.id});
+      return store->create_table(shape);
+    }
+    const StripeId stripe = random_.draw_index(2) * (shape.stripe_count - 10) + random_.draw_index(10);
+    const size_t choice = random_.draw_index(100);
+    if (choice < 25) return write_and_model(shape, stripe);
+    if (choice < 45) return start_symbol_read(shape, stripe);
+    if (choice < 52) return start_tags_read(shape, stripe / shape.bucket_stripes);
+    if (choice < 60) return start_random_import(shape, stripe);
+    if (choice < 70) return start_sync();
+    if (choice < 73) return start_import_sync(shape);
+    if (choice < 92) return events.run_for(random_.draw_log_duration(10us, choice == 73 ? 12s : 3ms));
+    if (choice < 96) {
+      model_.add_change({.kind = kRecord, .tag = ++last_tag_});
+      return store->append_record(observer.add_record(last_tag_));
+    }
+    if (choice < 97) {
+      model_.add_change({kDropTable, shape.id});
+      return store->drop_table(shape.id);
+    }
+    if (faults_ == Faults::kCrashesAndDamage) damage_symbol_file();
+  }
+
+  void write_and_model(const TableShape& shape, StripeId stripe) {
+    model_.add_change({kWrite, shape.id, stripe, ++last_tag_});
+    write_symbol(shape, stripe, last_tag_);
+  }
+
+  void start_symbol_read(const TableShape& shape, StripeId stripe) {
+    store->read_symbol(shape.id, stripe, [=, this](SymbolState state, Bytes symbol) {
+      if (!model_.get_content().contains(shape.id)) {
+        EXPECT_EQ(state, SymbolState::kCorrupt);
+        return;
+      }
+      const uint64_t tag = decode_symbol(state, symbol);
+      const uint64_t expected_tag = model_.get_tag(shape.id, stripe);
+      EXPECT_TRUE(tag == expected_tag || (is_damaged_ && tag == kCorruptTag && expected_tag != kAbsentTag));
+      if (random_.draw_boolean(0.3)) write_and_model(shape, stripe);
+    });
+  }
+
+  void start_tags_read(const TableShape& shape, uint64_t bucket) {
+    store->read_bucket_tags(shape.id, bucket, [=, this](std::span<const uint64_t> tags) {
+      if (model_.get_content().contains(shape.id)) verify_bucket(shape, bucket, tags);
+    });
+  }
+
+  void start_random_import(const TableShape& shape, StripeId first_stripe) {
+    const uint64_t max_count = std::min(shape.bucket_stripes - first_stripe % shape.bucket_stripes,
+                                        shape.stripe_count - first_stripe);
+    std::vector<uint64_t> tags(std::min(random_.draw_integer(1, 5), max_count));
+    for (size_t i = 0; i < tags.size(); ++i)
+      model_.add_change({kImport, shape.id, first_stripe + i, tags[i] = ++last_tag_});
+    start_import(shape, first_stripe, tags,
+                 [this, last_tag = last_tag_] { last_written_import_tag_ = last_tag; });
+    last_import_tag_ = last_tag_;
+  }
+
+  void start_sync() {
+    store->sync([this, count = model_.get_change_count()] {
+      EXPECT_TRUE(observer.failure.ok());
+      EXPECT_GE(count, std::exchange(model_.synced_count, count));
+    });
+  }
+
+  void start_import_sync(const TableShape& shape) {
+    if (last_written_import_tag_ != last_import_tag_) return;
+    store->sync_imports(shape.id, [this, count = model_.get_change_count()] {
+      model_.synced_import_count = std::max(model_.synced_import_count, count);
+    });
+  }
+
+  void damage_symbol_file() {
+    const auto damage_file =
+        random_.draw_element({&SimulatedDisk::flip_random_bit, &SimulatedDisk::zero_random_range,
+                              &SimulatedDisk::truncate_random_file, &SimulatedDisk::remove_random_file});
+    is_damaged_ |= (disk.*damage_file)("symbols-");
+  }
+
+  void verify_bucket(const TableShape& shape, uint64_t bucket, std::span<const uint64_t> tags) {
+    if (tags.empty() && is_damaged_) return;
+    ASSERT_EQ(tags.size(), shape.bucket_stripes);
+    uint64_t digest = 0;
+    for (size_t i = 0; i < tags.size(); ++i) {
+      ASSERT_EQ(tags[i], model_.get_tag(shape.id, bucket * shape.bucket_stripes + i));
+      digest ^= tags[i];
+    }
+    EXPECT_EQ(store->get_bucket_digest(shape.id, bucket), digest);
+  }
+
+  void verify_metadata() {
+    uint64_t symbol_count = 0;
+    for (const auto& [id, symbols] : model_.get_content()) {
+      const TableShape& shape = kShapes[id - 1];
+      symbol_count += symbols.size();
+      for (const auto& [stripe, tag] : symbols) {
+        verify_bucket(shape, stripe / shape.bucket_stripes,
+                      read_bucket_tags(shape, stripe / shape.bucket_stripes));
+      }
+    }
+    EXPECT_EQ(store->get_symbol_count(), symbol_count);
+  }
+
+  void repair_store() {
+    for (const auto& [id, symbols] : StoreContent(model_.get_content())) {
+      for (const auto& [stripe, tag] : symbols) write_and_model(kShapes[id - 1], stripe);
+    }
+    ASSERT_TRUE(sync_store());
+    model_.synced_count = model_.get_change_count();
+    is_damaged_ = false;
+    verify_metadata();
+  }
+
+  Faults faults_;
+  simulation::Random random_;
+  StoreModel model_{{}, {}};
+  uint64_t last_tag_ = 0;  // Consecutive tags often cancel in an XOR, which a weak tag checksum would miss.
+  uint64_t last_import_tag_ = 0;
+  uint64_t last_written_import_tag_ = 0;
+  bool is_damaged_ = false;
+};
+
+// --gtest_random_seed selects other seeds.
+void run_seeds(Faults faults, std::initializer_list<const char*> required_probes) {
+  constexpr uint64_t kSeedCount = 1000;
+  const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * kSeedCount;
+  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
+    ASSERT_TRUE(CrashScenario(seed, faults).run() && !testing::Test::HasFailure()) << "seed " << seed;
+  }
+  for (const char* probe : required_probes) EXPECT_GT(get_probe_counter(probe), 0U) << probe;
+}
+
+TEST(RandomCrashTest, RecoversAPrefixWithAllSyncedChanges) {
+  run_seeds(Faults::kCrashes,
+            {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
+             "storage.read_raced_with_write", "storage.blocking_tag_read", "storage.store_failure"});
+}
+
+TEST(RandomCrashTest, DamageNeverYieldsWrongBytesOrAbsence) {
+  run_seeds(Faults::kCrashesAndDamage, {"storage.corrupt_symbol", "storage.lost_tags"});
+}
+
+TEST(RandomCrashTest, DetectsADiskThatIgnoresSyncs) {
+  testing::TestPartResultArray expected_failures;
+  size_t detection_count = 0;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&expected_failures);
+    for (uint64_t seed = 0; seed < 20; ++seed)
+      detection_count += CrashScenario(seed, Faults::kIgnoredSyncs).run() ? 0 : 1;
+  }
+  EXPECT_GE(detection_count, 10U);
+}
+
+}  // namespace
+}  // namespace batchstore
