@@ -2,19 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "code/linear_algebra.h"
 
 namespace batchstore {
-namespace {
-
-PositionSet make_position_set(std::span<const Position> positions) {
-  PositionSet set;
-  for (const Position position : positions) set.insert(position);
-  return set;
-}
-
-}  // namespace
 
 BatchSolver::BatchSolver(std::unique_ptr<BatchCode> code)
     : code_(std::move(code)),
@@ -43,7 +35,12 @@ bool BatchSolver::solve_batch(std::span<const SymbolRequest> requests, const Pos
 }
 
 std::optional<PositionSet> BatchSolver::find_recovery_set(Position position, const PositionSet& down) const {
-  if (const SmallSet* set = find_small_set(position, down)) return make_position_set(*set);
+  for (const SmallSet members : small_sets_[position]) {
+    if (std::ranges::any_of(members, [&](Position member) { return down.contains(member); })) continue;
+    PositionSet set;
+    for (const Position member : members) set.insert(member);
+    return set;
+  }
   ColumnBasis<PositionSet> basis;
   for (size_t source = 0; source < columns_.size(); ++source) {
     if (!down.contains(source)) basis.insert_column(columns_[source], source);
@@ -51,27 +48,38 @@ std::optional<PositionSet> BatchSolver::find_recovery_set(Position position, con
   return basis.find_combination(columns_[position]);
 }
 
-const BatchSolver::SmallSet* BatchSolver::find_small_set(Position position, const PositionSet& used) const {
-  for (const SmallSet& set : small_sets_[position]) {
-    if (std::ranges::none_of(set, [&](Position member) { return used.contains(member); })) return &set;
-  }
-  return nullptr;
-}
-
+// Direct reads first, then the smallest free set for each other request.
 bool BatchSolver::solve_greedily(std::span<const SymbolRequest> requests, const PositionSet& down,
                                  std::span<PositionSet> sets) const {
-  PositionSet used = down;
+  if (requests.size() > columns_.size()) return false;
+  std::array<bool, kMaxPositions> is_used{};
+  for (const Position position : down) is_used[position] = true;
+  std::array<Owner, kMaxPositions> deferred;
+  size_t deferred_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
+    const Position position = requests[index].position;
     sets[index] = {};
-    if (!used.contains(requests[index].position)) sets[index].insert(requests[index].position);
-    used.insert(requests[index].position);
+    sets[index].insert(position);
+    deferred[deferred_count] = index;
+    deferred_count += std::exchange(is_used[position], true) ? 1 : 0;
   }
-  for (size_t index = 0; index < requests.size(); ++index) {
-    if (!sets[index].empty()) continue;
-    const SmallSet* set = find_small_set(requests[index].position, used);
-    if (set == nullptr) return false;
-    sets[index] = make_position_set(*set);
-    used |= sets[index];
+  std::array<uint16_t, kMaxPositions> cursors{};  // A set that is blocked once stays blocked.
+  for (const Owner index : std::span(deferred.data(), deferred_count)) {
+    const Position position = requests[index].position;
+    const std::vector<SmallSet>& candidates = small_sets_[position];
+    const auto free =
+        std::find_if(candidates.begin() + cursors[position] + 1, candidates.end(), [&](SmallSet set) {
+          bool is_blocked = false;
+          for (const Position member : set) is_blocked |= is_used[member];
+          return !is_blocked;
+        });
+    if (free == candidates.end()) return false;
+    cursors[position] = free - candidates.begin();
+    sets[index].erase(position);
+    for (const Position member : *free) {
+      sets[index].insert(member);
+      is_used[member] = true;
+    }
   }
   return true;
 }

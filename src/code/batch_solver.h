@@ -28,7 +28,6 @@ class BatchSolver {
                       std::span<PositionSet> sets) const;
   void solve_exactly(std::span<const SymbolRequest> requests, const PositionSet& down,
                      std::span<PositionSet> sets) const;
-  const SmallSet* find_small_set(Position position, const PositionSet& used) const;
 
   std::unique_ptr<BatchCode> code_;
   std::vector<SlotSet> columns_;

@@ -1,15 +1,12 @@
-#include "code/hall_solver.h"
-
 #include <algorithm>
 #include <array>
 #include <utility>
 
+#include "code/simplex_solvers.h"
 #include "common/check.h"
 
 namespace batchstore {
 namespace {
-
-constexpr size_t kMaxVectorCount = 128;
 
 // A vector is odd if its inner product with `normal` is 1, and even if it lies in that hyperplane.
 bool is_odd(uint32_t vector, uint32_t normal) { return __builtin_parity(vector & normal) != 0; }

@@ -26,31 +26,43 @@ struct Search {
     int least_slack = INT_MAX;
     for (Demand& demand : std::span(demands.data(), demand_count)) {
       if (demand.count == 0) continue;
-      int slack = -demand.count;
-      for (const Mask* set = demand.next_set; set != demand.end_set; ++set)
-        slack += (*set & used) == 0 ? 1 : 0;
+      const int slack =
+          std::count_if(demand.next_set, demand.end_set, [&](Mask set) { return (set & used) == 0; }) -
+          demand.count;
+      if (slack < 0) return nullptr;
       if (slack >= least_slack) continue;
       least_slack = slack;
       tightest = &demand;
     }
-    return least_slack < 0 ? nullptr : tightest;
+    return tightest;
+  }
+
+  // Tries each demand's first free sets, without backtracking. That settles most batches.
+  bool serve_greedily(Mask used) {
+    for (Demand demand : std::span(demands.data(), demand_count)) {
+      for (; demand.requests != 0; demand.requests &= demand.requests - 1) {
+        demand.next_set =
+            std::find_if(demand.next_set, demand.end_set, [&](Mask set) { return (set & used) == 0; });
+        if (demand.next_set == demand.end_set) return false;
+        used |= chosen_sets[std::countr_zero(demand.requests)] = *demand.next_set++;
+      }
+    }
+    return true;
   }
 
   bool serve_requests(size_t open_count, Mask used) {
     if (open_count == 0) return true;
-    if (steps_left == 0) return false;
-    --steps_left;
     Demand* demand = find_tightest_demand(used);
     if (demand == nullptr) return false;
     const Demand saved = *demand;
     demand->requests &= demand->requests - 1;
     --demand->count;
-    while (demand->next_set != demand->end_set) {
+    while (demand->next_set != demand->end_set && steps_left != 0) {
       const Mask set = *demand->next_set++;
-      if ((set & used) != 0 || !serve_requests(open_count - 1, used | set)) continue;
-      for (Mask rest = set; rest != 0; rest &= rest - 1) {
-        owners[std::countr_zero(rest)] = std::countr_zero(saved.requests);
-      }
+      if ((set & used) != 0) continue;
+      --steps_left;
+      if (!serve_requests(open_count - 1, used | set)) continue;
+      chosen_sets[std::countr_zero(saved.requests)] = set;
       return true;
     }
     *demand = saved;
@@ -60,7 +72,7 @@ struct Search {
   std::array<Demand, SetPacker::kMaxLength> demands;
   size_t demand_count = 0;
   uint64_t steps_left = 0;
-  std::span<Owner> owners;
+  std::array<Mask, SetPacker::kMaxLength> chosen_sets;  // By request index.
 };
 
 }  // namespace
@@ -70,11 +82,10 @@ bool SetPacker::assign_owners(std::span<const Position> requests, std::span<Owne
   std::ranges::fill(owners, kNoOwner);
   Search search;
   search.steps_left = step_limit;
-  search.owners = owners;
   std::array<uint8_t, kMaxLength> demand_indexes;
   Mask used = 0;
   Mask repeated = 0;
-  size_t open_count = 0;
+  Mask open_requests = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Position position = requests[index];
     const Mask bit = Mask{1} << position;
@@ -92,9 +103,16 @@ bool SetPacker::assign_owners(std::span<const Position> requests, std::span<Owne
     Demand& demand = search.demands[demand_indexes[position]];
     demand.requests |= Mask{1} << index;
     ++demand.count;
-    ++open_count;
+    open_requests |= Mask{1} << index;
   }
-  return search.serve_requests(open_count, used);
+  if (!search.serve_greedily(used) && !search.serve_requests(std::popcount(open_requests), used))
+    return false;
+  for (; open_requests != 0; open_requests &= open_requests - 1) {
+    const Owner owner = std::countr_zero(open_requests);
+    for (Mask rest = search.chosen_sets[owner]; rest != 0; rest &= rest - 1)
+      owners[std::countr_zero(rest)] = owner;
+  }
+  return true;
 }
 
 std::vector<std::vector<Mask>> list_minimal_sets(std::span<const SlotSet> columns, size_t max_set_size) {

@@ -13,7 +13,7 @@ class SetPacker {
   using Mask = uint32_t;  // A set of positions.
   static constexpr size_t kMaxLength = 32;
 
-  // sets[p] lists recovery sets of position p other than {p}, in the order in which they are tried.
+  // sets[p] lists recovery sets of position p other than {p}, in increasing size.
   explicit SetPacker(std::vector<std::vector<Mask>> sets) : sets_(std::move(sets)) {}
 
   // As BatchCode::assign_owners, for up to kMaxLength requests. The first request for each position reads it

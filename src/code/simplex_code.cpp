@@ -3,8 +3,7 @@
 #include <optional>
 
 #include "code/batch_code.h"
-#include "code/hall_solver.h"
-#include "code/set_packer.h"
+#include "code/simplex_solvers.h"
 #include "common/check.h"
 
 namespace batchstore {
@@ -16,31 +15,19 @@ constexpr std::array<uint32_t, 8> kPrimitivePolynomials = {0, 0, 0x7, 0xb, 0x13,
 // Up to this dimension, tests verify t = 2^(k - 1) exhaustively. Above it, that value is an open conjecture.
 constexpr uint32_t kMaxVerifiedDimension = 5;
 
+constexpr uint64_t kShortSearchSteps = 48;
+constexpr uint32_t kWalkSteps = 20000;
+
 CodeShape get_simplex_shape(uint32_t dimension) {
   const uint32_t distance = 1U << (dimension - 1);
   return {2 * distance - 1, dimension,
           dimension <= kMaxVerifiedDimension ? distance : get_hall_batch_size(dimension), distance};
 }
 
-// Pairs alone suffice only if some requests give up a free direct read, which makes the search deeper.
-std::vector<std::vector<SetPacker::Mask>> list_pairs_and_triples(uint32_t length) {
-  std::vector<std::vector<SetPacker::Mask>> sets(length);
-  for (uint32_t target = 1; target <= length; ++target) {
-    for (uint32_t low = 0; low <= length;
-         ++low) {  // The zero vector, which needs no server, gives the pairs.
-      for (uint32_t middle = low + 1; middle <= length; ++middle) {
-        const uint32_t high = target ^ low ^ middle;
-        if (high > middle) sets[target - 1].push_back((1U << low | 1U << middle | 1U << high) >> 1U);
-      }
-    }
-  }
-  return sets;
-}
-
 class SimplexCode final : public BatchCode {
  public:
   explicit SimplexCode(uint32_t dimension) : BatchCode(get_simplex_shape(dimension)) {
-    if (dimension <= kMaxVerifiedDimension) packer_.emplace(list_pairs_and_triples(get_shape().length));
+    if (dimension <= kMaxVerifiedDimension) packer_ = make_simplex_packer(get_shape().length);
   }
 
   std::vector<SlotSet> list_columns() const override {
@@ -74,11 +61,11 @@ class SimplexCode final : public BatchCode {
   }
 
   void assign_owners(std::span<const Position> requests, std::span<Owner> owners) const override {
-    if (packer_) {
-      BATCHSTORE_CHECK(packer_->assign_owners(requests, owners));
-    } else {
-      assign_hall_owners(requests, owners);
-    }
+    if (!packer_) return assign_hall_owners(requests, owners);
+    // Only the complete search is proven to succeed, but it takes milliseconds on a few tight batches.
+    BATCHSTORE_CHECK(packer_->assign_owners(requests, owners, kShortSearchSteps) ||
+                     assign_owners_by_walk(requests, owners, kWalkSteps) ||
+                     packer_->assign_owners(requests, owners));
   }
 
  private:

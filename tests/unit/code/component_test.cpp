@@ -6,8 +6,7 @@
 #include <random>
 
 #include "code/code_spec.h"
-#include "code/hall_solver.h"
-#include "code/set_packer.h"
+#include "code/simplex_solvers.h"
 #include "unit/code/projective_orbits.h"
 
 namespace batchstore {
@@ -29,11 +28,18 @@ bool decodes_requests(std::span<const SlotSet> columns, std::span<const Position
 class MultisetVerifier {
  public:
   explicit MultisetVerifier(std::string_view name)
-      : code_(parse_code(name).value()), columns_(code_->list_columns()), owners_(columns_.size()) {}
+      : code_(parse_code(name).value()), columns_(code_->list_columns()), owners_(columns_.size()) {
+    // A simplex code tries heuristics first, so its solver of last resort is verified separately.
+    if (name.starts_with("simplex")) packer_ = make_simplex_packer(columns_.size());
+  }
 
   // Returns how many of the ways to extend `requests` to t requests, from `choices`, are served correctly.
   uint64_t count_served(PositionList& requests, std::span<const Position> choices) {
     if (requests.size() == code_->get_shape().batch_size) {
+      if (packer_ &&
+          !(packer_->assign_owners(requests, owners_) && decodes_requests(columns_, requests, owners_))) {
+        return 0;
+      }
       code_->assign_owners(requests, owners_);
       return decodes_requests(columns_, requests, owners_) ? 1 : 0;
     }
@@ -50,6 +56,7 @@ class MultisetVerifier {
   std::unique_ptr<BatchCode> code_;
   std::vector<SlotSet> columns_;
   std::vector<Owner> owners_;
+  std::optional<SetPacker> packer_;
 };
 
 uint64_t compute_binomial(uint64_t total, uint64_t chosen) {
@@ -91,7 +98,7 @@ std::vector<std::string> list_small_components() {
 INSTANTIATE_TEST_SUITE_P(Components, ExhaustiveTest, testing::ValuesIn(list_small_components()),
                          [](const auto& info) { return info.param; });
 
-// GL(5, 2) maps solutions to solutions and the solver's search is complete, so one support per orbit covers
+// GL(5, 2) maps solutions to solutions and the packer's search is complete, so one support per orbit covers
 // all C(46, 16) multisets of 16 positions. The orbit sizes must add up to that number.
 TEST(SimplexTest, Simplex31ServesEveryMultisetUpToSymmetry) {
   MultisetVerifier verifier("simplex31");
@@ -132,6 +139,15 @@ TEST(SimplexTest, HallSolverServesRequestsSpreadOverSubspaces) {
       ASSERT_TRUE(decodes_requests(columns, requests, owners)) << name << " period " << period;
     }
   }
+}
+
+TEST(SimplexTest, WalkServesThreeDependentPositionsAndHonorsStepLimit) {
+  const std::vector<SlotSet> columns = make_simplex_code(5)->list_columns();
+  std::vector<Owner> owners(columns.size());
+  const PositionList requests = {0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2};
+  EXPECT_FALSE(assign_owners_by_walk(requests, owners, 14));
+  ASSERT_TRUE(assign_owners_by_walk(requests, owners, 20000));
+  EXPECT_TRUE(decodes_requests(columns, requests, owners));
 }
 
 TEST(SetPackerTest, RefusesBatchWithoutDisjointSets) {

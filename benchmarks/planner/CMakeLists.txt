@@ -1,0 +1,2 @@
+add_executable(planner_benchmark main.cpp)
+target_link_libraries(planner_benchmark PRIVATE batchstore_placement)
