@@ -22,7 +22,9 @@ struct ClientCore::State {
   std::shared_ptr<const client::TableContext> get_table(const TableSpec& spec) {
     if (tables.size() > kMaxTableCount) tables.clear();
     std::shared_ptr<const client::TableContext>& table = tables[spec.id];
-    if (!table || table->spec.state != spec.state) {
+    // A primary reads with other UnwrittenRows than the table's, so that it sees version 0.
+    if (!table || table->spec.state != spec.state ||
+        table->spec.options.unwritten_rows != spec.options.unwritten_rows) {
       table = std::make_shared<client::TableContext>(spec, context.layout->get_parameters());
     }
     return table;
