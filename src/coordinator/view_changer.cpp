@@ -165,6 +165,7 @@ bool ViewChanger::check_disks() {
 void ViewChanger::apply_recovery_rule() {
   RecoveryRule rule;
   for (const CommitLog::Entry& entry : group_.commits.get_unstable_commits()) rule.add_commit(entry.commit);
+  for (const CommitEntry& commit : std::exchange(unconfirmed_commits_, {})) rule.add_commit(commit);
   for (const Position position : group_.view.get_positions(MemberState::kInSync)) {
     for (const DeltaReport& report :
          std::exchange(group_.followers[position].fence_reply.value().deltas, {})) {
@@ -174,6 +175,9 @@ void ViewChanger::apply_recovery_rule() {
   Recovery recovery = rule.decide();
   group_.tables.set_catalog(fenced_catalog_);
   group_.commits.start_epoch(group_.view.epoch, recovery.commits, group_.tables);
+  for (const CommitLog::Entry& entry : group_.commits.get_unstable_commits()) {
+    if (entry.holders.intersects(group_.unreachable)) unconfirmed_commits_.push_back(entry.commit);
+  }
   group_.roll_forwards = std::move(recovery.roll_forwards);
   for (const auto& [row, roll_forward] : group_.roll_forwards) {
     if (group_.tables.get_holders(row).intersects(group_.unreachable)) continue;

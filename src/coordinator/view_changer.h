@@ -40,6 +40,9 @@ class ViewChanger {
   Callbacks callbacks_;
   Catalog fenced_catalog_;
   std::vector<ServerId> drained_;
+  // Commits of rows with an unreachable holder. They become stable without that holder, which may be the
+  // only one in sync when it returns and reports them as pending.
+  std::vector<CommitEntry> unconfirmed_commits_;
   int64_t revision_ = 0;
   // A view of this leader that the store holds although its write seemed to fail. It was never fenced.
   std::optional<GroupView> unfenced_view_;
