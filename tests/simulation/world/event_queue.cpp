@@ -42,7 +42,6 @@ bool EventQueue::run_next_event(Duration deadline) {
   Callback callback = std::move(callbacks_[event.callback_index]);
   free_callback_indices_.push_back(event.callback_index);
   callback();
-  running_host_ = {};
   return true;
 }
 

@@ -85,8 +85,10 @@ void SimulatedRuntime::schedule_after(Duration delay, Callback callback) {
 
 bool SimulatedRuntime::try_run(absl::FunctionRef<void()> callback) {
   if (is_paused_ || is_crashed_) return false;
+  const std::string_view caller = events_.get_running_host();
   events_.set_running_host(host_);
   callback();
+  events_.set_running_host(caller);
   return true;
 }
 

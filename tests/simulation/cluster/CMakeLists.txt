@@ -1,0 +1,2 @@
+add_module(simulated_cluster batchstore_simulated_world batchstore_simulated_disk batchstore_history batchstore_server
+           batchstore_coordinator)

@@ -1,0 +1,139 @@
+#include "simulation/cluster/client_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+
+namespace batchstore::simulation {
+namespace {
+
+using history::OperationKind;
+using history::Outcome;
+
+OperationKind get_operation_kind(WriteKind kind) {
+  if (kind == WriteKind::kPut) return OperationKind::kPut;
+  return kind == WriteKind::kAdd ? OperationKind::kAdd : OperationKind::kCompareAndSet;
+}
+
+Outcome get_failure_outcome(ErrorCode code) {
+  if (code == ErrorCode::kOutcomeUnknown) return Outcome::kUnknown;
+  return code == ErrorCode::kVersionMismatch ? Outcome::kVersionMismatch : Outcome::kRejected;
+}
+
+}  // namespace
+
+absl::Status ClientNode::start_program(Process& process) {
+  core_ = std::make_unique<ClientCore>(get_context().config, get_context().layout, process.get_runtime(),
+                                       process.get_network(), options_);
+  return absl::OkStatus();
+}
+
+CallId ClientNode::start_read(RecordedTable& table, std::vector<int64_t> ids, Duration timeout,
+                              StatusCallback on_complete) {
+  auto owner = std::make_unique<RowCall>(table, std::move(ids));
+  RowCall& call = *owner;
+  TableSpec spec = table.spec;
+  spec.options.unwritten_rows = UnwrittenRows::kZeros;  // Version 0 is an observation like any other.
+  return core_->get_rows(spec, call.ids, call.rows, call.versions, get_deadline(timeout),
+                         [this, owner = std::move(owner), start_time = get_true_time(),
+                          on_complete = std::move(on_complete)](const Status& status) mutable {
+                           if (status.ok()) record_read(*owner, start_time);
+                           if (!status.ok()) spdlog::debug("a read failed: {}", status.message);
+                           on_complete(status);
+                         });
+}
+
+void ClientNode::record_read(RowCall& call, Duration start_time) {
+  for (size_t index = 0; index < call.ids.size(); ++index) {
+    RecordedRow& row = call.table.get_row(call.ids[index]);
+    const Bytes content = call.get_content(index);
+    const Version version = call.versions[index];
+    std::optional<history::RowValue> value = row.codec.decode_content(content);
+    if (!value) {
+      return get_context().monitor.report_violation(
+          fmt::format("{} read wrong bytes for row {} of table {} at version {:#x}", get_name(),
+                      call.ids[index], call.table.spec.id, version));
+    }
+    row.operations.push_back({OperationKind::kRead, Outcome::kOk, start_time, get_true_time(), version, 0,
+                              *std::move(value), 0, index_});
+    row.newest_version = std::max(row.newest_version, version);
+    if (row.newest_content.empty() || version > row.newest_read_version) {
+      row.newest_content.assign(content.begin(), content.end());
+      row.newest_read_version = version;
+    }
+  }
+}
+
+CallId ClientNode::start_write(RecordedTable& table, WriteKind kind, std::vector<int64_t> ids,
+                               Duration timeout, StatusCallback on_complete) {
+  auto owner = std::make_unique<RowCall>(table, std::move(ids));
+  RowCall& call = *owner;
+  const Version expected_version = table.get_row(call.ids.front()).newest_version;
+  for (size_t index = 0; index < call.ids.size(); ++index) {
+    RecordedRow& row = table.get_row(call.ids[index]);
+    const history::WriteNumber number = kind == WriteKind::kAdd ? row.add_count++ : ++row.put_count;
+    kind == WriteKind::kAdd ? row.codec.encode_add(number, call.get_content(index))
+                            : row.codec.encode_put(number, call.get_content(index));
+    call.operation_indices.push_back(row.operations.size());
+    row.operations.push_back({get_operation_kind(kind),
+                              Outcome::kUnknown,
+                              get_true_time(),
+                              get_true_time(),
+                              0,
+                              number,
+                              {},
+                              expected_version,
+                              index_});
+  }
+  return core_->write_rows(
+      table.spec, kind, call.ids, call.rows, expected_version, call.versions, get_deadline(timeout),
+      [this, owner = std::move(owner), on_complete = std::move(on_complete)](const Status& status) mutable {
+        record_write(*owner, status);
+        on_complete(status);
+      });
+}
+
+void ClientNode::record_write(RowCall& call, const Status& status) {
+  if (!status.ok()) spdlog::debug("a write failed: {}", status.message);
+  for (size_t index = 0; index < call.ids.size(); ++index) {
+    RecordedRow& row = call.table.get_row(call.ids[index]);
+    history::RowOperation& operation = row.operations[call.operation_indices[index]];
+    operation.end = get_true_time();
+    operation.version = call.versions[index];
+    operation.outcome =
+        status.ok() || operation.version != 0 ? Outcome::kOk : get_failure_outcome(status.code);
+    row.newest_version = std::max(row.newest_version, operation.version);
+    if (status.code == ErrorCode::kUnwrittenRow && call.ids.size() == 1) {
+      operation = {OperationKind::kRead, Outcome::kOk, operation.start, operation.end, 0, 0, {}, 0, index_};
+    }
+  }
+}
+
+void ClientNode::start_creation(const std::string& name, const TableOptions& options, Duration timeout,
+                                TableCallback on_complete) {
+  const TableSpec table{
+      .name = name, .options = options, .creation_id = get_process()->get_runtime().generate_random()};
+  start_catalog_action(CatalogAction::kCreate, table, timeout,
+                       [name, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+                         if (!catalog.ok()) return on_complete(catalog.get_status());
+                         const auto created = std::ranges::find(catalog->tables, name, &TableSpec::name);
+                         BATCHSTORE_CHECK(created != catalog->tables.end());
+                         on_complete(*created);
+                       });
+}
+
+void ClientNode::start_import(const std::string& name, const TableOptions& options,
+                              TableCallback on_complete) {
+  const auto read_row = [name, options](uint64_t id, MutableBytes content) {
+    make_row_codec(name, options, id, /*is_imported=*/true).encode_put(0, content);
+    return Status{};
+  };
+  core_->import_table(name, options, {read_row}, std::move(on_complete));
+}
+
+void ClientNode::start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
+                                      absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
+  core_->update_catalog(action, table, get_deadline(timeout), std::move(on_complete));
+}
+
+}  // namespace batchstore::simulation

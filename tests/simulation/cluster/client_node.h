@@ -1,0 +1,61 @@
+// A host that runs the production ClientCore and records each row operation in its table's history.
+#pragma once
+
+#include "client/client_core.h"
+#include "simulation/cluster/nodes.h"
+#include "simulation/cluster/recorded_table.h"
+
+namespace batchstore::simulation {
+
+using TableCallback = absl::AnyInvocable<void(Result<TableSpec>)>;
+
+// Calls require a running client. After a crash their callbacks never run, and writes stay unknown.
+class ClientNode final : public Node {
+ public:
+  ClientNode(const NodeContext& context, uint32_t index, const ClientOptions& options)
+      : Node(context, "client" + std::to_string(index), Role::kClient), index_(index), options_(options) {}
+  ~ClientNode() override { crash(); }
+
+  CallId start_read(RecordedTable& table, std::vector<int64_t> ids, Duration timeout,
+                    StatusCallback on_complete);
+  // The ids must be distinct, except with kAdd. A compare-and-set expects the newest version that any client
+  // has seen. An add requires that RecordedRow::add_count is below the limit of the codec.
+  CallId start_write(RecordedTable& table, WriteKind kind, std::vector<int64_t> ids, Duration timeout,
+                     StatusCallback on_complete);
+
+  void start_creation(const std::string& name, const TableOptions& options, Duration timeout,
+                      TableCallback on_complete);
+  void start_import(const std::string& name, const TableOptions& options, TableCallback on_complete);
+  void start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
+                            absl::AnyInvocable<void(Result<Catalog>)> on_complete);
+
+  ClientCore& get_core() { return *core_; }
+
+ private:
+  struct RowCall {
+    RecordedTable& table;
+    std::vector<int64_t> ids;
+    Buffer rows = Buffer(ids.size() * get_row_bytes(table.spec.options));
+    std::vector<Version> versions = std::vector<Version>(ids.size());
+    std::vector<size_t> operation_indices;  // Writes: into RecordedRow::operations.
+
+    MutableBytes get_content(size_t index) {
+      const size_t row_bytes = get_row_bytes(table.spec.options);
+      return MutableBytes(rows).subspan(index * row_bytes, row_bytes);
+    }
+  };
+
+  absl::Status start_program(Process& process) override;
+  void destroy_program() override { core_.reset(); }
+
+  void record_read(RowCall& call, Duration start_time);
+  void record_write(RowCall& call, const Status& status);
+  Duration get_true_time() const { return get_context().world.events.get_time(); }
+  Duration get_deadline(Duration timeout) { return get_process()->get_runtime().get_time() + timeout; }
+
+  uint32_t index_;
+  ClientOptions options_;
+  std::unique_ptr<ClientCore> core_;
+};
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,27 @@
+// The parameters of a simulated cluster.
+#pragma once
+
+#include "code/layout.h"
+#include "config/cluster_config.h"
+
+namespace batchstore::simulation {
+
+struct ClusterOptions {
+  std::string code = "simplex7";
+  uint32_t layout_server_count = 0;  // 0 means one group of the smallest size.
+  uint32_t spares_per_group = 0;
+  uint32_t coordinators_per_group = 2;
+  uint32_t read_budget = 0;
+  int64_t max_drift_ppm = 0;  // Of each host's clock, in either direction.
+  Timing timing;
+  Limits limits;
+};
+
+// Aborts if the code is invalid. Layouts are built once per process.
+std::shared_ptr<const Layout> get_layout(const ClusterOptions& options);
+
+// Servers are named "server<id>" and coordinators "coordinator<index>", each on a host of that name. With
+// one group, a server's id is its initial position.
+ClusterConfig make_config(const ClusterOptions& options);
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,104 @@
+#include "simulation/cluster/nodes.h"
+
+#include <spdlog/spdlog.h>
+
+namespace batchstore::simulation {
+
+using namespace std::chrono_literals;
+
+Node::Node(const NodeContext& context, std::string name, Role role)
+    : context_(context), name_(std::move(name)), role_(role) {
+  context.world.links.get_host(name_);
+  Random& random = context.world.events.get_random();
+  const int64_t limit = context.max_drift_ppm;
+  const auto uniform = static_cast<int64_t>(random.draw_integer(0, 2 * limit)) - limit;
+  clock_.drift_ppm = random.draw_element({-limit, limit, uniform});
+}
+
+void Node::start() {
+  if (process_) return;
+  clock_.offset = context_.world.events.get_random().draw_log_duration(10s, 1000h);
+  process_ = std::make_unique<Process>(context_.world, name_, role_, clock_);
+  absl::Status status;
+  process_->get_runtime().try_run([&] { status = start_program(*process_); });
+  if (status.ok()) return;
+  spdlog::warn("cannot start: {}", status.ToString());
+  crash();
+}
+
+void Node::crash() {
+  if (!process_) return;
+  process_->crash();
+  destroy_program();
+  process_.reset();
+}
+
+void Node::lose_power() {
+  context_.world.links.get_host(name_).is_powered = false;
+  crash();
+}
+
+void Node::pause() {
+  if (process_) process_->get_runtime().pause();
+}
+
+void Node::resume() {
+  if (process_) process_->get_runtime().resume();
+}
+
+ServerNode::ServerNode(const NodeContext& context, ServerId id)
+    : Node(context, context.config.servers[id].name, Role::kNode),
+      id_(id),
+      disk_(context.world.events.get_random().draw_bits()) {}
+
+void ServerNode::lose_power() {
+  Node::lose_power();
+  disk_.lose_power();
+}
+
+void ServerNode::begin_shutdown() {
+  if (server_) get_process()->get_runtime().schedule_after({}, [this] { server_->begin_shutdown(); });
+}
+
+void ServerNode::crash_during_recovery(uint64_t operation_count) {
+  operation_limit_ = operation_count;
+  start();
+  operation_limit_.reset();
+  crash();
+}
+
+absl::Status ServerNode::start_program(Process& process) {
+  const NodeContext& context = get_context();
+  files_ = disk_.open_file_system(process.get_runtime());
+  if (operation_limit_) disk_.limit_operations(*operation_limit_);
+  const auto check_token = [this](AuditEntry entry) {
+    entry.time -= get_clock_offset();
+    get_context().monitor.check_token(id_, entry);
+  };
+  const auto exit_process = [this, &process](const absl::Status& cause) {
+    spdlog::info("stopped: {}", cause.ToString());
+    process.get_runtime().schedule_after({}, [this] { crash(); });
+  };
+  auto server = Server::start({context.config, context.layout, id_, process.get_runtime(),
+                               process.get_network(), *files_, check_token, exit_process});
+  if (!server.ok()) return server.status();
+  server_ = *std::move(server);
+  return absl::OkStatus();
+}
+
+void ServerNode::destroy_program() {
+  disk_.crash_process();
+  server_.reset();
+  files_.reset();
+}
+
+absl::Status CoordinatorNode::start_program(Process& process) {
+  auto coordinator =
+      Coordinator::start({get_context().config, get_context().layout, index_, process.get_runtime(),
+                          process.get_network(), process.get_metadata()});
+  if (!coordinator.ok()) return coordinator.status();
+  coordinator_ = *std::move(coordinator);
+  return absl::OkStatus();
+}
+
+}  // namespace batchstore::simulation

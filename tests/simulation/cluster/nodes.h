@@ -1,0 +1,96 @@
+// The hosts that run the production Server and Coordinator. A call that does not apply to a node's current
+// state does nothing, so faults can overlap freely.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "simulation/cluster/safety_monitor.h"
+#include "simulation/world/world.h"
+#include "support/simulated_disk.h"
+
+namespace batchstore::simulation {
+
+struct NodeContext {
+  World& world;
+  const ClusterConfig& config;
+  std::shared_ptr<const Layout> layout;
+  SafetyMonitor& monitor;
+  int64_t max_drift_ppm = 0;
+};
+
+class Node {
+ public:
+  Node(const NodeContext& context, std::string name, Role role);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  virtual ~Node() = default;
+
+  void start();
+  void crash();
+  virtual void lose_power();
+  void pause();
+  void resume();
+
+  const std::string& get_name() const { return name_; }
+  // Null unless the node is running or paused.
+  Process* get_process() { return process_.get(); }
+
+ protected:
+  virtual absl::Status start_program(Process& process) = 0;
+  virtual void destroy_program() = 0;
+
+  const NodeContext& get_context() const { return context_; }
+  Duration get_clock_offset() const { return clock_.offset; }
+
+ private:
+  const NodeContext& context_;
+  std::string name_;
+  Role role_;
+  ClockOptions clock_;
+  std::unique_ptr<Process> process_;
+};
+
+class ServerNode final : public Node {
+ public:
+  ServerNode(const NodeContext& context, ServerId id);
+  ~ServerNode() override { crash(); }
+
+  void lose_power() override;
+  // The process ends by itself once the server has stopped.
+  void begin_shutdown();
+  // Starts the server, and crashes it after `operation_count` file operations of its recovery.
+  void crash_during_recovery(uint64_t operation_count);
+
+  SimulatedDisk& get_disk() { return disk_; }
+  // A server that is not running has the default status.
+  ServerStatus get_status() const { return server_ ? server_->get_status() : ServerStatus{}; }
+
+ private:
+  absl::Status start_program(Process& process) override;
+  void destroy_program() override;
+
+  ServerId id_;
+  SimulatedDisk disk_;
+  std::optional<uint64_t> operation_limit_;
+  std::unique_ptr<FileSystem> files_;
+  std::unique_ptr<Server> server_;
+};
+
+class CoordinatorNode final : public Node {
+ public:
+  CoordinatorNode(const NodeContext& context, uint32_t index)
+      : Node(context, context.config.coordinators[index].name, Role::kNode), index_(index) {}
+  ~CoordinatorNode() override { crash(); }
+
+  CoordinatorStatus get_status() const {
+    return coordinator_ ? coordinator_->get_status() : CoordinatorStatus{};
+  }
+
+ private:
+  absl::Status start_program(Process& process) override;
+  void destroy_program() override { coordinator_.reset(); }
+
+  uint32_t index_;
+  std::unique_ptr<Coordinator> coordinator_;
+};
+
+}  // namespace batchstore::simulation

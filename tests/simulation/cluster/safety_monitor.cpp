@@ -1,0 +1,40 @@
+#include "simulation/cluster/safety_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/read_messages.h"
+
+namespace batchstore::simulation {
+
+void SafetyMonitor::report_violation(std::string description) {
+  if (violation_) return;
+  spdlog::critical("violation: {}", description);
+  violation_ = std::move(description);
+}
+
+void SafetyMonitor::check_token(ServerId server, const AuditEntry& entry) {
+  if (config_.read_budget == 0) return;
+  if (!spent_rounds_.emplace(server, entry.term, entry.round).second) {
+    report_violation(fmt::format("server{} used round {} of term {} twice", server, entry.round, entry.term));
+  }
+  // The generic cell rate algorithm, which tests all windows that end now.
+  Duration& full_time = bucket_full_times_[server];
+  full_time = std::max(full_time, entry.time) + config_.get_round_duration();
+  if (full_time - entry.time > config_.get_round_duration() * config_.limits.token_burst) {
+    report_violation(fmt::format("server{} exceeded its read budget plus token_burst", server));
+  }
+}
+
+void SafetyMonitor::check_frame(const FrameInfo& info) {
+  PlanReply plan;
+  if (config_.read_budget == 0 || !decode_message(info.frame, plan) || plan.code != ReplyCode::kOk) return;
+  const GroupId group = std::ranges::find(config_.coordinators, info.source, &NodeConfig::name)->group;
+  for (const Grant& grant : plan.grants) {
+    const Round round = plan.round + grant.round_offset;
+    if (granted_rounds_.emplace(group, plan.term, grant.position, round).second) continue;
+    report_violation(fmt::format("{} granted round {} of position {} twice in term {}", info.source, round,
+                                 grant.position, plan.term));
+  }
+}
+
+}  // namespace batchstore::simulation

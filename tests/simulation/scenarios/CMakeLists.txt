@@ -1,0 +1,1 @@
+add_module_test(scenarios batchstore_simulated_cluster)

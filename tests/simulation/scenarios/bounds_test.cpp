@@ -1,0 +1,78 @@
+// Trap: pins, retained deltas, logs and queues each need a bound, and backpressure at that bound. The bound
+// on request ids is tested in exactly_once_test.cpp.
+#include <numeric>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class UnboundedState : public Scenario {
+ protected:
+  // Returns the maximum of `get_size` until the call has succeeded.
+  uint64_t measure_peak(const PendingCall& call, absl::FunctionRef<uint64_t()> get_size) {
+    uint64_t peak = 0;
+    wait_until([&] {
+      peak = std::max(peak, get_size());
+      return call->has_value();
+    });
+    EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+    return peak;
+  }
+
+  static std::vector<int64_t> list_first_rows(size_t count) {
+    std::vector<int64_t> ids(count);
+    std::iota(ids.begin(), ids.end(), 0);
+    return ids;
+  }
+};
+
+TEST_F(UnboundedState, PinsStopAtUnstableCommits) {
+  start_cluster({.limits = {.unstable_commits = 8}});
+  const CoordinatorNode& leader = *cluster_->find_leader(0);
+  const PendingCall puts = start_write(WriteKind::kPut, list_first_rows(100));
+  EXPECT_EQ(measure_peak(puts, [&] { return leader.get_status().unstable_commits; }), 8);
+}
+
+TEST_F(UnboundedState, RetainedDeltasPauseWrites) {
+  constexpr uint64_t kLimit = 256 << 10;
+  start_cluster({.limits = {.retained_delta_bytes = kLimit}});
+  const ServerNode& holder = cluster_->servers[get_plain_server(kRow)];
+  uint64_t peak = 0;
+  // These puts are 8 times the limit, and take less than two delta_retentions unless they are paused.
+  for (int count = 0; count < 2000; ++count) {
+    const PendingCall put = start_write(WriteKind::kPut, {kRow});
+    peak = std::max(peak, measure_peak(put, [&] { return holder.get_status().retained_delta_bytes; }));
+  }
+  EXPECT_GE(peak, kLimit);
+  EXPECT_LT(peak, 2 * kLimit);  // The pause takes effect two heartbeats later.
+}
+
+TEST_F(UnboundedState, LogIsTruncated) {
+  start_cluster({.timing = {.delta_retention = 10ms},
+                 .limits = {.remembered_writes = 64, .checkpoint_log_bytes = 64 << 10}});
+  const SimulatedDisk& disk = cluster_->servers[get_plain_server(kRow)].get_disk();
+  const auto measure_usage = [&](int put_count) {
+    for (; put_count > 0; --put_count, run_for(2ms)) write_row(WriteKind::kPut, kRow);
+    return disk.get_used_bytes();
+  };
+  const uint64_t early_bytes = measure_usage(500);
+  EXPECT_LT(measure_usage(2000), early_bytes * 5 / 4);
+}
+
+TEST_F(UnboundedState, FullWriteQueueAnswersBusy) {
+  start_cluster({.limits = {.queued_write_bytes = 4096}});
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, list_first_rows(200))), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("primary.queue_full"), 0);
+}
+
+TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
+  start_cluster({.read_budget = 500, .limits = {.queued_reads = 4}});
+  const ServerNode& server = cluster_->servers[0];
+  const PendingCall read = start_read(list_first_rows(1000));
+  EXPECT_EQ(measure_peak(read, [&] { return server.get_status().queued_reads; }), 4);
+  EXPECT_GT(server.get_status().busy_replies, 0);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

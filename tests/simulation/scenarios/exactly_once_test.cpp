@@ -1,0 +1,90 @@
+// Trap: an XOR delta applied twice cancels itself, and a retried request must not be applied again.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+using DeltaAppliedTwice = Scenario;
+using RetriedRequest = Scenario;
+
+const history::RowValue kOneAdd{0, {0}};
+
+TEST_F(DeltaAppliedTwice, ResentPrepareIsLoggedOnce) {
+  start_cluster({});
+  intercept_frames(MessageType::kPrepareReply, FrameAction::kReset);
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("server.duplicate_prepare"), 0);
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
+TEST_F(DeltaAppliedTwice, LogReplayDoesNotRepeatAFold) {
+  start_cluster({});
+  write_row(WriteKind::kAdd, kRow);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  for (ServerNode& server : cluster_->servers) {
+    server.crash();
+    server.start();
+  }
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
+TEST_F(DeltaAppliedTwice, RollForwardDoesNotRepeatAPreparedDelta) {
+  start_cluster({});
+  intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  cluster_->find_leader(0)->crash();
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 1);
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
+TEST_F(RetriedRequest, IsDeduplicatedByTheNextPrimary) {
+  start_cluster({});
+  intercept_frames(MessageType::kWriteReply, FrameAction::kHold);
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  cluster_->servers[get_plain_server(kRow)].crash();
+  intercept_frames(MessageType::kWriteReply, FrameAction::kReset,
+                   cluster_->servers[get_plain_server(kRow)].get_name());
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("primary.retry_deduplicated"), 0);
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
+TEST_F(RetriedRequest, IsDeduplicatedAfterLogTruncationAndRestart) {
+  start_cluster({.limits = {.checkpoint_log_bytes = 4096}});
+  intercept_frames(MessageType::kWriteReply, FrameAction::kReset, "client0");
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  cluster_->clients[0].pause();
+  for (int count = 0; count < 100; ++count, run_for(50ms)) write_row(WriteKind::kAdd, kRow, 1);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  ASSERT_GT(get_probe_count("storage.checkpoint"), 3 * cluster_->servers.size());
+  restart_cluster_after_power_loss();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  cluster_->set_frame_hook(nullptr);
+  cluster_->clients[0].resume();
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_EQ(read_row(kRow).adds.size(), 101);
+}
+
+TEST_F(RetriedRequest, OlderThanTheDeduplicationWindowHasAnUnknownOutcome) {
+  start_cluster({.limits = {.remembered_writes = 2}});
+  intercept_frames(MessageType::kWriteReply, FrameAction::kReset, "client0");
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  cluster_->clients[0].pause();
+  for (int count = 0; count < 5; ++count) write_row(WriteKind::kAdd, kRow, 1);
+  cluster_->set_frame_hook(nullptr);
+  cluster_->clients[0].resume();
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(read_row(kRow).adds.size(), 6);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

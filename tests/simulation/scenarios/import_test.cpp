@@ -1,0 +1,72 @@
+// Trap: an import must send whole encoded stripes, and its table must appear only when it is complete.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class PartialImport : public Scenario {
+ protected:
+  void start_import() {
+    cluster_->clients[0].start_import("imported", {.row_count = 500, .dimension = 64},
+                                      [this](const Result<TableSpec>& spec) { result_ = spec; });
+  }
+
+  // The checks after the test then cover all its rows and symbols.
+  void finish_import() {
+    wait_until([&] { return result_.has_value(); });
+    ASSERT_EQ(result_->get_status().message, "");
+    table_ = &cluster_->add_table(**result_);
+  }
+
+  std::optional<Result<TableSpec>> result_;
+};
+
+TEST_F(PartialImport, SendsStripesAndNoRowUpdates) {
+  start_cluster({});
+  intercept_frames(MessageType::kPrepare, FrameAction::kDeliver);
+  start_import();
+  finish_import();
+  EXPECT_EQ(intercepted_count_, 0);
+}
+
+TEST_F(PartialImport, IsInvisibleAndDroppedWhenItsClientCrashes) {
+  start_cluster({});
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    ImportRequest request;
+    if (!decode_message(info.frame, request) || !request.is_last || request.position < 2) {
+      return FrameAction::kDeliver;
+    }
+    ++intercepted_count_;
+    return FrameAction::kHold;
+  });
+  start_import();
+  wait_for_interception();
+  run_for(100ms);
+  EXPECT_EQ(cluster_->get_catalog().tables.back().state, TableState::kImporting);
+  EXPECT_GT(cluster_->servers[0].get_status().symbol_count, 0);
+
+  cluster_->clients[0].crash();
+  run_for(2s);
+  EXPECT_EQ(cluster_->get_catalog().tables.size(), 1);
+  EXPECT_EQ(cluster_->servers[0].get_status().symbol_count, 0);
+}
+
+TEST_F(PartialImport, IsDurableWhenItsTableAppears) {
+  start_cluster({});
+  start_import();
+  finish_import();
+  restart_cluster_after_power_loss();
+  EXPECT_EQ(read_row(kRow), history::RowValue{});
+  EXPECT_EQ(get_probe_count("server.symbol_repaired"), 0);
+}
+
+TEST_F(PartialImport, IsRebuiltByAServerThatMissedIt) {
+  start_cluster({});
+  intercept_frames(MessageType::kImportRequest, FrameAction::kReset, "server3");
+  start_import();
+  finish_import();
+  wait_until([&] { return get_probe_count("catch_up.missed_import") == 1; });
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

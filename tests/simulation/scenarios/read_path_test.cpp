@@ -1,0 +1,114 @@
+// Disjoint recovery sets, reads under constant updates, and reads that reach a deposed leader.
+#include "placement/placement.h"
+#include "protocol/read_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class RepeatedRow : public Scenario {
+ protected:
+  // Reads kRow `count` times in one lookup, and expects one plan with `count` disjoint sets in one round.
+  void expect_disjoint_sets(size_t count) {
+    std::vector<PlanReply> plans;
+    cluster_->set_frame_hook([&](const FrameInfo& info) {
+      PlanReply plan;
+      if (info.destination == "client0" && decode_message(info.frame, plan)) plans.push_back(plan);
+      return FrameAction::kDeliver;
+    });
+    EXPECT_EQ(wait_for_call(start_read(std::vector(count, kRow))), ErrorCode::kOk);
+    cluster_->set_frame_hook(nullptr);
+    ASSERT_EQ(plans.size(), 1);
+    EXPECT_EQ(plans[0].set_sizes.size(), count);
+    PositionSet positions;
+    for (const Grant& grant : plans[0].grants) {
+      EXPECT_EQ(grant.round_offset, 0);
+      positions.insert(grant.position);
+    }
+    EXPECT_EQ(positions.size(), plans[0].grants.size());
+  }
+
+  void SetUp() override {
+    start_cluster({.code = "simplex15,simplex15", .read_budget = 500},
+                  {.cache_bytes = 0, .deduplicate = false});
+    write_row(WriteKind::kPut, kRow);
+    ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  }
+};
+
+TEST_F(RepeatedRow, SixtyFourRepeatsUseDisjointSetsInOneRound) { expect_disjoint_sets(64); }
+
+TEST_F(RepeatedRow, FortyRepeatsUseDisjointSetsWithTwentyFourHoldersDown) {
+  const RowLocation location = Placement(table_->spec, cluster_->layout->get_parameters()).locate_row(kRow);
+  size_t down_count = 0;
+  for (const Position holder : cluster_->layout->get_holders(location.pattern, location.slot)) {
+    if (down_count++ < 24) cluster_->servers[holder].crash();
+  }
+  run_for(1s);
+  expect_disjoint_sets(40);
+}
+
+using StripeUnderConstantUpdates = Scenario;
+
+TEST_F(StripeUnderConstantUpdates, CodedReadsNeedNoRetry) {
+  start_cluster({.code = "simplex15"});
+  write_row(WriteKind::kPut, kRow);
+  cluster_->servers[get_plain_server(kRow)].crash();
+  run_for(1s);
+  const std::vector<int64_t> neighbors = list_stripe_neighbors(kRow);
+  std::vector<PendingCall> puts(neighbors.size(), std::make_shared<std::optional<Status>>(Status{}));
+  // Longer than delta_retention, so that folds run during the reads.
+  for (const Duration end_time = cluster_->world.events.get_time() + 3s;
+       cluster_->world.events.get_time() < end_time;) {
+    for (size_t index = 0; index < puts.size(); ++index) {
+      if (puts[index]->has_value()) puts[index] = start_write(WriteKind::kPut, {neighbors[index]}, 1);
+    }
+    ASSERT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/5ms)), ErrorCode::kOk);
+  }
+  for (const PendingCall& put : puts) EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
+  EXPECT_GT(table_->get_row(neighbors.front()).put_count, 1000);
+  EXPECT_EQ(cluster_->clients[0].get_core().get_statistics().decode_failures, 0);
+}
+
+class DeposedLeader : public Scenario {
+ protected:
+  // Client 0 caches the row, and can reach no coordinator but the leader, which can reach only client 0.
+  void SetUp() override {
+    start_cluster({}, ClientOptions{});
+    write_row(WriteKind::kPut, kRow);
+    read_row(kRow);
+    read_row(kRow);
+
+    leader_ = cluster_->find_leader(0);
+    Links& links = cluster_->world.links;
+    links.isolate_host(leader_->get_name());
+    for (const CoordinatorNode& coordinator : cluster_->coordinators)
+      links.block_link("client0", coordinator.get_name());
+    links.unblock_link("client0", leader_->get_name());
+    links.unblock_link(leader_->get_name(), "client0");
+  }
+
+  void expect_no_stale_read() {
+    ASSERT_TRUE(leader_->get_status().is_leader);
+    EXPECT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kUnavailable);
+    cluster_->world.links.heal_partitions();
+    EXPECT_EQ(read_row(kRow).put, 2);
+  }
+
+  CoordinatorNode* leader_ = nullptr;
+};
+
+TEST_F(DeposedLeader, CausesNoStaleReadWhenPartitioned) {
+  write_row(WriteKind::kPut, kRow, 1);
+  expect_no_stale_read();
+}
+
+TEST_F(DeposedLeader, CausesNoStaleReadAfterAPause) {
+  leader_->pause();
+  write_row(WriteKind::kPut, kRow, 1);
+  leader_->resume();
+  expect_no_stale_read();
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

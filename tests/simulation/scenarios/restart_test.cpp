@@ -1,0 +1,119 @@
+// Traps of power loss, of damaged and old disks, and of what a restarted server has forgotten.
+#include "coordinator/metadata_format.h"
+#include "protocol/leader_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+using TornSymbolWrite = Scenario;
+using OldDiskLooksHealthy = Scenario;
+using RestartedServer = Scenario;
+using LostSymbolLooksUnwritten = Scenario;
+
+TEST_F(TornSymbolWrite, PowerLossOnAllHoldersDuringFoldsLosesNothing) {
+  start_cluster({.timing = {.delta_retention = 10ms}, .limits = {.checkpoint_log_bytes = 4096}}, {}, 2048);
+  ServerNode& holder = cluster_->servers[get_plain_server(kRow)];
+  for (history::WriteNumber put = 1; put <= 60; ++put) {
+    write_row(WriteKind::kPut, kRow);
+    wait_until([&] { return holder.get_status().retained_delta_bytes == 0; });
+    run_for(put * 50us);  // Sweeps over the jobs that write the folded symbol and the checkpoint.
+    restart_cluster_after_power_loss();
+    ASSERT_EQ(read_row(kRow, 1).put, put);
+  }
+}
+
+TEST_F(OldDiskLooksHealthy, QuickRestartFromAnOldCopyIsDetected) {
+  start_cluster({});
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  write_row(WriteKind::kPut, kRow);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  const DiskSnapshot old_copy = server.get_disk().take_snapshot();
+  write_row(WriteKind::kPut, kRow);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  server.crash();
+  server.get_disk().restore_snapshot(old_copy);
+  server.start();
+  for (int count = 0; count < 100; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 2);
+  EXPECT_EQ(get_probe_count("membership.old_disk_demoted"), 1);
+}
+
+TEST_F(OldDiskLooksHealthy, CopyFromJustBeforeAnAcknowledgedWriteIsRepaired) {
+  start_cluster({});
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  const DiskSnapshot old_copy = server.get_disk().take_snapshot();
+  write_row(WriteKind::kPut, kRow);
+  // Nobody but the primary and the leader knows of the commit.
+  server.crash();
+  server.get_disk().restore_snapshot(old_copy);
+  restart_cluster_after_power_loss();
+  for (int count = 0; count < 100; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
+  EXPECT_GT(get_probe_count("recovery.delta_rolled_forward"), 0);
+}
+
+TEST_F(RestartedServer, KeepsTheLeasePromiseThatItHasForgotten) {
+  start_cluster({});
+  std::ranges::for_each(cluster_->coordinators, &Node::crash);
+  cluster_->servers[0].crash();
+  cluster_->servers[0].start();
+  const Duration restart_time = cluster_->world.events.get_time();
+
+  Fence fence{cluster_->config.cluster_id, 0, cluster_->get_view(0), cluster_->get_catalog()};
+  fence.view.term = ++fence.view.epoch;
+  cluster_->world.metadata.entries.at(get_view_key(0)).value = encode_metadata(fence.view);
+  cluster_->message_client.send(cluster_->config.servers[0].address, fence);
+  intercept_frames(MessageType::kFenceReply, FrameAction::kDeliver);
+  wait_for_interception();
+  EXPECT_GE(cluster_->world.events.get_time() - restart_time, cluster_->config.timing.lease_duration);
+}
+
+TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
+  start_cluster({.read_budget = 500});
+  ReadRequest request;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    static_cast<void>(decode_message(info.frame, request));
+    return FrameAction::kDeliver;
+  });
+  read_row(kRow);
+  cluster_->set_frame_hook(nullptr);
+  cluster_->servers[request.position].crash();
+  cluster_->servers[request.position].start();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  ASSERT_EQ(cluster_->get_view(0).term, request.term);
+
+  SymbolReply reply{.code = ReplyCode::kOk};
+  cluster_->message_client.on_reply = [&](Bytes frame) { EXPECT_TRUE(decode_message(frame, reply)); };
+  cluster_->message_client.send(cluster_->config.servers[request.position].address, request);
+  run_for(100ms);
+  EXPECT_EQ(reply.code, ReplyCode::kRetry);
+}
+
+TEST_F(LostSymbolLooksUnwritten, MissingSymbolFileIsRepaired) {
+  start_cluster({});
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  write_row(WriteKind::kPut, kRow);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(2s);
+  server.crash();
+  server.start();  // Recovery writes a checkpoint, after which the log no longer has the symbol.
+  server.crash();
+  while (server.get_disk().remove_random_file("symbols-")) {
+  }
+  server.start();
+  for (int count = 0; count < 200; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
+  EXPECT_GT(get_probe_count("server.corrupt_symbol_read"), 0);
+}
+
+TEST_F(LostSymbolLooksUnwritten, EmptyDiskIsRebuiltBeforeItServes) {
+  start_cluster({});
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  write_row(WriteKind::kPut, kRow);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  server.get_disk().wipe();
+  restart_cluster_after_power_loss();
+  for (int count = 0; count < 100; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
+  EXPECT_EQ(get_probe_count("catch_up.finished"), 1);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

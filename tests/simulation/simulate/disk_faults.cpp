@@ -1,0 +1,93 @@
+// The faults of FaultInjector that slow, fail, damage or replace disks.
+#include <spdlog/spdlog.h>
+
+#include "simulation/simulate/fault_injector.h"
+
+namespace batchstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+void damage_file(SimulatedDisk& disk, Random& random, const std::string& name_prefix) {
+  using Disk = SimulatedDisk;
+  const auto damage =
+      random.draw_element({&Disk::flip_random_bit, &Disk::flip_random_bit, &Disk::flip_random_bit,
+                           &Disk::zero_random_range, &Disk::truncate_random_file, &Disk::remove_random_file});
+  (disk.*damage)(name_prefix);
+}
+
+}  // namespace
+
+void FaultInjector::fill_disk() {
+  ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
+  server.get_disk().get_behavior().is_full = true;
+  schedule_undo("fill the disk of " + server.get_name(), [&server] {
+    server.get_disk().get_behavior().is_full = false;
+    server.start();
+  });
+}
+
+void FaultInjector::stall_disk() {
+  ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
+  const Duration duration = random_.draw_log_duration(10ms, 2s);
+  spdlog::info("stall the disk of {} for {} ms", server.get_name(), duration / 1ms);
+  if (server.get_process() != nullptr) server.get_disk().stall_jobs(duration);
+}
+
+void FaultInjector::fail_disk_operations() {
+  ServerNode& server = cluster_.servers[draw_server(damaged_servers_)];
+  DiskBehavior& behavior = server.get_disk().get_behavior();
+  const bool fails_reads = random_.draw_boolean(0.5);
+  (fails_reads ? behavior.read_error_probability : behavior.write_error_probability) = 0.2;
+  schedule_undo((fails_reads ? "fail reads of " : "fail writes of ") + server.get_name(),
+                [&server, &behavior] {
+                  behavior.read_error_probability = 0;
+                  behavior.write_error_probability = 0;
+                  server.start();
+                });
+}
+
+void FaultInjector::corrupt_symbols() {
+  for (const ServerId id : draw_servers(damaged_servers_)) {
+    spdlog::info("corrupt symbols of server{}", id);
+    for (uint64_t count = random_.draw_integer(1, 4); count > 0; --count) {
+      damage_file(cluster_.servers[id].get_disk(), random_, "symbols-");
+    }
+  }
+}
+
+// Damage to the end of a log looks like a torn write, so it can roll the server back.
+void FaultInjector::corrupt_log() {
+  ServerNode& server = cluster_.servers[draw_server(damaged_servers_)];
+  schedule_undo("corrupt the log or checkpoint of " + server.get_name(), [&server] { server.start(); });
+  server.crash();
+  damage_file(server.get_disk(), random_, random_.draw_element({"log-", "checkpoint"}));
+}
+
+void FaultInjector::wipe_disk() {
+  for (const ServerId id : draw_servers(damaged_servers_)) {
+    ServerNode& server = cluster_.servers[id];
+    schedule_undo("wipe the disk of " + server.get_name(), [&server] { server.start(); });
+    server.crash();
+    server.get_disk().wipe();
+  }
+}
+
+void FaultInjector::archive_disk() {
+  for (const ServerId id : draw_servers(damaged_servers_)) {
+    spdlog::info("copy the disk of server{}", id);
+    archive_[id] = cluster_.servers[id].get_disk().take_snapshot();
+  }
+}
+
+void FaultInjector::restore_old_disk() {
+  for (const ServerId id : draw_servers(damaged_servers_)) {
+    if (!archive_.contains(id)) continue;
+    ServerNode& server = cluster_.servers[id];
+    schedule_undo("restore the copied disk of " + server.get_name(), [&server] { server.start(); });
+    server.crash();
+    server.get_disk().restore_snapshot(archive_[id]);
+  }
+}
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,195 @@
+#include "simulation/simulate/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "simulation/cluster/final_checks.h"
+
+namespace batchstore::simulation {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive,
+                             FaultMode mode)
+    : cluster_(cluster),
+      workload_(workload),
+      archive_(archive),
+      random_(cluster.world.events.get_random()),
+      mode_(mode),
+      can_fail_metadata_(mode != FaultMode::kSurvivable || random_.draw_boolean(0.3)),
+      mean_fault_interval_(random_.draw_log_duration(30ms, 500ms)),
+      max_fault_duration_(mode == FaultMode::kSurvivable ? random_.draw_element({1s, 60s})
+                                                         : random_.draw_log_duration(200ms, 5s)) {
+  choose_victims();
+  choose_faults();
+  cluster.set_frame_hook([this](const FrameInfo& info) { return inspect_frame(info); });
+  schedule_fault();
+}
+
+void FaultInjector::choose_victims() {
+  const LayoutParameters& parameters = cluster_.layout->get_parameters();
+  const size_t group_size = cluster_.servers.size() / cluster_.config.group_count;
+  const size_t coordinator_count = cluster_.coordinators.size() / cluster_.config.group_count;
+  const size_t faulty_count = mode_ == FaultMode::kUnlimited  ? group_size
+                              : mode_ == FaultMode::kRollback ? parameters.distance - 1
+                                                              : parameters.fault_limit;
+  for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
+    std::vector<ServerId> servers(group_size);
+    std::iota(servers.begin(), servers.end(), static_cast<ServerId>(group * group_size));
+    random_.shuffle_elements(servers);
+    std::copy_n(servers.begin(), faulty_count, std::back_inserter(faulty_servers_));
+    std::copy_n(servers.begin(), parameters.fault_limit, std::back_inserter(damaged_servers_));
+    for (size_t index = group * coordinator_count; index < (group + 1) * coordinator_count; ++index) {
+      const bool is_leader = &cluster_.coordinators[index] == cluster_.find_leader(group);
+      if (mode_ != FaultMode::kSurvivable || (is_leader && coordinator_count > 1 && !can_fail_metadata_)) {
+        faulty_coordinators_.push_back(index);
+      }
+    }
+  }
+}
+
+// Each phase enables a random subset, since some bugs need the absence of the other faults.
+void FaultInjector::choose_faults() {
+  using Self = FaultInjector;
+  std::vector<Fault> permitted;
+  const auto permit_faults = [&](bool is_permitted, std::initializer_list<Fault> faults) {
+    if (is_permitted) permitted.insert(permitted.end(), faults);
+  };
+  permit_faults(!faulty_servers_.empty(),
+                {&Self::crash_node, &Self::crash_node, &Self::crash_servers, &Self::cut_node_power,
+                 &Self::cut_node_power, &Self::pause_node, &Self::shut_down_server, &Self::drain_server,
+                 &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::fill_disk,
+                 &Self::stall_disk});
+  permit_faults(!damaged_servers_.empty(),
+                {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk});
+  permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
+  permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
+  permit_faults(mode_ == FaultMode::kUnlimited,
+                {&Self::cut_cluster_power, &Self::pause_cluster, &Self::block_random_links,
+                 &Self::split_cluster, &Self::delay_random_frames, &Self::hold_message_type});
+  permit_faults(mode_ == FaultMode::kRollback && !damaged_servers_.empty(), {&Self::corrupt_log});
+  random_.shuffle_elements(permitted);
+  if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
+  permit_faults(mode_ == FaultMode::kRollback && !damaged_servers_.empty(),
+                {&Self::archive_disk, &Self::restore_old_disk});
+  faults_ = std::move(permitted);
+}
+
+void FaultInjector::schedule_fault() {
+  if (faults_.empty()) return;
+  const Duration delay = random_.draw_duration({}, 2 * mean_fault_interval_);
+  cluster_.world.events.schedule_after(delay, [this, is_active = is_active_] {
+    if (!*is_active) return;
+    schedule_fault();
+    // A trigger that has not fired by now becomes an ordinary fault.
+    if (std::exchange(trigger_type_, std::nullopt) || random_.draw_boolean(0.5)) {
+      return (this->*random_.draw_element(faults_))();
+    }
+    using enum MessageType;
+    trigger_type_ = random_.draw_element({kPrepare, kPrepareReply, kCommitRequest, kCommitReply, kWriteReply,
+                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanReply});
+  });
+}
+
+FrameAction FaultInjector::inspect_frame(const FrameInfo& info) {
+  const MessageType type = get_message_type(info.frame);
+  if (held_frames_ && held_frames_->first == type &&
+      (held_frames_->second == info.source || held_frames_->second == info.destination)) {
+    return FrameAction::kHold;
+  }
+  if (trigger_type_ == type) {
+    trigger_type_.reset();
+    const std::string host(random_.draw_element({info.source, info.destination}));
+    cluster_.world.events.schedule_after(random_.draw_log_duration(1us, 2ms),
+                                         [this, is_active = is_active_, host] {
+                                           if (!*is_active) return;
+                                           trigger_host_ = host;
+                                           (this->*random_.draw_element(faults_))();
+                                           trigger_host_.clear();
+                                         });
+  }
+  return FrameAction::kDeliver;
+}
+
+void FaultInjector::schedule_undo(const std::string& description, Callback undo) {
+  undos_.emplace(++undo_count_, std::move(undo));
+  spdlog::info("fault {}: {}", undo_count_, description);
+  const Duration duration = random_.draw_log_duration(max_fault_duration_ / 100, max_fault_duration_);
+  cluster_.world.events.schedule_after(duration, [this, is_active = is_active_, number = undo_count_] {
+    if (*is_active) run_undo(number);
+  });
+}
+
+void FaultInjector::run_undo(uint64_t number) {
+  spdlog::info("fault {} ends", number);
+  undos_.extract(number).mapped()();
+}
+
+ServerId FaultInjector::draw_server(const std::vector<ServerId>& candidates) {
+  const auto triggering = std::ranges::find_if(
+      candidates, [&](ServerId server) { return cluster_.servers[server].get_name() == trigger_host_; });
+  return triggering != candidates.end() ? *triggering : random_.draw_element(candidates);
+}
+
+std::vector<ServerId> FaultInjector::draw_servers(const std::vector<ServerId>& candidates) {
+  if (random_.draw_boolean(0.6)) return {draw_server(candidates)};
+  std::vector<ServerId> servers = candidates;
+  random_.shuffle_elements(servers);
+  servers.resize(random_.draw_integer(1, servers.size()));
+  return servers;
+}
+
+Node& FaultInjector::draw_node() {
+  for (const size_t index : faulty_coordinators_) {
+    if (cluster_.coordinators[index].get_name() == trigger_host_) return cluster_.coordinators[index];
+  }
+  if (trigger_host_.empty() && !faulty_coordinators_.empty() && random_.draw_boolean(0.35)) {
+    return cluster_.coordinators[random_.draw_element(faulty_coordinators_)];
+  }
+  return cluster_.servers[draw_server(faulty_servers_)];
+}
+
+std::vector<Node*> FaultInjector::list_nodes() {
+  std::vector<Node*> nodes;
+  for (ServerNode& server : cluster_.servers) nodes.push_back(&server);
+  for (CoordinatorNode& coordinator : cluster_.coordinators) nodes.push_back(&coordinator);
+  return nodes;
+}
+
+std::vector<std::string> FaultInjector::list_hosts() {
+  std::vector<std::string> hosts;
+  for (const Node* node : list_nodes()) hosts.push_back(node->get_name());
+  for (const ClientNode& client : cluster_.clients) hosts.push_back(client.get_name());
+  hosts.emplace_back(kMetadataHost);
+  return hosts;
+}
+
+bool FaultInjector::end_faults() {
+  *is_active_ = false;
+  cluster_.set_frame_hook(nullptr);
+  while (!undos_.empty()) run_undo(undos_.begin()->first);
+  // Requests that are in transit, such as a drain or a swap that seemed to fail, arrive meanwhile. A server
+  // that is shutting down exits.
+  const Duration settle_time =
+      cluster_.world.events.get_time() + 10 * cluster_.config.timing.eviction_timeout;
+  return cluster_.wait_until_clear(
+      [&]() -> std::optional<std::string> {
+        std::optional<std::string> obstacle;
+        for (Node* node : list_nodes()) {
+          node->start();
+          if (node->get_process() == nullptr) obstacle = node->get_name() + " does not start";
+        }
+        if (cluster_.world.events.get_time() < settle_time) return "the faults have just ended";
+        for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
+          for (const ServerId server : cluster_.get_view(group).drained) {
+            cluster_.request_drain(server, false);
+            obstacle = fmt::format("server{} is still drained", server);
+          }
+        }
+        return obstacle;
+      },
+      kRecoveryTimeout);
+}
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,108 @@
+// Injects random faults for one phase of a simulation, within the limits under which the promises hold.
+#pragma once
+
+#include "simulation/simulate/workload.h"
+
+namespace batchstore::simulation {
+
+enum class FaultMode : uint8_t {
+  // Any number of nodes fail at once. At most f servers of a group lose stored data.
+  kUnlimited,
+  // At most f servers of a group also get an old disk. Fewer servers than the distance have any fault.
+  kRollback,
+  // At most f servers of a group have any fault, and either one coordinator of the group at a time or the
+  // metadata store. Every lookup must succeed.
+  kSurvivable,
+};
+
+// Earlier contents of each server's disk. They outlast a phase.
+using DiskArchive = std::map<ServerId, DiskSnapshot>;
+
+class FaultInjector {
+ public:
+  // The cluster must be in sync with no damaged symbol. Faults begin at once.
+  FaultInjector(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive, FaultMode mode);
+
+  // Whether some write may have to wait for the end of a fault.
+  bool can_block_writes() const { return mode_ != FaultMode::kSurvivable || can_fail_metadata_; }
+  // Ends every fault and starts every node. Returns false after a violation. Call it before destruction.
+  bool end_faults();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void choose_victims();
+  void choose_faults();
+  void schedule_fault();
+  FrameAction inspect_frame(const FrameInfo& info);
+
+  // Logs the fault, and calls `undo` after a random time or in end_faults.
+  void schedule_undo(const std::string& description, Callback undo);
+  void run_undo(uint64_t number);
+  // Returns the node of the triggering frame if it is a candidate, and otherwise a random candidate.
+  ServerId draw_server(const std::vector<ServerId>& candidates);
+  // Returns a server or coordinator that may fail now.
+  Node& draw_node();
+
+  // In node_faults.cpp.
+  void crash_node();
+  void crash_servers();
+  void cut_node_power();
+  void cut_cluster_power();
+  void pause_node();
+  void pause_cluster();
+  void shut_down_server();
+  void drain_server();
+  void disturb_client();
+  void fail_metadata_store();
+  // In network_faults.cpp.
+  void isolate_node();
+  void block_random_links();
+  void split_cluster();
+  void delay_node();
+  void delay_random_frames();
+  void reset_connections();
+  void hold_message_type();
+  // In disk_faults.cpp.
+  void fill_disk();
+  void stall_disk();
+  void fail_disk_operations();
+  void corrupt_symbols();
+  void corrupt_log();
+  void wipe_disk();
+  void archive_disk();
+  void restore_old_disk();
+
+  void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links);
+  // Returns the servers and coordinators.
+  std::vector<Node*> list_nodes();
+  // Also includes the clients and the metadata store.
+  std::vector<std::string> list_hosts();
+  // Returns one or, less often, a random number of the candidates.
+  std::vector<ServerId> draw_servers(const std::vector<ServerId>& candidates);
+
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  DiskArchive& archive_;
+  Random& random_;
+  const FaultMode mode_;
+  const bool can_fail_metadata_;
+  const Duration mean_fault_interval_;
+  const Duration max_fault_duration_;
+
+  std::vector<ServerId> faulty_servers_;   // May become unavailable.
+  std::vector<ServerId> damaged_servers_;  // May lose stored data. A subset of faulty_servers_.
+  std::vector<size_t> faulty_coordinators_;
+  std::vector<Fault> faults_;
+  std::map<uint64_t, Callback> undos_;
+  uint64_t undo_count_ = 0;
+
+  // The next fault waits for a frame of this type, and prefers one of its two hosts.
+  std::optional<MessageType> trigger_type_;
+  std::string trigger_host_;
+  std::optional<std::pair<MessageType, std::string>> held_frames_;  // The type, and the host at either end.
+  // Scheduled events outlive the injector, and do nothing once this is false.
+  std::shared_ptr<bool> is_active_ = std::make_shared<bool>(true);
+};
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,155 @@
+#include "simulation/simulate/workload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "placement/placement.h"
+#include "simulation/cluster/final_checks.h"
+#include "simulation/simulate/random_options.h"
+
+namespace batchstore::simulation {
+
+using namespace std::chrono_literals;
+
+Workload::Workload(SimulatedCluster& cluster)
+    : cluster_(cluster), random_(cluster.world.events.get_random()) {
+  // A write costs one log record per holder, so large codes get fewer writes.
+  const double fan_out = cluster.layout->get_parameters().write_fan_out;
+  const double max_write_probability = std::min(1.0, 16 / fan_out);
+  const Duration max_think_time = random_.draw_log_duration(10ms, 200ms);
+  for (uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
+    ClientNode& client = cluster.add_client(draw_client_options(random_));
+    for (uint64_t worker_count = random_.draw_integer(1, 3); worker_count > 0; --worker_count) {
+      const double write_probability = random_.draw_element({0.0, 0.3, 0.6, 1.0}) * max_write_probability;
+      workers_.push_back({&client, false, write_probability, max_think_time});
+    }
+  }
+  if (random_.draw_boolean(0.5)) workers_.push_back({&cluster.clients.front(), true, 0, 1s});
+}
+
+void Workload::add_target(const TableSpec& spec) {
+  spdlog::info("table {} is {}, with {} rows of dimension {}", spec.id, spec.name, spec.options.row_count,
+               spec.options.dimension);
+  Target& target = targets_.emplace_back(Target{&cluster_.add_table(spec)});
+  const LayoutParameters& parameters = cluster_.layout->get_parameters();
+  const Placement placement(spec, parameters);
+  const auto draw_row = [&] { return static_cast<int64_t>(random_.draw_index(spec.options.row_count)); };
+  for (uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+    const StripeId stripe = placement.locate_row(target.hot_rows.emplace_back(draw_row())).stripe;
+    for (uint64_t neighbor_count = random_.draw_index(4); neighbor_count > 0; --neighbor_count) {
+      const auto slot = static_cast<Slot>(random_.draw_index(parameters.slot_count));
+      if (const auto row = placement.find_row(stripe, slot))
+        target.hot_rows.push_back(static_cast<int64_t>(*row));
+    }
+  }
+  std::generate_n(std::back_inserter(target.cold_rows), random_.draw_integer(1, 40), draw_row);
+}
+
+void Workload::start_workers(const WorkloadOptions& options) {
+  options_ = options;
+  is_running_ = true;
+  for (Worker& worker : workers_) schedule_call(worker);
+}
+
+void Workload::schedule_call(Worker& worker) {
+  worker.call = 0;
+  worker.is_active = is_running_;
+  if (!is_running_) return;
+  // Mostly short think times, which make requests to one row race, and some long ones.
+  const Duration think_time = random_.draw_log_duration(worker.max_think_time / 100, worker.max_think_time);
+  worker.client->get_process()->get_runtime().schedule_after(think_time, [this, &worker] {
+    const Duration timeout = random_.draw_log_duration(options_.min_timeout, options_.max_timeout);
+    Target& target = targets_[random_.draw_index(targets_.size())];
+    const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
+    if (worker.manages_tables) return start_table_change(worker, timeout);
+    if (is_dropped && random_.draw_boolean(0.9)) return schedule_call(worker);
+    random_.draw_boolean(worker.write_probability) ? start_write(worker, target, timeout)
+                                                   : start_read(worker, target, timeout);
+  });
+}
+
+std::vector<int64_t> Workload::draw_ids(const Target& target, size_t count) {
+  std::vector<int64_t> ids(count);
+  for (int64_t& id : ids)
+    id = random_.draw_element(random_.draw_boolean(0.7) ? target.hot_rows : target.cold_rows);
+  return ids;
+}
+
+void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
+  const size_t count = random_.draw_boolean(0.03) ? random_.draw_integer(9, 100) : random_.draw_integer(1, 4);
+  worker.call = worker.client->start_read(
+      *target.table, draw_ids(target, count), timeout, [this, &worker, &target](const Status& status) {
+        const bool is_permitted =
+            status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
+        if (!status.ok() && !is_permitted)
+          cluster_.monitor.report_violation("a read failed: " + status.message);
+        schedule_call(worker);
+      });
+}
+
+void Workload::start_write(Worker& worker, Target& target, Duration timeout) {
+  WriteKind kind = random_.draw_element(
+      {WriteKind::kPut, WriteKind::kAdd, WriteKind::kAdd, WriteKind::kAdd, WriteKind::kCompareAndSet});
+  const bool is_single = kind == WriteKind::kCompareAndSet || random_.draw_boolean(0.7);
+  std::vector<int64_t> ids = draw_ids(target, is_single ? 1 : random_.draw_integer(2, 6));
+  for (const int64_t id : ids) {
+    const RecordedRow& row = target.table->get_row(id);
+    if (kind == WriteKind::kAdd && row.add_count + ids.size() > row.codec.get_add_limit())
+      kind = WriteKind::kPut;
+  }
+  if (kind == WriteKind::kPut) {
+    std::ranges::sort(ids);
+    ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  }
+  const Duration deadline = worker.client->get_process()->get_runtime().get_time() + timeout;
+  worker.call = worker.client->start_write(
+      *target.table, kind, std::move(ids), timeout, [this, &worker, &target, deadline](const Status& status) {
+        const bool is_late = worker.client->get_process()->get_runtime().get_time() >= deadline;
+        if ((is_late && options_.must_writes_finish) || status.code == ErrorCode::kInvalidArgument ||
+            (status.code == ErrorCode::kNotFound && !target.table->may_be_dropped)) {
+          cluster_.monitor.report_violation("a write failed: " + status.message);
+        }
+        schedule_call(worker);
+      });
+}
+
+bool Workload::stop_workers() {
+  is_running_ = false;
+  const auto find_active_worker = [&]() -> std::optional<std::string> {
+    const auto worker = std::ranges::find_if(workers_, &Worker::is_active);
+    if (worker == workers_.end()) return std::nullopt;
+    return "a call of " + worker->client->get_name() + " has not completed";
+  };
+  if (cluster_.wait_until_clear(find_active_worker, kRecoveryTimeout)) reconcile_catalog();
+  return !cluster_.monitor.get_violation();
+}
+
+bool Workload::check_writes_succeed() {
+  for (Target& target : targets_) {
+    if (target.table->may_be_dropped) continue;
+    ClientNode& client = cluster_.clients[random_.draw_index(cluster_.clients.size())];
+    const auto status = cluster_.run_call<Status>(
+        [&](auto on_complete) {
+          client.start_write(*target.table, WriteKind::kPut, {random_.draw_element(target.hot_rows)},
+                             kRecoveryTimeout, std::move(on_complete));
+        },
+        2 * kRecoveryTimeout);
+    if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);
+  }
+  return !cluster_.monitor.get_violation();
+}
+
+void Workload::restart_client(ClientNode& client) {
+  client.crash();
+  client.start();
+  for (Worker& worker : workers_) {
+    if (worker.client == &client) schedule_call(worker);
+  }
+}
+
+void Workload::cancel_random_call() {
+  Worker& worker = workers_[random_.draw_index(workers_.size())];
+  worker.client->get_process()->get_runtime().try_run(
+      [&] { worker.client->get_core().cancel_call(worker.call); });
+}
+
+}  // namespace batchstore::simulation

@@ -1,0 +1,68 @@
+// Closed-loop workers that read and write hot rows and hot stripes, and one that creates, imports and drops
+// tables.
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace batchstore::simulation {
+
+struct WorkloadOptions {
+  // Each call gets a random timeout in this range.
+  Duration min_timeout{};
+  Duration max_timeout{};
+  bool must_reads_succeed = false;
+  bool must_writes_finish = false;  // A write may report an unknown outcome, but only before its deadline.
+};
+
+class Workload {
+ public:
+  explicit Workload(SimulatedCluster& cluster);
+
+  // Creates or imports a table on a cluster without faults. Returns false after a violation.
+  bool add_initial_table(bool is_imported);
+
+  void start_workers(const WorkloadOptions& options);
+  // Waits for the calls in progress, and then checks that the catalog has exactly the tables that it must.
+  bool stop_workers();
+  // Writes once to hot rows of each table. Each write must succeed.
+  bool check_writes_succeed();
+
+  // Abandons the client's calls, and empties its cache.
+  void restart_client(ClientNode& client);
+  void cancel_random_call();
+
+ private:
+  struct Worker {
+    ClientNode* client = nullptr;
+    bool manages_tables = false;
+    double write_probability = 0;
+    Duration max_think_time{};
+    bool is_active = false;
+    CallId call = 0;
+  };
+  struct Target {
+    RecordedTable* table = nullptr;
+    std::vector<int64_t> hot_rows;
+    std::vector<int64_t> cold_rows;
+  };
+
+  void add_target(const TableSpec& spec);
+  void schedule_call(Worker& worker);
+  std::vector<int64_t> draw_ids(const Target& target, size_t count);
+  void start_read(Worker& worker, Target& target, Duration timeout);
+  void start_write(Worker& worker, Target& target, Duration timeout);
+  void start_table_change(Worker& worker, Duration timeout);
+  void start_new_table(ClientNode& client, bool is_imported, Duration timeout, StatusCallback on_complete);
+  void reconcile_catalog();
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  WorkloadOptions options_;
+  bool is_running_ = false;
+  std::deque<Worker> workers_;
+  std::deque<Target> targets_;
+  std::vector<TableId> dropped_tables_;
+  uint32_t table_name_count_ = 0;
+};
+
+}  // namespace batchstore::simulation

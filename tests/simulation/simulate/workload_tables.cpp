@@ -1,0 +1,77 @@
+// The part of Workload that changes the catalog.
+#include <spdlog/spdlog.h>
+
+#include "simulation/cluster/final_checks.h"
+#include "simulation/simulate/random_options.h"
+#include "simulation/simulate/workload.h"
+
+namespace batchstore::simulation {
+namespace {
+
+constexpr size_t kMaxLiveTables = 4;
+
+}  // namespace
+
+bool Workload::add_initial_table(bool is_imported) {
+  const auto status = cluster_.run_call<Status>(
+      [&](auto on_complete) {
+        start_new_table(cluster_.clients.front(), is_imported, kRecoveryTimeout, std::move(on_complete));
+      },
+      2 * kRecoveryTimeout);
+  if (!status.ok()) cluster_.monitor.report_violation("a new table failed without faults: " + status.message);
+  return status.ok();
+}
+
+void Workload::start_new_table(ClientNode& client, bool is_imported, Duration timeout,
+                               StatusCallback on_complete) {
+  const std::string name = (is_imported ? "imported" : "created") + std::to_string(table_name_count_++);
+  const TableOptions options = draw_table_options(random_, cluster_.layout->get_parameters(), is_imported);
+  spdlog::info("adding table {}", name);
+  TableCallback on_table = [this,
+                            on_complete = std::move(on_complete)](const Result<TableSpec>& spec) mutable {
+    if (spec.ok()) add_target(*spec);
+    if (!spec.ok()) spdlog::info("the table was not added: {}", spec.get_status().message);
+    on_complete(spec.get_status());
+  };
+  is_imported ? client.start_import(name, options, std::move(on_table))
+              : client.start_creation(name, options, timeout, std::move(on_table));
+}
+
+void Workload::start_table_change(Worker& worker, Duration timeout) {
+  if (targets_.size() - dropped_tables_.size() < kMaxLiveTables && random_.draw_boolean(0.7)) {
+    return start_new_table(*worker.client, random_.draw_boolean(0.7), timeout,
+                           [this, &worker](const Status&) { schedule_call(worker); });
+  }
+  // The first table is never dropped.
+  const size_t index = random_.draw_index(targets_.size());
+  RecordedTable& table = *targets_[index].table;
+  if (index == 0 || std::ranges::count(dropped_tables_, table.spec.id) != 0) return schedule_call(worker);
+  spdlog::info("dropping table {}", table.spec.id);
+  table.may_be_dropped = true;
+  worker.client->start_catalog_action(CatalogAction::kDrop, table.spec, timeout,
+                                      [this, &worker, id = table.spec.id](const Result<Catalog>& catalog) {
+                                        if (catalog.ok()) dropped_tables_.push_back(id);
+                                        schedule_call(worker);
+                                      });
+}
+
+void Workload::reconcile_catalog() {
+  const std::vector<TableSpec> stored = cluster_.get_catalog().tables;
+  for (const RecordedTable& table : cluster_.tables) {
+    const bool is_stored = std::ranges::count(stored, table.spec.id, &TableSpec::id) != 0;
+    if (is_stored ? std::ranges::count(dropped_tables_, table.spec.id) != 0 : !table.may_be_dropped) {
+      cluster_.monitor.report_violation(
+          fmt::format("the catalog lost the creation or the drop of table {}", table.spec.id));
+    }
+  }
+  // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
+  // whole.
+  for (const TableSpec& spec : stored) {
+    const auto is_same_table = [&](const RecordedTable& table) { return table.spec.id == spec.id; };
+    if (spec.state != TableState::kImporting && std::ranges::none_of(cluster_.tables, is_same_table)) {
+      add_target(spec);
+    }
+  }
+}
+
+}  // namespace batchstore::simulation
