@@ -13,10 +13,12 @@ namespace batchstore {
 // It unwinds the stack to main, so destructors run.
 void exit_on_error(const absl::Status& status);
 
+void add_cluster_command(CLI::App& app);
 void add_code_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_table_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_node_commands(CLI::App& app);
 
 }  // namespace batchstore

@@ -18,6 +18,8 @@ int run_command(int argc, char** argv) {
   CLI::App app("A batch-coded storage cluster for embedding tables.", "batchstore");
   app.require_subcommand(1);
   app.set_version_flag("--version", BATCHSTORE_VERSION);
+  add_cluster_command(app);
+  add_node_commands(app);
   add_code_command(app);
   add_import_command(app);
   add_export_command(app);

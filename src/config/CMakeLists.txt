@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-add_module(config batchstore_common tomlplusplus::tomlplusplus)
+add_module(config batchstore_code tomlplusplus::tomlplusplus)

@@ -8,7 +8,8 @@
 
 #include <algorithm>
 
-#include "config/text_file.h"
+#include "config/cluster_layout.h"
+#include "config/errors.h"
 
 namespace batchstore {
 namespace {
@@ -76,7 +77,7 @@ absl::Status validate_groups(const ClusterConfig& config) {
   for (GroupId group = 0; group < config.group_count; ++group) {
     if (coordinator_counts[group] == 0) return make_invalid_argument("group {} has no coordinator", group);
   }
-  return absl::OkStatus();
+  return make_cluster_layout(config).status();
 }
 
 absl::Status validate_etcd(const EtcdConfig& etcd) {
@@ -111,9 +112,17 @@ absl::Status validate_timing(const Timing& timing) {
 
 bool is_valid_name(std::string_view name) { return is_identifier(name, kMaxNameLength); }
 
-bool is_valid_host(std::string_view host) {
+bool is_ip_literal(std::string_view host) {
+  const std::string text(host);
   in6_addr address{};
-  return is_identifier(host, kMaxHostLength) || inet_pton(AF_INET6, std::string(host).c_str(), &address) == 1;
+  return text.find('\0') == std::string::npos && (inet_pton(AF_INET, text.c_str(), &address) == 1 ||
+                                                  inet_pton(AF_INET6, text.c_str(), &address) == 1);
+}
+
+// Digits and dots alone are a mistyped IPv4 address, not a name.
+bool is_valid_host(std::string_view host) {
+  return is_ip_literal(host) || (is_identifier(host, kMaxHostLength) &&
+                                 host.find_first_not_of("0123456789.") != std::string_view::npos);
 }
 
 absl::StatusOr<HostAndPort> parse_node_address(std::string_view address) {

@@ -18,6 +18,7 @@ struct HostAndPort {
 absl::StatusOr<HostAndPort> parse_node_address(std::string_view address);
 std::string format_node_address(std::string_view host, uint16_t port);
 
+bool is_ip_literal(std::string_view host);
 // Returns whether `host` is a DNS name or an IPv4 or IPv6 literal.
 bool is_valid_host(std::string_view host);
 // Returns whether `name` is safe as a file name, a systemd unit name and a command-line argument.

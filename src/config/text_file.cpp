@@ -10,15 +10,6 @@
 namespace batchstore {
 namespace {
 
-bool write_fully(int descriptor, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t size = write(descriptor, text.data(), text.size());
-    if (size < 0) return false;
-    text.remove_prefix(static_cast<size_t>(size));
-  }
-  return true;
-}
-
 bool sync_directory(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return false;
@@ -27,6 +18,15 @@ bool sync_directory(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+bool write_fully(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t size = write(descriptor, text.data(), text.size());
+    if (size < 0) return false;
+    text.remove_prefix(static_cast<size_t>(size));
+  }
+  return true;
+}
 
 absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
   const std::string context = "cannot read " + path.string();
@@ -57,6 +57,13 @@ absl::Status write_text_file(const std::filesystem::path& path, std::string_view
   absl::Status status = absl::ErrnoToStatus(errno, context);
   unlink(temporary_path.c_str());
   return status;
+}
+
+absl::Status create_directory_tree(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  return error ? absl::ErrnoToStatus(error.value(), "cannot create directory " + directory.string())
+               : absl::OkStatus();
 }
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {

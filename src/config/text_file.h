@@ -21,6 +21,12 @@ absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path, si
 absl::Status write_text_file(const std::filesystem::path& path, std::string_view text,
                              mode_t mode = kPublicFileMode);
 
+// Returns false, with errno set, on failure.
+bool write_fully(int descriptor, std::string_view text);
+
+// Succeeds if the directory exists.
+absl::Status create_directory_tree(const std::filesystem::path& directory);
+
 // Returns the absolute directory that contains `path`.
 std::filesystem::path get_parent_directory(const std::filesystem::path& path);
 

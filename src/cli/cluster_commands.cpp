@@ -1,0 +1,54 @@
+#include "cli/cluster_commands.h"
+
+#include "config/config_schema.h"
+
+namespace batchstore {
+
+void add_directory_option(CLI::App& command, std::string& directory) {
+  command.add_option("--dir", directory, "The cluster's directory")
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "must not be empty" : ""; });
+}
+
+CLI::App* add_location_options(CLI::App& command, ClusterLocation& location) {
+  CLI::App* group = command.add_option_group("Cluster");
+  group->add_option("--dir", location.directory, "The cluster's directory");
+  group->add_option("--cluster", location.cluster_file, "Path of cluster.toml");
+  return group->require_option(1);
+}
+
+void add_duration_option(CLI::App& command, const char* name, Duration& duration, const char* description) {
+  using Seconds = std::chrono::duration<double>;
+  command
+      .add_option_function<double>(
+          name, [&duration](double seconds) { duration = std::chrono::round<Duration>(Seconds(seconds)); },
+          description)
+      ->check(CLI::Range(0.01, 1e7).description("SECONDS"))
+      ->default_str(CLI::detail::to_string(Seconds(duration).count()));
+}
+
+void add_cluster_options(CLI::App& command, ClusterOptions& options) {
+  command.add_option("--code", options.code,
+                     "Code or replication spec (default: the best proven code that fits)");
+  command.add_option("--read-budget", options.read_budget, "Symbols per second and server; 0 means no limit")
+      ->check(CLI::Range(int64_t{0}, int64_t{kMaxReadBudget}))
+      ->default_str(std::to_string(kDefaultReadBudget));
+  command.add_option("--coordinators", options.coordinators_per_group, "Coordinators per group")
+      ->check(CLI::Range(1, 9))
+      ->default_str(std::to_string(TopologyOptions{}.coordinators_per_group));
+  // Gains a checkable record of the read budget. Off because it grows by about 40 bytes per symbol, without a
+  // bound. Turn it on for acceptance tests. See journal/operations.md.
+  command.add_flag("--audit-log", options.audit_log, "Record every symbol served, for `cluster audit`");
+  command.add_option("--set", options.overrides, "timing.KEY=VALUE or limits.KEY=VALUE; may be repeated")
+      ->allow_extra_args(false);
+}
+
+void add_cluster_command(CLI::App& app) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Create, inspect and maintain a cluster");
+  cluster.require_subcommand(1);
+  add_lifecycle_commands(cluster);
+  add_status_command(cluster);
+  add_audit_command(cluster);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,41 @@
+// The subcommands of `batchstore cluster`, and the options that they share.
+#pragma once
+
+#include "cli/commands.h"
+#include "cluster/cluster_creation.h"
+
+namespace batchstore {
+
+// Where an existing cluster is: --dir or --cluster.
+struct ClusterLocation {
+  std::string directory;
+  std::string cluster_file;
+
+  std::filesystem::path get_cluster_file() const {
+    return directory.empty() ? std::filesystem::path(cluster_file)
+                             : std::filesystem::path(directory) / kClusterFileName;
+  }
+};
+
+void add_directory_option(CLI::App& command, std::string& directory);
+// Requires exactly one of --dir and --cluster. Returns their option group.
+CLI::App* add_location_options(CLI::App& command, ClusterLocation& location);
+// The option is in seconds, and `duration` holds its default.
+void add_duration_option(CLI::App& command, const char* name, Duration& duration, const char* description);
+void add_cluster_options(CLI::App& command, ClusterOptions& options);
+
+// Adds a subcommand that passes a new Options object to `add_options`, and after parsing to `run`.
+template <typename Options>
+void add_subcommand(CLI::App& parent, const char* name, const char* description,
+                    void (*add_options)(CLI::App&, Options&), absl::Status (*run)(const Options&)) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = parent.add_subcommand(name, description);
+  add_options(*command, *options);
+  command->callback([options, run] { exit_on_error(run(*options)); });
+}
+
+void add_lifecycle_commands(CLI::App& cluster);
+void add_status_command(CLI::App& cluster);
+void add_audit_command(CLI::App& cluster);
+
+}  // namespace batchstore

@@ -1,0 +1,161 @@
+// `server`, `coordinator` and `etcd`: one node in the foreground.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cluster/audit_log.h"
+#include "cluster/etcd_member.h"
+#include "cluster/node.h"
+#include "config/cluster_layout.h"
+#include "config/config_file.h"
+#include "config/errors.h"
+#include "coordinator/coordinator.h"
+#include "etcd/etcd_store.h"
+#include "io/tcp_network.h"
+#include "metrics/metrics_endpoint.h"
+#include "server/server.h"
+#include "storage/posix_file_system.h"
+
+namespace batchstore {
+namespace {
+
+struct NodeOptions {
+  std::string cluster_file;
+  std::string name;
+  std::string log_level = "info";
+  uint32_t io_thread_count = 0;
+};
+
+std::atomic<EventLoop*> signalled_loop = nullptr;
+
+// What a server and a coordinator have in common. SIGINT and SIGTERM stop its loop.
+struct NodeProcess {
+  ~NodeProcess() { signalled_loop = nullptr; }
+
+  absl::Status initialize(const NodeOptions& options, NodeRole role) {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
+    spdlog::set_level(spdlog::level::from_str(options.log_level));
+    raise_open_file_limit();
+    BATCHSTORE_ASSIGN_OR_RETURN(config, load_cluster_config(options.cluster_file));
+    BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));
+    BATCHSTORE_ASSIGN_OR_RETURN(layout, make_cluster_layout(config));
+    BATCHSTORE_ASSIGN_OR_RETURN(const Secret secret, read_secret_file(config.node_secret_file));
+    BATCHSTORE_ASSIGN_OR_RETURN(loop, EventLoop::create());
+    network = create_tcp_network(*loop, Role::kNode, secret, {.io_thread_count = options.io_thread_count});
+    signalled_loop = loop.get();
+    std::signal(SIGPIPE, SIG_IGN);
+    for (const int number : {SIGINT, SIGTERM}) {
+      std::signal(number, [](int) {
+        if (EventLoop* current_loop = signalled_loop) current_loop->stop();
+      });
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns when the loop is stopped. The metrics endpoint stays up until this object is destroyed.
+  absl::Status run_loop(std::function<MetricFamilies()> collect_metrics) {
+    if (!node.config->metrics_address.empty()) {
+      BATCHSTORE_ASSIGN_OR_RETURN(
+          metrics, MetricsEndpoint::start(node.config->metrics_address, *loop, std::move(collect_metrics)));
+    }
+    spdlog::info("batchstore {} {} of group {} listens on {}", BATCHSTORE_VERSION, get_role_name(node.role),
+                 node.config->group, node.config->address);
+    loop->run();
+    spdlog::info("stopping");
+    return absl::OkStatus();
+  }
+
+  ClusterConfig config;
+  Node node;
+  std::shared_ptr<const Layout> layout;
+  std::unique_ptr<EventLoop> loop;
+  std::unique_ptr<MetricsEndpoint> metrics;
+  std::unique_ptr<Network> network;
+};
+
+absl::Status run_server(const NodeOptions& options) {
+  NodeProcess process;
+  BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kServer));
+  const NodeConfig& node = *process.node.config;
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto files, open_posix_file_system(node.data_directory, *process.loop));
+  std::optional<absl::Status> result;
+  ServerEnvironment environment{process.config, process.layout,   process.node.index,
+                                *process.loop,  *process.network, *files};
+  environment.on_stopped = [&](const absl::Status& status) {
+    if (!result) result = status;
+    process.loop->stop();
+  };
+  std::unique_ptr<AuditLog> audit_log;
+  if (process.config.audit_log) {
+    BATCHSTORE_ASSIGN_OR_RETURN(audit_log,
+                                AuditLog::open(process.config, node, *process.loop, environment.on_stopped));
+    environment.on_token = [&](const AuditEntry& entry) { audit_log->append_entry(entry); };
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto server, Server::start(std::move(environment)));
+  BATCHSTORE_RETURN_IF_ERROR(
+      process.run_loop([&] { return make_server_metrics(process.config, node, server->get_status()); }));
+  if (!result) {
+    server->begin_shutdown();
+    process.loop->run();
+  }
+  return result.value_or(absl::CancelledError("a second signal interrupted the shutdown"));
+}
+
+absl::Status run_coordinator(const NodeOptions& options) {
+  NodeProcess process;
+  BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kCoordinator));
+  const ClusterConfig& config = process.config;
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto metadata,
+                              create_etcd_store(*process.loop, config.etcd, get_etcd_key_prefix(config)));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto coordinator,
+                              Coordinator::start({config, process.layout, process.node.index, *process.loop,
+                                                  *process.network, *metadata}));
+  return process.run_loop([&] {
+    return make_coordinator_metrics(config, *process.node.config, process.layout->get_parameters(),
+                                    coordinator->get_status());
+  });
+}
+
+absl::Status run_etcd(const NodeOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+  BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
+  return add_error_context("etcd 3.4 or newer must be on PATH (Debian package etcd-server)",
+                           execute_command(make_etcd_command(config, *node.config)));
+}
+
+void add_node_command(CLI::App& app, NodeRole role, const char* description,
+                      absl::Status (*run_node)(const NodeOptions&)) {
+  const auto options = std::make_shared<NodeOptions>();
+  CLI::App* command = app.add_subcommand(get_role_name(role), description);
+  command->add_option("--cluster", options->cluster_file, "Path of cluster.toml")->required();
+  command->add_option("--name", options->name, "The node's name in that file")->required();
+  if (role != NodeRole::kEtcd) {
+    command->add_option("--log-level", options->log_level, "Least severe level written to standard error")
+        ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+        ->envname("BATCHSTORE_LOG_LEVEL")
+        ->capture_default_str();
+  }
+  if (role == NodeRole::kCoordinator) {
+    // Off by default; TcpOptions::io_thread_count says what it gains and when to turn it on.
+    command
+        ->add_option("--io-threads", options->io_thread_count,
+                     "Threads for socket work, beside the planner's")
+        ->check(CLI::Range(0, 64))
+        ->envname("BATCHSTORE_IO_THREADS")
+        ->capture_default_str();
+  }
+  command->callback([options, run_node] { exit_on_error(run_node(*options)); });
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app) {
+  add_node_command(app, NodeRole::kServer, "Run one storage server", run_server);
+  add_node_command(app, NodeRole::kCoordinator, "Run one coordinator", run_coordinator);
+  add_node_command(app, NodeRole::kEtcd, "Run one of the etcd members in cluster.toml", run_etcd);
+}
+
+}  // namespace batchstore

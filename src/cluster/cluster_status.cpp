@@ -1,0 +1,129 @@
+#include "cluster/cluster_status.h"
+
+#include "config/cluster_layout.h"
+#include "config/errors.h"
+
+namespace batchstore {
+namespace {
+
+// A deposed leader may not know it yet, so the highest epoch decides.
+void find_leaders(const ClusterConfig& config, const LayoutParameters& parameters, ClusterStatus& status) {
+  const auto is_known_server = [&](const Member& member) { return member.server < config.servers.size(); };
+  for (NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply == nullptr || !reply->is_leader || reply->view.members.size() != parameters.position_count)
+      continue;
+    GroupStatus& group = status.groups[node.node.config->group];
+    if (!std::ranges::all_of(reply->view.members, is_known_server)) {
+      node.reply = make_failed_precondition("its view names a server that is not in this cluster.toml");
+    } else if (!group.leader || reply->view.epoch > group.leader_status.view.epoch) {
+      group.leader = node.node;
+      group.leader_status = *reply;
+    }
+  }
+}
+
+void assign_positions(const ClusterConfig& config, const LayoutParameters& parameters,
+                      ClusterStatus& status) {
+  for (GroupId id = 0; id < config.group_count; ++id) {
+    GroupStatus& group = status.groups[id];
+    if (!group.leader) group.members = list_initial_members(config, id, parameters.position_count);
+    for (const Member& member : group.leader_status.view.members) group.members.push_back(member.server);
+    for (size_t position = 0; position < group.members.size(); ++position) {
+      status.nodes[group.members[position]].position = static_cast<Position>(position);
+    }
+    for (const ServerId server : group.leader_status.view.drained) {
+      if (server < config.servers.size()) status.nodes[server].is_drained = true;
+    }
+  }
+}
+
+// The server must agree with the view, which lags behind a restart and does not show repairs.
+bool is_in_sync(const ServerStatus& server, Position position, const GroupStatus& group) {
+  if (!server.is_serving || server.unscanned_buckets != 0 || server.pending_repairs != 0) return false;
+  return !group.leader || (group.leader_status.view.members[position].state == MemberState::kInSync &&
+                           group.leader_status.readable.contains(position));
+}
+
+NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
+  if (!node.reply.ok()) return NodeState::kDown;
+  if (node.node.role == NodeRole::kEtcd) return NodeState::kUp;
+  if (node.node.role == NodeRole::kCoordinator) {
+    return group.leader && group.leader->index == node.node.index ? NodeState::kLeader : NodeState::kStandby;
+  }
+  if (!node.position) return NodeState::kSpare;
+  return is_in_sync(*node.get_server_status(), *node.position, group) ? NodeState::kInSync
+                                                                      : NodeState::kCatchingUp;
+}
+
+void summarize_groups(const LayoutParameters& parameters, ClusterStatus& status) {
+  std::vector<NodeConfigs> members(status.groups.size());
+  std::vector<NodeConfigs> coordinators(status.groups.size());
+  for (const NodeStatus& node : status.nodes) {
+    const NodeConfig* config = node.node.config;
+    if (node.state == NodeState::kInSync) members[config->group].push_back(config);
+    if (node.get_coordinator_status() != nullptr) coordinators[config->group].push_back(config);
+  }
+  for (GroupId id = 0; id < status.groups.size(); ++id) {
+    GroupStatus& group = status.groups[id];
+    group.in_sync_count = static_cast<uint32_t>(members[id].size());
+    if (group.leader_status.accepts_reads) {
+      group.current_batch_size = get_current_batch_size(parameters, group.in_sync_count);
+    }
+    group.tolerance = compute_group_tolerance(parameters, members[id], coordinators[id]);
+  }
+}
+
+}  // namespace
+
+const char* get_state_name(NodeState state) {
+  constexpr std::array kNames = {"down",   "in_sync", "catching_up", "spare",
+                                 "leader", "standby", "up",          "unknown"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+const NodeStatus& ClusterStatus::get_node(const Node& node) const {
+  return *std::ranges::find(nodes, node.config, [](const NodeStatus& status) { return status.node.config; });
+}
+
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
+                                    std::vector<NodeReply> replies) {
+  ClusterStatus status;
+  status.groups.resize(config.group_count);
+  for (const Node& node : list_nodes(config))
+    status.nodes.push_back({node, std::move(replies[status.nodes.size()])});
+  find_leaders(config, parameters, status);
+  assign_positions(config, parameters, status);
+  for (NodeStatus& node : status.nodes)
+    node.state = derive_node_state(node, status.groups[node.node.config->group]);
+  summarize_groups(parameters, status);
+  return status;
+}
+
+absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
+  if (status.groups[group].is_serving()) return absl::OkStatus();
+  if (!status.groups[group].leader)
+    return absl::UnavailableError(fmt::format("group {} has no leader", group));
+  return absl::UnavailableError(
+      fmt::format("group {} accepts no {}", group,
+                  status.groups[group].leader_status.accepts_reads ? "writes" : "reads"));
+}
+
+absl::Status check_node_ready(const NodeStatus& node) {
+  if (node.state == NodeState::kDown) {
+    return absl::UnavailableError(
+        add_error_context(node.node.get_name() + " is down", node.reply.status()).message());
+  }
+  if (node.state != NodeState::kCatchingUp || node.is_drained) return absl::OkStatus();
+  return absl::UnavailableError(node.node.get_name() + " is catching up");
+}
+
+absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<Node>& nodes) {
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    BATCHSTORE_RETURN_IF_ERROR(check_group_serving(status, group));
+  }
+  for (const Node& node : nodes) BATCHSTORE_RETURN_IF_ERROR(check_node_ready(status.get_node(node)));
+  return absl::OkStatus();
+}
+
+}  // namespace batchstore

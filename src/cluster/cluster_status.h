@@ -1,0 +1,61 @@
+// The state of every node and group, derived from the nodes' replies and each leader's view.
+#pragma once
+
+#include "cluster/admin_client.h"
+#include "cluster/fault_tolerance.h"
+
+namespace batchstore {
+
+// kUnknown is an etcd member that cannot be queried, because the caller has no etcd client key.
+enum class NodeState : uint8_t { kDown, kInSync, kCatchingUp, kSpare, kLeader, kStandby, kUp, kUnknown };
+
+const char* get_state_name(NodeState state);
+
+struct NodeStatus {
+  Node node;
+  NodeReply reply;
+  NodeState state = NodeState::kDown;
+  std::optional<Position> position;
+  bool is_drained = false;
+  std::optional<pid_t> pid;  // Known only for a node that was started from a cluster directory.
+
+  const ServerStatus* get_server_status() const {
+    return reply.ok() ? std::get_if<ServerStatus>(&*reply) : nullptr;
+  }
+  const CoordinatorStatus* get_coordinator_status() const {
+    return reply.ok() ? std::get_if<CoordinatorStatus>(&*reply) : nullptr;
+  }
+};
+
+struct GroupStatus {
+  std::optional<Node> leader;
+  CoordinatorStatus leader_status;  // Default values without a leader.
+  std::vector<ServerId> members;    // By position. Without a leader, the initial members.
+  uint32_t in_sync_count = 0;
+  uint32_t current_batch_size = 0;  // t minus the positions that are not in sync; 0 while reads are refused.
+  GroupTolerance tolerance;
+
+  bool is_serving() const { return leader_status.accepts_reads && leader_status.accepts_writes; }
+};
+
+struct ClusterStatus {
+  std::vector<NodeStatus> nodes;  // In the order of list_nodes, so a server's index is its ServerId.
+  std::vector<GroupStatus> groups;
+
+  const NodeStatus& get_node(const Node& node) const;
+};
+
+// `replies` follows the order of list_nodes.
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
+                                    std::vector<NodeReply> replies);
+
+// Returns Unavailable, with the cause, unless the group accepts reads and writes.
+absl::Status check_group_serving(const ClusterStatus& status, GroupId group);
+
+// Returns Unavailable unless the node replies and, if it is a server that is not drained, has caught up.
+absl::Status check_node_ready(const NodeStatus& node);
+
+// Checks that every group serves and that each of `nodes` is ready.
+absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<Node>& nodes);
+
+}  // namespace batchstore

@@ -1,0 +1,12 @@
+// Running one of the etcd members in cluster.toml.
+#pragma once
+
+#include "cluster/process.h"
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+// Returns the etcd command line. Both ports require a certificate from the cluster's authority.
+Command make_etcd_command(const ClusterConfig& config, const NodeConfig& member);
+
+}  // namespace batchstore

@@ -1,0 +1,124 @@
+#include "cluster/local_cluster.h"
+
+#include "cluster/cluster_session.h"
+#include "cluster/local_config.h"
+#include "cluster/polling.h"
+#include "config/config_file.h"
+#include "config/text_file.h"
+#include "io/tcp_network.h"
+
+namespace batchstore {
+namespace {
+
+// One run of `cluster up` on a configuration that has been written.
+class ClusterLauncher {
+ public:
+  ClusterLauncher(ClusterSession& session, Duration timeout, bool is_new, std::vector<std::string>& warnings)
+      : session_(session), timeout_(timeout), is_new_(is_new), warnings_(warnings) {}
+
+  absl::Status launch_cluster() {
+    // A leader evicts the servers that do not reply, so the coordinators start last.
+    std::vector<Node> nodes = list_nodes(session_.get_config(), NodeRole::kEtcd);
+    std::ranges::copy(list_nodes(session_.get_config(), NodeRole::kServer), std::back_inserter(nodes));
+    BATCHSTORE_RETURN_IF_ERROR(start_nodes(nodes));
+    BATCHSTORE_RETURN_IF_ERROR(start_nodes(list_nodes(session_.get_config(), NodeRole::kCoordinator)));
+    return wait_until_ready();
+  }
+
+  size_t count_running_nodes(NodeRole role, GroupId group) const {
+    return std::ranges::count_if(
+        running_nodes_, [&](const Node& node) { return node.role == role && node.config->group == group; });
+  }
+
+  // Returns whether the node's group might serve with the nodes of that role that are running.
+  bool can_serve_without(const Node& node) const {
+    const LayoutParameters& parameters = session_.get_parameters();
+    const size_t running_count = count_running_nodes(node.role, node.config->group);
+    if (node.role == NodeRole::kServer) return running_count > parameters.position_count / 2;
+    return node.role == NodeRole::kCoordinator && running_count > 0;
+  }
+
+  absl::Status start_nodes(const std::vector<Node>& nodes) {
+    const std::vector<StartFailure> failures =
+        session_.get_supervisor().start_nodes(session_.get_client(), nodes, timeout_);
+    std::ranges::copy_if(nodes, std::back_inserter(running_nodes_), [&](const Node& node) {
+      return std::ranges::none_of(
+          failures, [&](const StartFailure& failure) { return failure.node.config == node.config; });
+    });
+    for (const StartFailure& failure : failures) {
+      if (is_new_ || is_wait_cancelled() || !can_serve_without(failure.node)) return failure.cause;
+      warnings_.emplace_back(failure.cause.message());
+      first_start_failure_.Update(failure.cause);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status wait_until_ready() {
+    ClusterStatus status;
+    const absl::Status result = wait_until(timeout_, [&] {
+      status = session_.query_status();
+      BATCHSTORE_RETURN_IF_ERROR(session_.get_supervisor().check_nodes_running(running_nodes_));
+      return check_cluster_ready(status, running_nodes_);
+    });
+    if (result.ok() || is_new_ || is_wait_cancelled()) return result;
+    if (!check_cluster_ready(status, {}).ok()) {
+      return first_start_failure_.ok()
+                 ? result
+                 : add_error_context(std::string(result.message()), first_start_failure_);
+    }
+    warnings_.emplace_back(result.message());
+    return absl::OkStatus();
+  }
+
+  ClusterSession& session_;
+  Duration timeout_;
+  bool is_new_;
+  std::vector<std::string>& warnings_;
+  std::vector<Node> running_nodes_;
+  absl::Status first_start_failure_;
+};
+
+absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& report) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(report.cluster_file, Role::kClient));
+  report.description = describe_layout(session->get_config(), session->get_parameters());
+  absl::Status status = ClusterLauncher(*session, timeout, is_new, report.warnings).launch_cluster();
+  if (!status.ok()) session->get_supervisor().stop_spawned_nodes().IgnoreError();
+  return status;
+}
+
+// Keeps the logs, which explain the failure.
+void remove_new_cluster(const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  for (const char* name : {kClusterFileName, kNodesDirectoryName, kSecretsDirectoryName}) {
+    std::filesystem::remove_all(directory / name, ignored_error);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<LocalClusterReport> start_local_cluster(const LocalClusterOptions& options) {
+  raise_open_file_limit();
+  LocalClusterOptions resolved = options;
+  resolved.directory = get_parent_directory(options.directory / kClusterFileName);
+  BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(resolved.directory));
+  BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(resolved.directory));
+
+  LocalClusterReport report{.cluster_file = resolved.directory / kClusterFileName};
+  std::error_code error;
+  const bool is_new = !std::filesystem::exists(report.cluster_file, error) && !error;
+  PortReservation ports;
+  BATCHSTORE_RETURN_IF_ERROR(is_new ? create_local_config(resolved, ports)
+                                    : reuse_local_config(resolved, ports, report.warnings));
+  absl::Status status = launch_cluster(options.timeout, is_new, report);
+  if (status.ok()) return report;
+  if (is_new) remove_new_cluster(resolved.directory);
+  return status;
+}
+
+absl::Status stop_local_cluster(const std::filesystem::path& directory) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory));
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(directory / kClusterFileName));
+  return NodeSupervisor(directory, config).stop_nodes(list_nodes(config));
+}
+
+}  // namespace batchstore

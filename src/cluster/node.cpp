@@ -1,0 +1,76 @@
+#include "cluster/node.h"
+
+#include <set>
+
+#include "config/config_validation.h"
+#include "config/errors.h"
+
+namespace batchstore {
+
+const char* get_role_name(NodeRole role) {
+  if (role == NodeRole::kServer) return "server";
+  return role == NodeRole::kCoordinator ? "coordinator" : "etcd";
+}
+
+std::string get_host(const NodeConfig& node) { return parse_node_address(node.address).value().host; }
+
+std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
+  const std::vector<NodeConfig>* configs = &config.servers;
+  if (role == NodeRole::kCoordinator) configs = &config.coordinators;
+  if (role == NodeRole::kEtcd) configs = &config.etcd.members;
+  std::vector<Node> nodes;
+  for (uint32_t index = 0; index < configs->size(); ++index)
+    nodes.push_back({role, index, &(*configs)[index]});
+  return nodes;
+}
+
+std::vector<Node> list_nodes(const ClusterConfig& config) {
+  std::vector<Node> nodes;
+  for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kEtcd}) {
+    const std::vector<Node> role_nodes = list_nodes(config, role);
+    nodes.insert(nodes.end(), role_nodes.begin(), role_nodes.end());
+  }
+  return nodes;
+}
+
+std::vector<std::string> list_hosts(const ClusterConfig& config) {
+  std::set<std::string> hosts;
+  for (const Node& node : list_nodes(config)) hosts.insert(get_host(*node.config));
+  return {hosts.begin(), hosts.end()};
+}
+
+std::vector<Node> list_host_nodes(const ClusterConfig& config, std::string_view host) {
+  std::vector<Node> nodes = list_nodes(config);
+  std::erase_if(nodes, [&](const Node& node) { return get_host(*node.config) != host; });
+  return nodes;
+}
+
+absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name) {
+  for (const Node& node : list_nodes(config)) {
+    if (node.get_name() == name) return node;
+  }
+  return make_invalid_argument("the cluster has no node named '{}'; names look like '{}' or '{}'", name,
+                               config.servers.front().name, config.coordinators.front().name);
+}
+
+absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name, NodeRole role) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, name));
+  if (node.role == role) return node;
+  return make_invalid_argument("node '{}' has the role {}, not {}", name, get_role_name(node.role),
+                               get_role_name(role));
+}
+
+std::string get_etcd_key_prefix(const ClusterConfig& config) {
+  return "/batchstore/" + config.cluster_id + "/";
+}
+
+std::vector<ServerId> list_initial_members(const ClusterConfig& config, GroupId group,
+                                           uint32_t position_count) {
+  std::vector<ServerId> members;
+  for (ServerId id = 0; id < config.servers.size() && members.size() < position_count; ++id) {
+    if (config.servers[id].group == group) members.push_back(id);
+  }
+  return members;
+}
+
+}  // namespace batchstore

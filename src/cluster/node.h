@@ -1,0 +1,44 @@
+// A uniform reference to the servers, coordinators and etcd members of a configuration.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string_view>
+
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+// Valid as long as the ClusterConfig that it came from.
+struct Node {
+  NodeRole role = NodeRole::kServer;
+  uint32_t index = 0;  // Among the nodes of its role.
+  const NodeConfig* config = nullptr;
+
+  const std::string& get_name() const { return config->name; }
+};
+
+// Also the subcommand that runs a node of this role.
+const char* get_role_name(NodeRole role);
+
+// Returns the host part of the node's address. Nodes with equal hosts count as one machine.
+std::string get_host(const NodeConfig& node);
+
+std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role);
+// Returns the servers, then the coordinators, then the etcd members.
+std::vector<Node> list_nodes(const ClusterConfig& config);
+// Returns the distinct hosts, sorted.
+std::vector<std::string> list_hosts(const ClusterConfig& config);
+std::vector<Node> list_host_nodes(const ClusterConfig& config, std::string_view host);
+
+absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name);
+// Fails if the node has another role.
+absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name, NodeRole role);
+
+std::string get_etcd_key_prefix(const ClusterConfig& config);
+
+// Returns the servers that hold the group's positions in a new cluster.
+std::vector<ServerId> list_initial_members(const ClusterConfig& config, GroupId group,
+                                           uint32_t position_count);
+
+}  // namespace batchstore

@@ -1,0 +1,188 @@
+#include "cluster/node_supervisor.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "cluster/cluster_creation.h"
+#include "cluster/polling.h"
+#include "cluster/process.h"
+#include "config/text_file.h"
+
+namespace batchstore {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A process that was just killed can release its lock before its port, so one failure is not final.
+constexpr int kMaxSpawnCount = 3;
+constexpr Duration kRespawnDelay = std::chrono::milliseconds(100);
+// For a process that was already running: it either replies, finishes exiting, or is stalled.
+constexpr Duration kRunningNodeTimeout = std::chrono::seconds(10);
+constexpr Duration kStopTimeout = std::chrono::seconds(20);
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(5);
+
+std::string read_last_line(const std::filesystem::path& path) {
+  constexpr std::streamoff kTailBytes = 2048;
+  std::ifstream file(path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kTailBytes));
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last_line = line;
+  }
+  return last_line;
+}
+
+bool has_entries(const std::filesystem::path& directory) {
+  std::error_code error;
+  return !std::filesystem::is_empty(directory, error) && !error;
+}
+
+}  // namespace
+
+struct NodeSupervisor::PendingStart {
+  Node node;
+  absl::Status status = absl::UnavailableError("not started");
+  int spawn_count = 0;
+  Clock::time_point spawn_time = Clock::now();
+};
+
+NodeSupervisor::NodeSupervisor(std::filesystem::path directory, const ClusterConfig& config)
+    : directory_(std::move(directory)), config_(config) {}
+
+std::filesystem::path NodeSupervisor::get_lock_file(const Node& node) const {
+  return directory_ / "run" / (node.get_name() + ".lock");
+}
+
+std::filesystem::path NodeSupervisor::get_log_file(const Node& node) const {
+  return directory_ / "logs" / (node.get_name() + ".log");
+}
+
+std::optional<pid_t> NodeSupervisor::find_pid(const Node& node) const {
+  return find_lock_owner(get_lock_file(node));
+}
+
+absl::Status NodeSupervisor::check_nodes_running(const std::vector<Node>& nodes) const {
+  for (const Node& node : nodes) {
+    if (find_pid(node)) continue;
+    const std::filesystem::path log_file = get_log_file(node);
+    return make_failed_precondition("the {} process exited; {} ends with: {}", get_role_name(node.role),
+                                    log_file.string(), read_last_line(log_file));
+  }
+  return absl::OkStatus();
+}
+
+// With an empty etcd the cluster would have an empty catalog, and its servers would delete every table.
+absl::Status NodeSupervisor::check_metadata_present(const Node& member) const {
+  if (config_.etcd.members.size() > 1 || has_entries(member.config->data_directory)) return absl::OkStatus();
+  const auto has_data = [](const NodeConfig& server) { return has_entries(server.data_directory); };
+  if (std::ranges::none_of(config_.servers, has_data)) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "{} is empty, but the servers have data; restore it, because it holds the catalog of tables",
+      member.config->data_directory.string()));
+}
+
+absl::Status NodeSupervisor::spawn_node(const Node& node) {
+  const bool is_first_spawn =
+      std::ranges::find(spawned_nodes_, node.config, &Node::config) == spawned_nodes_.end();
+  if (node.role == NodeRole::kEtcd && is_first_spawn) {
+    BATCHSTORE_RETURN_IF_ERROR(check_metadata_present(node));
+  }
+  BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_lock_file(node).parent_path()));
+  BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_log_file(node).parent_path()));
+  BATCHSTORE_RETURN_IF_ERROR(spawn_daemon({get_executable_path(), get_role_name(node.role), "--cluster",
+                                           directory_ / kClusterFileName, "--name", node.get_name()},
+                                          get_lock_file(node), get_log_file(node)));
+  if (is_first_spawn) spawned_nodes_.push_back(node);
+  return absl::OkStatus();
+}
+
+// Returns OK while the node may still come up.
+absl::Status NodeSupervisor::keep_node_running(PendingStart& start) {
+  const Duration elapsed = Clock::now() - start.spawn_time;
+  if (const std::optional<pid_t> pid = find_pid(start.node)) {
+    if (start.spawn_count != 0 || elapsed < kRunningNodeTimeout) return absl::OkStatus();
+    return make_failed_precondition("process {} is running, but does not reply", *pid);
+  }
+  if (start.spawn_count == kMaxSpawnCount) return check_nodes_running({start.node});
+  if (elapsed < start.spawn_count * kRespawnDelay) return absl::OkStatus();
+  ++start.spawn_count;
+  start.spawn_time = Clock::now();
+  return spawn_node(start.node);
+}
+
+std::vector<StartFailure> NodeSupervisor::start_nodes(AdminClient& client, const std::vector<Node>& nodes,
+                                                      Duration timeout) {
+  std::vector<PendingStart> starts;
+  for (const Node& node : nodes) starts.push_back({node});
+  std::vector<StartFailure> failures;
+  const absl::Status result = wait_until(timeout, [&] {
+    std::erase_if(starts, [&](PendingStart& start) {
+      const absl::Status status = keep_node_running(start);
+      if (!status.ok()) failures.push_back({start.node, status});
+      return !status.ok();
+    });
+    std::vector<Node> pending_nodes;
+    for (const PendingStart& start : starts) pending_nodes.push_back(start.node);
+    const std::vector<NodeReply> replies = client.query_status(pending_nodes);
+    for (size_t index = 0; index < starts.size(); ++index) starts[index].status = replies[index].status();
+    std::erase_if(starts,
+                  [&](const PendingStart& start) { return start.status.ok() && find_pid(start.node); });
+    return starts.empty() ? absl::OkStatus() : absl::UnavailableError("no reply");
+  });
+  for (const PendingStart& start : starts) {
+    failures.push_back({start.node,
+                        {result.code(), fmt::format("{} ({})", std::string(result.message()),
+                                                    std::string(start.status.message()))}});
+  }
+  for (StartFailure& failure : failures) {
+    failure.cause = add_error_context("cannot start " + failure.node.get_name(), failure.cause);
+  }
+  return failures;
+}
+
+// Not cancellable, since it is the clean-up after a cancelled start.
+bool NodeSupervisor::signal_and_wait(const std::vector<Node>& nodes, int signal_number) const {
+  for (const Node& node : nodes) {
+    // SIGCONT lets a stopped process handle the signal.
+    for (const int number : {signal_number, SIGCONT}) {
+      if (const std::optional<pid_t> pid = find_pid(node)) kill(*pid, number);
+    }
+  }
+  const Clock::time_point deadline = Clock::now() + kStopTimeout;
+  for (const Node& node : nodes) {
+    while (find_pid(node)) {
+      if (Clock::now() > deadline) return false;
+      std::this_thread::sleep_for(kStopPollInterval);
+    }
+  }
+  return true;
+}
+
+absl::Status NodeSupervisor::stop_nodes(const std::vector<Node>& nodes) const {
+  std::vector<Node> coordinators;
+  std::ranges::copy_if(nodes, std::back_inserter(coordinators),
+                       [](const Node& node) { return node.role == NodeRole::kCoordinator; });
+  for (const std::vector<Node>& batch : {coordinators, nodes}) {
+    if (!signal_and_wait(batch, SIGTERM)) signal_and_wait(batch, SIGKILL);
+  }
+  for (const Node& node : nodes) {
+    if (const std::optional<pid_t> pid = find_pid(node)) {
+      return make_failed_precondition("{} (pid {}) is still running after SIGKILL", node.get_name(), *pid);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot lock " + directory.string());
+  }
+  return lock;
+}
+
+}  // namespace batchstore

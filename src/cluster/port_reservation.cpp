@@ -1,0 +1,58 @@
+#include "cluster/port_reservation.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <random>
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kFirstPort = 10240;
+constexpr size_t kPortCount = 32768 - kFirstPort;
+
+template <typename Address>
+bool bind_socket(const FileDescriptor& descriptor, const Address& address) {
+  return bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// SO_REUSEADDR matches what a node does, so connections in TIME_WAIT do not count as use.
+bool is_port_free(uint16_t port) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int is_enabled = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+  return bind_socket(
+      probe,
+      sockaddr_in{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}});
+}
+
+}  // namespace
+
+// The lock is an abstract Unix socket name: like a port it belongs to the network namespace, is shared by all
+// users, and is released when its process exits.
+bool PortReservation::reserve_port(uint16_t port) {
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "batchstore-port-{}", port);
+  if (!bind_socket(lock, address) || !is_port_free(port)) return false;
+  locks_.push_back(std::move(lock));
+  return true;
+}
+
+absl::StatusOr<uint16_t> PortReservation::reserve_port_range(size_t count) {
+  const size_t previous_lock_count = locks_.size();
+  const size_t start_offset = std::random_device()();
+  for (size_t step = 0; step < kPortCount + count; ++step) {
+    const auto port = static_cast<uint16_t>(kFirstPort + (start_offset + step) % kPortCount);
+    if (port == kFirstPort) locks_.resize(previous_lock_count);
+    if (!reserve_port(port)) locks_.resize(previous_lock_count);
+    if (locks_.size() - previous_lock_count == count) return static_cast<uint16_t>(port + 1 - count);
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("cannot reserve {} consecutive free ports from {} to {}; check the limit on open files too",
+                  count, kFirstPort, kFirstPort + kPortCount - 1));
+}
+
+}  // namespace batchstore

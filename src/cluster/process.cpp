@@ -1,0 +1,124 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "io/file_descriptor.h"
+
+namespace batchstore {
+namespace {
+
+std::vector<char*> make_argument_vector(const Command& command) {
+  std::vector<char*> arguments;
+  for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  return arguments;
+}
+
+struct flock make_write_lock() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+}
+
+// Runs between fork and exec, so it makes async-signal-safe calls only. Writes errno to the pipe on failure.
+[[noreturn]] void execute_daemon(char* const* arguments, const char* lock_file, const char* log_file,
+                                 int pipe_descriptor) {
+  constexpr int kErrorDescriptor = 3;
+  dup2(pipe_descriptor, kErrorDescriptor);
+  fcntl(kErrorDescriptor, F_SETFD, FD_CLOEXEC);
+  closefrom(kErrorDescriptor + 1);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  const struct flock lock = make_write_lock();
+  const int input = open("/dev/null", O_RDONLY | O_CLOEXEC);
+  const int log = open(log_file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  const int lock_descriptor = log < 0 ? -1 : open(lock_file, O_RDWR | O_CREAT, 0644);
+  if (lock_descriptor >= 0 && fcntl(lock_descriptor, F_SETLK, &lock) == 0 && setsid() >= 0 &&
+      dup2(input, STDIN_FILENO) >= 0 && dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0 &&
+      chdir("/") == 0 && sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+    execv(arguments[0], arguments);
+  }
+  const int error = errno;
+  _exit(write(kErrorDescriptor, &error, sizeof error) < 0 ? 2 : 1);
+}
+
+absl::StatusOr<pid_t> spawn_command(const Command& command) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  pid_t pid = 0;
+  const int error = posix_spawnp(&pid, command.front().c_str(), &actions, nullptr,
+                                 make_argument_vector(command).data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return absl::ErrnoToStatus(error, "cannot run " + command.front());
+  return pid;
+}
+
+absl::Status wait_for_exit(const absl::StatusOr<pid_t>& pid) {
+  if (!pid.ok()) return pid.status();
+  int status = 0;
+  if (waitpid(*pid, &status, 0) < 0) return absl::ErrnoToStatus(errno, "waitpid");
+  if (status == 0) return absl::OkStatus();
+  return absl::UnknownError(WIFEXITED(status)
+                                ? fmt::format("the command exited with status {}", WEXITSTATUS(status))
+                                : fmt::format("the command received signal {}", WTERMSIG(status)));
+}
+
+}  // namespace
+
+absl::Status spawn_daemon(const Command& command, const std::filesystem::path& lock_file,
+                          const std::filesystem::path& log_file) {
+  const std::vector<char*> arguments = make_argument_vector(command);
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "pipe");
+  const FileDescriptor read_end(descriptors[0]);
+  {
+    const FileDescriptor write_end(descriptors[1]);
+    const pid_t pid = fork();
+    if (pid < 0) return absl::ErrnoToStatus(errno, "fork");
+    if (pid == 0) execute_daemon(arguments.data(), lock_file.c_str(), log_file.c_str(), write_end.get());
+  }
+  int error = 0;
+  if (read(read_end.get(), &error, sizeof error) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(error, fmt::format("cannot run {} with log {} and lock {}", command.front(),
+                                                log_file.string(), lock_file.string()));
+}
+
+std::optional<pid_t> find_lock_owner(const std::filesystem::path& lock_file) {
+  const FileDescriptor file(open(lock_file.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = make_write_lock();
+  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0) return std::nullopt;
+  // The pid is 0 for an owner in another pid namespace.
+  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
+  return lock.l_pid;
+}
+
+absl::Status execute_command(const Command& command) {
+  execvp(command.front().c_str(), make_argument_vector(command).data());
+  return absl::ErrnoToStatus(errno, "cannot run " + command.front());
+}
+
+std::vector<absl::Status> run_commands(const std::vector<Command>& commands, size_t max_concurrency) {
+  std::vector<absl::StatusOr<pid_t>> pids;
+  std::vector<absl::Status> results;
+  while (results.size() < commands.size()) {
+    if (pids.size() < commands.size() && pids.size() - results.size() < max_concurrency) {
+      pids.push_back(spawn_command(commands[pids.size()]));
+    } else {
+      results.push_back(wait_for_exit(pids[results.size()]));
+    }
+  }
+  return results;
+}
+
+std::filesystem::path get_executable_path() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/exe", error);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,35 @@
+// Child processes: detached daemons that are identified by a file lock, and commands that run to completion.
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace batchstore {
+
+// The program and its arguments. No shell interprets them.
+using Command = std::vector<std::string>;
+
+// Starts `command` in a new session, with its output appended to `log_file` and no other inherited
+// descriptor. On return the process holds a POSIX lock on `lock_file`, which the kernel releases when it
+// exits. Fails if another process holds that lock. command[0] must be an absolute path.
+absl::Status spawn_daemon(const Command& command, const std::filesystem::path& lock_file,
+                          const std::filesystem::path& log_file);
+
+// Returns the live process that holds the lock. Unlike a pid file, this never names a zombie or a reused pid.
+std::optional<pid_t> find_lock_owner(const std::filesystem::path& lock_file);
+
+// Replaces this process with `command`, searching PATH. Returns only on failure.
+absl::Status execute_command(const Command& command);
+
+// Runs the commands, at most `max_concurrency` at a time, with their output on standard error. Returns one
+// status per command.
+std::vector<absl::Status> run_commands(const std::vector<Command>& commands, size_t max_concurrency);
+
+std::filesystem::path get_executable_path();
+
+}  // namespace batchstore

@@ -1,0 +1,166 @@
+#include "cluster/topology.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "config/config_validation.h"
+#include "config/errors.h"
+
+namespace batchstore {
+namespace {
+
+using HostIndex = size_t;
+
+// Counts the nodes of one group on each host and in each rack.
+class DomainLoad {
+ public:
+  explicit DomainLoad(const std::vector<Host>& hosts) : host_loads_(hosts.size()), rack_loads_(hosts.size()) {
+    std::map<std::string, size_t> indices;
+    for (const Host& host : hosts)
+      rack_indices_.push_back(indices.emplace(host.rack, indices.size()).first->second);
+  }
+
+  std::pair<uint32_t, uint32_t> get_load(HostIndex host) const {
+    return {host_loads_[host], rack_loads_[rack_indices_[host]]};
+  }
+
+  void add_node(HostIndex host) {
+    ++host_loads_[host];
+    ++rack_loads_[rack_indices_[host]];
+  }
+
+ private:
+  std::vector<uint32_t> host_loads_;
+  std::vector<uint32_t> rack_loads_;
+  std::vector<size_t> rack_indices_;
+};
+
+// Deals the servers to the groups in rack and host order, so that the groups' shares of every host and every
+// rack differ by at most one server.
+std::vector<std::vector<HostIndex>> deal_servers(const std::vector<Host>& hosts, uint32_t group_count) {
+  std::vector<HostIndex> order(hosts.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](HostIndex host) { return hosts[host].rack; });
+  std::vector<std::vector<HostIndex>> groups(group_count);
+  size_t dealt_count = 0;
+  for (const HostIndex host : order) {
+    for (uint32_t i = 0; i < hosts[host].server_count; ++i)
+      groups[dealt_count++ % group_count].push_back(host);
+  }
+  return groups;
+}
+
+// Moves the servers of the least loaded domains to the front, which leaves the spares in the fullest ones.
+void order_positions(const std::vector<Host>& hosts, uint32_t position_count,
+                     std::vector<HostIndex>& servers) {
+  DomainLoad load(hosts);
+  for (auto next = servers.begin(); next != servers.begin() + position_count; ++next) {
+    const auto best = std::ranges::min_element(next, servers.end(), {},
+                                               [&](HostIndex host) { return load.get_load(host); });
+    std::rotate(next, best, best + 1);
+    load.add_node(*next);
+  }
+}
+
+class NodePlacer {
+ public:
+  NodePlacer(const std::vector<Host>& hosts, const TopologyOptions& options)
+      : hosts_(hosts), options_(options), port_counts_(hosts.size()), control_node_counts_(hosts.size()) {}
+
+  NodeConfig make_node(NodeRole role, std::string name, GroupId group, HostIndex host) {
+    NodeConfig node{
+        .name = std::move(name), .address = take_address(host), .group = group, .rack = hosts_[host].rack};
+    if (role != NodeRole::kCoordinator) node.data_directory = options_.data_root / node.name / "data";
+    if (role == NodeRole::kEtcd) {
+      node.peer_address = take_address(host);
+    } else if (options_.has_metrics) {
+      node.metrics_address = take_address(host);
+    }
+    return node;
+  }
+
+  // Prefers distinct hosts, then distinct racks, then hosts with few coordinators, etcd members and servers.
+  std::vector<HostIndex> choose_control_hosts(uint32_t count) {
+    DomainLoad load(hosts_);
+    const auto get_cost = [&](HostIndex host) {
+      return std::tuple(load.get_load(host), hosts_[host].server_count != 0, control_node_counts_[host]);
+    };
+    std::vector<HostIndex> chosen;
+    while (chosen.size() < count) {
+      HostIndex best = 0;
+      for (HostIndex host = 1; host < hosts_.size(); ++host) {
+        if (get_cost(host) < get_cost(best)) best = host;
+      }
+      load.add_node(best);
+      ++control_node_counts_[best];
+      chosen.push_back(best);
+    }
+    return chosen;
+  }
+
+  absl::Status check_port_range() const {
+    const uint32_t port_count = std::ranges::max(port_counts_);
+    if (options_.first_port + port_count - 1 <= UINT16_MAX) return absl::OkStatus();
+    return make_invalid_argument("a host needs {} ports, which do not fit from port {} to 65535", port_count,
+                                 options_.first_port);
+  }
+
+ private:
+  std::string take_address(HostIndex host) {
+    return format_node_address(hosts_[host].name,
+                               static_cast<uint16_t>(options_.first_port + port_counts_[host]++));
+  }
+
+  const std::vector<Host>& hosts_;
+  const TopologyOptions& options_;
+  std::vector<uint32_t> port_counts_;
+  std::vector<uint32_t> control_node_counts_;
+};
+
+}  // namespace
+
+absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
+                         ClusterConfig& config) {
+  config.layout_server_count = count_servers(hosts);
+  config.group_count = config.layout_server_count / options.position_count;
+  NodePlacer placer(hosts, options);
+  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, config.group_count);
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    order_positions(hosts, options.position_count, groups[group]);
+    for (const HostIndex host : groups[group]) {
+      const std::string name = fmt::format("server-{}", config.servers.size());
+      config.servers.push_back(placer.make_node(NodeRole::kServer, name, group, host));
+    }
+    for (const HostIndex host : placer.choose_control_hosts(options.coordinators_per_group)) {
+      const std::string name = fmt::format("coordinator-{}", config.coordinators.size());
+      config.coordinators.push_back(placer.make_node(NodeRole::kCoordinator, name, group, host));
+    }
+  }
+  for (const HostIndex host : placer.choose_control_hosts(options.etcd_member_count)) {
+    const std::string name = fmt::format("etcd-{}", config.etcd.members.size());
+    config.etcd.members.push_back(placer.make_node(NodeRole::kEtcd, name, 0, host));
+  }
+  update_etcd_endpoints(config.etcd);
+  return placer.check_port_range();
+}
+
+std::vector<std::string*> list_listen_addresses(ClusterConfig& config) {
+  std::vector<std::string*> addresses;
+  for (auto* nodes : {&config.servers, &config.coordinators, &config.etcd.members}) {
+    for (NodeConfig& node : *nodes) {
+      for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
+        if (!address->empty()) addresses.push_back(address);
+      }
+    }
+  }
+  return addresses;
+}
+
+void update_etcd_endpoints(EtcdConfig& etcd) {
+  if (etcd.members.empty()) return;
+  etcd.endpoints.clear();
+  for (const NodeConfig& member : etcd.members) etcd.endpoints.push_back("https://" + member.address);
+}
+
+}  // namespace batchstore

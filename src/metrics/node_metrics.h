@@ -1,0 +1,22 @@
+// Converts a node's status to Prometheus metrics. docs/metrics.md lists them.
+#pragma once
+
+#include <prometheus/metric_family.h>
+
+#include "code/layout.h"
+#include "config/cluster_config.h"
+#include "protocol/status_messages.h"
+
+namespace batchstore {
+
+using MetricFamilies = std::vector<prometheus::MetricFamily>;
+
+// Every sample has the labels cluster, group and node.
+MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                   const ServerStatus& status);
+
+// The metrics named batchstore_group_* come from a leader only.
+MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                        const LayoutParameters& parameters, const CoordinatorStatus& status);
+
+}  // namespace batchstore
