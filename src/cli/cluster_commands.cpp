@@ -1,5 +1,7 @@
 #include "cli/cluster_commands.h"
 
+#include <fmt/core.h>
+
 #include "config/config_schema.h"
 
 namespace batchstore {
@@ -43,11 +45,31 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
       ->allow_extra_args(false);
 }
 
+void add_ssh_option(CLI::App& command, std::vector<std::string>& ssh_command) {
+  constexpr const char* kDefaultCommand =
+      "ssh -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=10";
+  ssh_command = CLI::detail::split_up(kDefaultCommand);
+  command
+      .add_option_function<std::string>(
+          "--ssh", [&ssh_command](const std::string& text) { ssh_command = CLI::detail::split_up(text); },
+          "Command that is followed by a host and a remote shell command")
+      ->check([](const std::string& text) {
+        return CLI::detail::split_up(text).empty() ? "must not be empty" : "";
+      })
+      ->default_str(kDefaultCommand);
+}
+
+void print_warnings(const std::vector<std::string>& warnings) {
+  for (const std::string& warning : warnings) fmt::print(stderr, "batchstore: warning: {}\n", warning);
+}
+
 void add_cluster_command(CLI::App& app) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Create, inspect and maintain a cluster");
   cluster.require_subcommand(1);
   add_lifecycle_commands(cluster);
   add_status_command(cluster);
+  add_deployment_commands(cluster);
+  add_maintenance_commands(cluster);
   add_audit_command(cluster);
 }
 

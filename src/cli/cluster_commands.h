@@ -23,6 +23,9 @@ CLI::App* add_location_options(CLI::App& command, ClusterLocation& location);
 // The option is in seconds, and `duration` holds its default.
 void add_duration_option(CLI::App& command, const char* name, Duration& duration, const char* description);
 void add_cluster_options(CLI::App& command, ClusterOptions& options);
+void add_ssh_option(CLI::App& command, std::vector<std::string>& ssh_command);
+
+void print_warnings(const std::vector<std::string>& warnings);
 
 // Adds a subcommand that passes a new Options object to `add_options`, and after parsing to `run`.
 template <typename Options>
@@ -36,6 +39,8 @@ void add_subcommand(CLI::App& parent, const char* name, const char* description,
 
 void add_lifecycle_commands(CLI::App& cluster);
 void add_status_command(CLI::App& cluster);
+void add_deployment_commands(CLI::App& cluster);
+void add_maintenance_commands(CLI::App& cluster);
 void add_audit_command(CLI::App& cluster);
 
 }  // namespace batchstore

@@ -31,7 +31,7 @@ absl::Status run_up(const UpOptions& options) {
   LocalClusterOptions cluster = options.cluster;
   cluster.directory = options.directory;
   BATCHSTORE_ASSIGN_OR_RETURN(const LocalClusterReport report, start_local_cluster(cluster));
-  for (const std::string& warning : report.warnings) fmt::print(stderr, "batchstore: warning: {}\n", warning);
+  print_warnings(report.warnings);
   fmt::print("{}ready: {}\n", report.description, report.cluster_file.string());
   return absl::OkStatus();
 }

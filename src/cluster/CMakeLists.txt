@@ -1,3 +1,12 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
 add_module(cluster batchstore_config batchstore_etcd nlohmann_json::nlohmann_json OpenSSL::Crypto)
+
+file(GLOB_RECURSE deploy_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/deploy ${PROJECT_SOURCE_DIR}/deploy/*)
+foreach(name ${deploy_files})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/deploy/${name})
+  file(READ ${PROJECT_SOURCE_DIR}/deploy/${name} content)
+  string(APPEND deploy_file_entries "    DeployFile{\"${name}\", R\"content(${content})content\"},\n")
+endforeach()
+configure_file(deploy_files.h.in generated/cluster/deploy_files.h @ONLY)
+target_include_directories(batchstore_cluster SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

@@ -29,7 +29,12 @@ Command make_etcd_command(const ClusterConfig& config, const NodeConfig& member)
                      "--initial-cluster-token=" + config.cluster_id,
                      // Every view is a new revision, and only the latest is ever read.
                      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
-                     "--snapshot-count=10000", "--pre-vote=true", "--logger=zap", "--log-level=warn"};
+                     "--snapshot-count=10000", "--pre-vote=true",
+                     "--logger=zap",  // At the level warn, etcd 3.4 logs a line for every gateway request.
+                     "--log-level=error"};
+  // A single member has no peer to hear from, so its election timeout only delays the start.
+  if (etcd.members.size() == 1)
+    command.insert(command.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
   for (const std::string prefix : {"--", "--peer-"}) {
     command.push_back(prefix + "client-cert-auth=true");
     command.push_back(prefix + "trusted-ca-file=" + etcd.ca_file.string());

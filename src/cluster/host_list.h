@@ -1,8 +1,9 @@
-// The operator's list of machines. See docs/operations.md.
+// The operator's list of machines. See docs/deployment.md.
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,8 +17,13 @@ struct Host {
   bool operator==(const Host&) const = default;
 };
 
-// A host whose line gives no count gets `default_server_count`.
-absl::StatusOr<std::vector<Host>> parse_host_list(std::string_view text, uint32_t default_server_count);
+struct HostList {
+  std::vector<Host> hosts;
+  std::vector<std::string> warnings;  // One for each line or column that was ignored.
+};
+
+// A host whose line gives no count gets `default_server_count`, or 1 if no line gives a count.
+absl::StatusOr<HostList> parse_host_list(std::string_view text, std::optional<uint32_t> default_server_count);
 
 uint32_t count_servers(const std::vector<Host>& hosts);
 

@@ -39,10 +39,12 @@ std::vector<std::string> list_hosts(const ClusterConfig& config) {
   return {hosts.begin(), hosts.end()};
 }
 
-std::vector<Node> list_host_nodes(const ClusterConfig& config, std::string_view host) {
+absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host) {
   std::vector<Node> nodes = list_nodes(config);
   std::erase_if(nodes, [&](const Node& node) { return get_host(*node.config) != host; });
-  return nodes;
+  if (!nodes.empty()) return nodes;
+  return make_invalid_argument("the cluster has no host '{}'; its first host is '{}'", host,
+                               list_hosts(config).front());
 }
 
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name) {

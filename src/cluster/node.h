@@ -29,8 +29,9 @@ std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role);
 std::vector<Node> list_nodes(const ClusterConfig& config);
 // Returns the distinct hosts, sorted.
 std::vector<std::string> list_hosts(const ClusterConfig& config);
-std::vector<Node> list_host_nodes(const ClusterConfig& config, std::string_view host);
 
+// Fails if the host has no node.
+absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host);
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name);
 // Fails if the node has another role.
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name, NodeRole role);

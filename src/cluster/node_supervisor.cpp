@@ -22,6 +22,7 @@ constexpr int kMaxSpawnCount = 3;
 constexpr Duration kRespawnDelay = std::chrono::milliseconds(100);
 // For a process that was already running: it either replies, finishes exiting, or is stalled.
 constexpr Duration kRunningNodeTimeout = std::chrono::seconds(10);
+constexpr Duration kEtcdStartPeriod = std::chrono::seconds(1);
 constexpr Duration kStopTimeout = std::chrono::seconds(20);
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(5);
 
@@ -114,6 +115,13 @@ absl::Status NodeSupervisor::keep_node_running(PendingStart& start) {
   return spawn_node(start.node);
 }
 
+// An etcd member cannot reply until its peers on other hosts have started, so it only has to keep running.
+bool NodeSupervisor::has_come_up(const PendingStart& start) const {
+  const bool needs_peers = start.node.role == NodeRole::kEtcd && config_.etcd.members.size() > 1;
+  return (start.status.ok() || (needs_peers && Clock::now() - start.spawn_time > kEtcdStartPeriod)) &&
+         find_pid(start.node);
+}
+
 std::vector<StartFailure> NodeSupervisor::start_nodes(AdminClient& client, const std::vector<Node>& nodes,
                                                       Duration timeout) {
   std::vector<PendingStart> starts;
@@ -129,8 +137,7 @@ std::vector<StartFailure> NodeSupervisor::start_nodes(AdminClient& client, const
     for (const PendingStart& start : starts) pending_nodes.push_back(start.node);
     const std::vector<NodeReply> replies = client.query_status(pending_nodes);
     for (size_t index = 0; index < starts.size(); ++index) starts[index].status = replies[index].status();
-    std::erase_if(starts,
-                  [&](const PendingStart& start) { return start.status.ok() && find_pid(start.node); });
+    std::erase_if(starts, [&](const PendingStart& start) { return has_come_up(start); });
     return starts.empty() ? absl::OkStatus() : absl::UnavailableError("no reply");
   });
   for (const PendingStart& start : starts) {

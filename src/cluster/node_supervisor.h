@@ -21,6 +21,9 @@ class NodeSupervisor {
 
   std::optional<pid_t> find_pid(const Node& node) const;
 
+  // Returns whether the node has ever been started from this directory.
+  bool has_started(const Node& node) const { return access(get_lock_file(node).c_str(), F_OK) == 0; }
+
   // Fails, with the last line of its log, if one of the nodes is not running.
   absl::Status check_nodes_running(const std::vector<Node>& nodes) const;
 
@@ -43,6 +46,7 @@ class NodeSupervisor {
   std::filesystem::path get_lock_file(const Node& node) const;
   std::filesystem::path get_log_file(const Node& node) const;
   absl::Status keep_node_running(PendingStart& start);
+  bool has_come_up(const PendingStart& start) const;
   absl::Status check_metadata_present(const Node& member) const;
   bool signal_and_wait(const std::vector<Node>& nodes, int signal_number) const;
 

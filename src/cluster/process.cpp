@@ -116,6 +116,11 @@ std::vector<absl::Status> run_commands(const std::vector<Command>& commands, siz
   return results;
 }
 
+void reap_exited_children() {
+  while (waitpid(-1, nullptr, WNOHANG) > 0) {
+  }
+}
+
 std::filesystem::path get_executable_path() {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self/exe", error);

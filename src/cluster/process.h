@@ -30,6 +30,9 @@ absl::Status execute_command(const Command& command);
 // status per command.
 std::vector<absl::Status> run_commands(const std::vector<Command>& commands, size_t max_concurrency);
 
+// Collects the exit status of every child that has exited, so that none stays a zombie.
+void reap_exited_children();
+
 std::filesystem::path get_executable_path();
 
 }  // namespace batchstore

@@ -1,0 +1,75 @@
+groups:
+  - name: batchstore
+    rules:
+      - alert: BatchstoreNodeDown
+        expr: up{job="batchstore"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer scrapes. Read its log."
+      - alert: BatchstoreGroupUnavailable
+        expr: >-
+          count by (cluster, group) (up{job="batchstore"})
+          unless on (cluster, group) batchstore_group_accepts_reads == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader that plans reads. Check its coordinators and etcd."
+      - alert: BatchstoreWritesBlocked
+        expr: >-
+          batchstore_group_accepts_writes == 0
+          or ignoring (state) batchstore_group_members{state="unreachable"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} refuses some or all writes. Check etcd and the servers that are down."
+      - alert: BatchstoreGroupDegraded
+        expr: sum by (cluster, group) (batchstore_group_members{state!="in_sync"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has {{ $value }} positions out of sync."
+      - alert: BatchstoreFaultLimitExceeded
+        expr: >-
+          sum without (state) (batchstore_group_members{state!="in_sync"}) > batchstore_group_fault_limit
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has {{ $value }} positions out of sync, which is more than f."
+      - alert: BatchstoreNoStandby
+        expr: count by (cluster, group) (batchstore_coordinator_leader) < 2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has only one coordinator running."
+      - alert: BatchstoreOverloaded
+        expr: >-
+          rate(batchstore_coordinator_busy_replies_total[5m])
+          > 0.01 * rate(batchstore_coordinator_plan_requests_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} refuses more than 1% of plan requests with BUSY."
+      - alert: BatchstoreCorruptSymbols
+        expr: increase(batchstore_server_corrupt_symbols_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} found corrupt symbols. Check its disk."
+      - alert: BatchstoreRepairStalled
+        expr: batchstore_server_pending_repairs > 0 and rate(batchstore_server_symbols_repaired_total[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has pending repairs and completes none."
+      - alert: BatchstoreFrequentEvictions
+        expr: sum by (cluster, group) (increase(batchstore_coordinator_evictions_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps evicting servers. Look for a failing host, or raise eviction_timeout_ms."
+      - alert: BatchstoreEtcdErrors
+        expr: rate(batchstore_coordinator_metadata_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot use etcd, so it can neither evict a server nor take over."

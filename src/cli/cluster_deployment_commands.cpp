@@ -1,0 +1,157 @@
+// `cluster plan`, `deploy` and `start-host`.
+#include <thread>
+
+#include "cli/cluster_commands.h"
+#include "cluster/deployment_plan.h"
+#include "cluster/polling.h"
+#include "cluster/remote_hosts.h"
+#include "cluster/status_format.h"
+#include "config/text_file.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxHostListBytes = size_t{4} << 20U;
+
+struct DeployOptions {
+  ClusterLocation location;
+  Command ssh_command;
+  Duration timeout = std::chrono::minutes(5);
+};
+
+void add_deploy_options(CLI::App& command, DeployOptions& options) {
+  add_directory_option(command, options.location.directory);
+  add_ssh_option(command, options.ssh_command);
+  add_duration_option(command, "--timeout", options.timeout, "Limit for each wait for the nodes");
+}
+
+absl::Status run_deploy(const DeployOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_RETURN_IF_ERROR(deploy_cluster(*session, options.ssh_command, options.timeout));
+  fmt::print(stderr, "ready: {}\n", options.location.get_cluster_file().string());
+  return absl::OkStatus();
+}
+
+struct PlanRequest {
+  std::string host_file;
+  std::optional<uint32_t> servers_per_host;
+  PlanOptions plan;
+  DeployOptions deploy;
+  bool deploys = false;
+  bool prints_json = false;
+};
+
+CLI::Option* add_path_option(CLI::App& command, const char* name, std::filesystem::path& path,
+                             const char* description) {
+  return command
+      .add_option_function<std::string>(
+          name, [&path](const std::string& text) { path = text; }, description)
+      ->default_str(path.string());
+}
+
+void add_plan_options(CLI::App& command, PlanRequest& options) {
+  command.add_option("HOST_FILE", options.host_file, "One line per machine: HOST [SERVERS [RACK]]")
+      ->required();
+  add_deploy_options(command, options.deploy);
+  command.add_option("--servers-per-host", options.servers_per_host, "For lines without a count")
+      ->check(CLI::Range(1, 4096));
+  add_cluster_options(command, options.plan.cluster);
+  add_path_option(command, "--data-root", options.plan.data_root,
+                  "A node stores its data in DATA_ROOT/NAME/data");
+  command.add_option("--first-port", options.plan.first_port, "Each host uses two ports per node from here")
+      ->check(CLI::Range(1024, 65535))
+      ->capture_default_str();
+  EtcdConfig& etcd = options.plan.existing_etcd;
+  CLI::Option* endpoints =
+      command.add_option("--etcd-endpoints", etcd.endpoints, "Comma-separated URLs of an existing etcd")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  add_path_option(command, "--etcd-ca-file", etcd.ca_file, "Its certificate authority")->needs(endpoints);
+  add_path_option(command, "--etcd-certificate-file", etcd.certificate_file, "A client certificate for it")
+      ->needs(endpoints);
+  add_path_option(command, "--etcd-key-file", etcd.key_file, "That certificate's key")->needs(endpoints);
+  command.add_flag("--deploy", options.deploys, "Also run `cluster deploy`");
+  command.add_flag("--json", options.prints_json, "Print JSON");
+}
+
+std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
+  if (!prints_json) {
+    return fmt::format("{}hosts {}, etcd endpoints {}\n\n{}", describe_layout(plan.config, plan.parameters),
+                       list_hosts(plan.config).size(), plan.config.etcd.endpoints.size(),
+                       format_tolerance_table(plan.tolerances));
+  }
+  Json json = {{"code", plan.config.code},
+               {"servers", plan.config.servers.size()},
+               {"hosts", list_hosts(plan.config)}};
+  for (const GroupTolerance& tolerance : plan.tolerances)
+    json["groups"].push_back(convert_tolerance_to_json(tolerance));
+  return format_json(json);
+}
+
+absl::Status run_plan(const PlanRequest& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.host_file, kMaxHostListBytes));
+  const absl::StatusOr<HostList> list = parse_host_list(text, options.servers_per_host);
+  if (!list.ok()) return add_error_context(options.host_file, list.status());
+  print_warnings(list->warnings);
+  PlanOptions plan_options = options.plan;
+  plan_options.directory = options.deploy.location.directory;
+  BATCHSTORE_ASSIGN_OR_RETURN(const DeploymentPlan plan, write_deployment_plan(list->hosts, plan_options));
+  fmt::print("{}", format_plan(plan, options.prints_json));
+  std::fflush(stdout);
+  print_warnings(plan.warnings);
+  return options.deploys ? run_deploy(options.deploy) : absl::OkStatus();
+}
+
+struct StartHostOptions {
+  ClusterLocation location;
+  std::string host;
+  bool stays_in_foreground = false;
+  Duration timeout = std::chrono::seconds(120);
+};
+
+void add_start_host_options(CLI::App& command, StartHostOptions& options) {
+  add_directory_option(command, options.location.directory);
+  command.add_option("HOST", options.host, "This machine, as the host list names it")->required();
+  command.add_flag("--foreground", options.stays_in_foreground,
+                   "Keep running: restart nodes that exit, and stop them on SIGTERM");
+  add_duration_option(command, "--timeout", options.timeout, "Limit for the start");
+}
+
+// Start failures are warnings, so that one bad disk does not stop the host's other nodes.
+absl::Status supervise_nodes(ClusterSession& session, const std::vector<Node>& nodes, Duration timeout) {
+  cancel_waits_on_signal();
+  while (!is_wait_cancelled()) {
+    reap_exited_children();
+    std::vector<Node> stopped_nodes = nodes;
+    std::erase_if(stopped_nodes,
+                  [&](const Node& node) { return session.get_supervisor().find_pid(node).has_value(); });
+    const absl::Status status =
+        stopped_nodes.empty() ? absl::OkStatus() : session.start_nodes(stopped_nodes, timeout);
+    if (!status.ok()) print_warnings({std::string(status.message())});
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  return session.stop_nodes(nodes);
+}
+
+absl::Status run_start_host(const StartHostOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes,
+                              find_host_nodes(session->get_config(), options.host));
+  if (options.stays_in_foreground) return supervise_nodes(*session, nodes, options.timeout);
+  return session->start_nodes(nodes, options.timeout);
+}
+
+}  // namespace
+
+void add_deployment_commands(CLI::App& cluster) {
+  add_subcommand(cluster, "plan", "Turn a host list into configuration, secrets and systemd units",
+                 add_plan_options, run_plan);
+  add_subcommand(cluster, "deploy", "Install and start a planned cluster over ssh", add_deploy_options,
+                 run_deploy);
+  add_subcommand(cluster, "start-host", "Start one host's nodes of a planned cluster, without systemd",
+                 add_start_host_options, run_start_host);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,77 @@
+// `cluster drain`, `undrain`, `replace` and `restart`.
+#include "cli/cluster_commands.h"
+#include "cluster/maintenance.h"
+#include "config/errors.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kDefaultStepTimeout = std::chrono::minutes(10);
+
+struct ServerSelection {
+  ClusterLocation location;
+  std::string name;
+  Duration timeout = kDefaultStepTimeout;
+};
+
+void add_server_options(CLI::App& command, ServerSelection& options) {
+  add_location_options(command, options.location);
+  command.add_option("NAME", options.name, "The server")->required();
+  add_duration_option(command, "--timeout", options.timeout,
+                      "Limit for each wait; the change continues after it");
+}
+
+template <auto kChangeServer>
+absl::Status run_server_change(const ServerSelection& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kNode));
+  BATCHSTORE_ASSIGN_OR_RETURN(const Node server,
+                              find_node(session->get_config(), options.name, NodeRole::kServer));
+  return kChangeServer(*session, server, options.timeout);
+}
+
+struct RestartSelection {
+  ClusterLocation location;
+  std::string host;
+  RestartOptions restart{.timeout = kDefaultStepTimeout};
+};
+
+void add_restart_options(CLI::App& command, RestartSelection& options) {
+  add_location_options(command, options.location);
+  command.add_option("--host", options.host, "Restart only this host's nodes");
+  // Above 1 the restart is that many times shorter, but leaves that much less of f for real failures. Raise
+  // it for a large group at low load. See journal/operations.md.
+  command
+      .add_option("--parallel", options.restart.max_parallel_servers,
+                  "Servers of a group to restart at a time, at most f")
+      ->check(CLI::Range(1, static_cast<int>(kMaxPositions)))
+      ->capture_default_str();
+  add_ssh_option(command, options.restart.ssh_command);
+  add_duration_option(command, "--timeout", options.restart.timeout, "Limit for each step");
+}
+
+absl::Status run_restart(const RestartSelection& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  RestartOptions restart = options.restart;
+  restart.nodes = list_nodes(session->get_config());
+  if (!options.host.empty()) {
+    BATCHSTORE_ASSIGN_OR_RETURN(restart.nodes, find_host_nodes(session->get_config(), options.host));
+  }
+  return restart_nodes(*session, restart);
+}
+
+}  // namespace
+
+void add_maintenance_commands(CLI::App& cluster) {
+  add_subcommand(cluster, "drain", "Take a server out of service", add_server_options,
+                 run_server_change<drain_server>);
+  add_subcommand(cluster, "undrain", "Return a drained server to service", add_server_options,
+                 run_server_change<undrain_server>);
+  add_subcommand(cluster, "replace", "Drain a server and rebuild its position on a spare", add_server_options,
+                 run_server_change<replace_server>);
+  add_subcommand(cluster, "restart", "Restart the nodes one by one while the cluster serves",
+                 add_restart_options, run_restart);
+}
+
+}  // namespace batchstore

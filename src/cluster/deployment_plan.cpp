@@ -1,0 +1,115 @@
+#include "cluster/deployment_plan.h"
+
+#include <fmt/format.h>
+
+#include "cluster/deploy_files.h"
+#include "cluster/node.h"
+#include "config/cluster_layout.h"
+#include "config/text_file.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxPemBytes = size_t{1} << 20U;
+
+using FileContents = std::vector<std::pair<std::filesystem::path, std::string>>;
+
+// Addresses and identifiers are validated, so they need no escaping.
+std::string format_scrape_config(const ClusterConfig& config) {
+  std::string text =
+      "global:\n  scrape_interval: 15s\n  evaluation_interval: 15s\nrule_files:\n  - "
+      "alerts.yml\nscrape_configs:\n";
+  text += "  - job_name: batchstore\n    honor_labels: true\n    static_configs:\n";
+  for (const Node& node : list_nodes(config)) {
+    if (node.config->metrics_address.empty()) continue;
+    text += fmt::format(
+        "      - targets: [\"{}\"]\n        labels: {{cluster: \"{}\", group: \"{}\", node: \"{}\"}}\n",
+        node.config->metrics_address, config.cluster_id, node.config->group, node.get_name());
+  }
+  return text;
+}
+
+// Points `etcd` at copies in the secrets directory, and returns their contents.
+absl::StatusOr<FileContents> adopt_etcd_files(const std::filesystem::path& secrets, EtcdConfig& etcd) {
+  FileContents contents;
+  for (const auto& [file, name] :
+       {std::pair(&etcd.ca_file, "etcd-ca.pem"), std::pair(&etcd.certificate_file, "etcd-client.pem"),
+        std::pair(&etcd.key_file, "etcd-client.key")}) {
+    if (file->empty()) continue;
+    BATCHSTORE_ASSIGN_OR_RETURN(std::string text, read_text_file(*file, kMaxPemBytes));
+    *file = secrets / name;
+    contents.emplace_back(*file, std::move(text));
+  }
+  return contents;
+}
+
+void assess_plan(DeploymentPlan& plan) {
+  const ClusterConfig& config = plan.config;
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    NodeConfigs members;
+    for (const ServerId id : list_initial_members(config, group, plan.parameters.position_count))
+      members.push_back(&config.servers[id]);
+    NodeConfigs coordinators;
+    for (const NodeConfig& node : config.coordinators) {
+      if (node.group == group) coordinators.push_back(&node);
+    }
+    plan.tolerances.push_back(compute_group_tolerance(plan.parameters, members, coordinators));
+  }
+  if (std::ranges::any_of(plan.tolerances,
+                          [](const GroupTolerance& group) { return group.hosts.servers == 0; })) {
+    plan.warnings.push_back(
+        fmt::format("a host holds more than f = {} servers of a group, so the guarantees do not "
+                    "cover its loss; spread the servers over more hosts",
+                    plan.parameters.fault_limit));
+  }
+  if (config.etcd.members.size() == 1) {
+    plan.warnings.emplace_back(
+        "with fewer than 3 hosts, etcd has one member, whose disk holds the only copy of the catalog");
+  }
+}
+
+absl::Status write_support_files(const std::filesystem::path& directory, const ClusterConfig& config) {
+  for (const DeployFile& file : kDeployFiles) {
+    BATCHSTORE_RETURN_IF_ERROR(create_directory_tree((directory / file.name).parent_path()));
+    BATCHSTORE_RETURN_IF_ERROR(write_text_file(directory / file.name, file.content));
+  }
+  return write_text_file(directory / "prometheus/prometheus.yml", format_scrape_config(config));
+}
+
+}  // namespace
+
+absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
+                                                     const PlanOptions& options) {
+  const std::filesystem::path directory = get_parent_directory(options.directory / kClusterFileName);
+  if (access((directory / kClusterFileName).c_str(), F_OK) == 0) {
+    return make_failed_precondition("{} already holds a cluster; choose another directory",
+                                    directory.string());
+  }
+  if (!options.data_root.is_absolute()) {
+    return make_invalid_argument("--data-root must be an absolute path, not '{}'",
+                                 options.data_root.string());
+  }
+  const bool runs_etcd = options.existing_etcd.endpoints.empty();
+  TopologyOptions topology{
+      .has_metrics = true, .first_port = options.first_port, .data_root = options.data_root};
+  if (runs_etcd) topology.etcd_member_count = hosts.size() >= 3 ? 3 : 1;
+  DeploymentPlan plan;
+  BATCHSTORE_ASSIGN_OR_RETURN(plan.config, make_cluster_config(directory, hosts, options.cluster, topology));
+  FileContents etcd_files;
+  if (!runs_etcd) {
+    plan.config.etcd = options.existing_etcd;
+    BATCHSTORE_ASSIGN_OR_RETURN(etcd_files,
+                                adopt_etcd_files(directory / kSecretsDirectoryName, plan.config.etcd));
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
+  plan.parameters = layout->get_parameters();
+  assess_plan(plan);
+
+  BATCHSTORE_RETURN_IF_ERROR(write_cluster_directory(directory, plan.config));
+  for (const auto& [file, text] : etcd_files)
+    BATCHSTORE_RETURN_IF_ERROR(write_text_file(file, text, kPrivateFileMode));
+  BATCHSTORE_RETURN_IF_ERROR(write_support_files(directory, plan.config));
+  return plan;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,29 @@
+// `cluster plan`: from a host list to a directory with everything that a deployment needs.
+#pragma once
+
+#include "cluster/cluster_creation.h"
+#include "cluster/fault_tolerance.h"
+
+namespace batchstore {
+
+struct PlanOptions {
+  std::filesystem::path directory;
+  ClusterOptions cluster;
+  std::filesystem::path data_root = "/var/lib/batchstore";
+  uint16_t first_port = 7400;
+  // With endpoints, an existing etcd. Its files are copied into the plan.
+  EtcdConfig existing_etcd;
+};
+
+struct DeploymentPlan {
+  ClusterConfig config;
+  LayoutParameters parameters;
+  std::vector<GroupTolerance> tolerances;  // By group.
+  std::vector<std::string> warnings;
+};
+
+// Fails if the directory already holds a cluster, whose secrets a new plan would replace.
+absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
+                                                     const PlanOptions& options);
+
+}  // namespace batchstore

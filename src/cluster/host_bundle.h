@@ -1,0 +1,14 @@
+// The files that one host receives. deploy/install.sh installs them.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+// Fills `output_directory`, mostly with symbolic links. A host gets only the etcd keys that its nodes need.
+absl::Status stage_host_bundle(const std::filesystem::path& cluster_directory, const ClusterConfig& config,
+                               const std::string& host, const std::filesystem::path& output_directory);
+
+}  // namespace batchstore
