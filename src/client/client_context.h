@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/row_cache.h"
 #include "placement/placement.h"
 #include "protocol/row_record.h"
 
@@ -14,6 +15,7 @@ struct ClientContext {
   Network& network;
   ClientOptions options;
   ClientStatistics statistics;
+  RowCache cached_rows{options.cache_bytes};
   CallRegistry calls{runtime};
 };
 

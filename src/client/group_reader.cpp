@@ -19,6 +19,7 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       round_duration_(context.config.get_round_duration()),
       window_(context.config, context.layout->get_parameters()),
       hedging_(context.config, context.layout->get_parameters()),
+      cache_(context.cached_rows),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })),
       first_reads_(context.layout->get_parameters().position_count) {}
 
@@ -29,7 +30,11 @@ void GroupReader::add_part(ReadPart& part) {
 
 void GroupReader::remove_part(ReadPart& part) {
   if (part.admitted_count < part.targets.size()) waiting_parts_.erase(part.call->get_id());
-  while (!part.batches.empty()) release_batch(*part.batches.back());
+  while (!part.batches.empty()) {
+    ReadBatch& batch = *part.batches.back();
+    for (const ReadAttempt& attempt : batch.attempts) abandon_fetch(part, *attempt.target);
+    release_batch(batch);
+  }
 }
 
 Status GroupReader::describe_delay(const ReadPart& part) const {
@@ -68,6 +73,7 @@ ReadBatch& GroupReader::create_batch(ReadPart& part) {
   batch.open_count = 0;
   batch.attempts.clear();
   batch.reads.clear();
+  batch.cached_targets.clear();
   batch.successors.clear();
   batch.scratch = Buffer();
   part.batches.push_back(&batch);
@@ -105,6 +111,11 @@ void GroupReader::release_batch_if_complete(ReadBatch& batch) {
   if (batch.id != 0 && batch.open_count == 0) release_batch(batch);
 }
 
+void GroupReader::queue_batch(ReadBatch& batch) {
+  batch.phase = ReadBatch::Phase::kQueued;
+  queued_batches_.push_back(batch.id);
+}
+
 size_t GroupReader::get_row_cost(const ReadPart& part) const {
   return window_.get_row_cost(part.call->get_reply_bytes());
 }
@@ -123,8 +134,13 @@ bool GroupReader::admit_batch(ReadPart& part) {
     return false;
   }
   ReadBatch& batch = create_batch(part);
+  const bool is_cached = uses_cache(part);
   for (ReadTarget& target : std::span(part.targets).subspan(part.admitted_count, row_count)) {
-    add_attempt(batch, target);
+    if (is_cached && cache_.use_row(get_row_key(part, target))) {
+      batch.cached_targets.push_back(&target);
+    } else {
+      add_attempt(batch, target);
+    }
   }
   part.admitted_count += row_count;
   if (part.admitted_count == part.targets.size()) waiting_parts_.erase(part.call->get_id());
@@ -134,6 +150,7 @@ bool GroupReader::admit_batch(ReadPart& part) {
 
 void GroupReader::run_admission() {
   if (free_batches_.size() > kMaxFreeBatches) free_batches_.resize(kMaxFreeBatches);
+  if (!missed_targets_.empty()) queue_missed_targets();
   if ((queued_batches_.empty() && waiting_parts_.empty()) || !leader_.require_leader()) return;
   for (; !queued_batches_.empty(); queued_batches_.pop_front()) {
     if (ReadBatch* batch = find_batch(queued_batches_.front())) request_plan(*batch);

@@ -36,6 +36,7 @@ class GroupReader {
   static void add_attempt(ReadBatch& batch, ReadTarget& target);
   void close_attempt(ReadBatch& batch, ReadAttempt& attempt);
   void release_batch_if_complete(ReadBatch& batch);
+  void queue_batch(ReadBatch& batch);
   size_t get_row_cost(const ReadPart& part) const;
   bool admit_batch(ReadPart& part);
   void run_admission();
@@ -44,6 +45,7 @@ class GroupReader {
   void request_plan(ReadBatch& batch);
   bool handle_plan_frame(uint64_t batch_id, Bytes frame);
   bool is_plan_valid(const ReadBatch& batch) const;
+  void handle_plan(ReadBatch& batch);
   void start_reads(ReadBatch& batch);
   void send_reads(ReadBatch& batch);
   void finish_attempt(ReadBatch& batch, ReadAttempt& attempt);
@@ -61,6 +63,14 @@ class GroupReader {
   PositionSet find_late_positions(const ReadBatch& batch, Duration now) const;
   void hedge_late_reads(ReadBatch& batch, const PositionSet& late_positions, Duration now);
 
+  // group_reader_cache.cpp: cache hits and merged fetches.
+  bool uses_cache(const ReadPart& part) const;
+  void deliver_cached_row(const Waiter& waiter, Version version, Bytes content);
+  void resolve_cached_targets(ReadPart& part, std::span<ReadTarget* const> targets);
+  void share_fetched_row(const ReadPart& part, const ReadAttempt& attempt);
+  void abandon_fetch(const ReadPart& part, ReadTarget& target);
+  void queue_missed_targets();
+
   ClientContext& context_;
   GroupId group_;
   LeaderLink& leader_;
@@ -68,6 +78,8 @@ class GroupReader {
   Duration round_duration_;
   ReadWindow window_;
   HedgePolicy hedging_;
+  GroupCache cache_;
+  std::vector<Waiter> missed_targets_;  // Expected from the cache, but they must be read.
 
   absl::btree_map<CallId, ReadPart*> waiting_parts_;  // Those with targets to admit, served round-robin.
   CallId last_admitted_call_ = 0;
@@ -85,6 +97,8 @@ class GroupReader {
   ReadRequest read_request_;
   std::vector<uint32_t> first_reads_;  // By position: the head of a list in next_reads_.
   std::vector<uint32_t> next_reads_;
+  std::vector<ReadTarget*> validated_targets_;
+  std::vector<Waiter> waiters_;
 };
 
 }  // namespace batchstore::client

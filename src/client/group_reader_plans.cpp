@@ -17,7 +17,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   for (ReadAttempt& attempt : batch.attempts) {
     if (attempt.target->is_done) close_attempt(batch, attempt);  // The attempt that it hedges was faster.
   }
-  if (batch.open_count == 0) return release_batch(batch);
+  if (batch.open_count == 0 && batch.cached_targets.empty()) return release_batch(batch);
   std::erase_if(batch.attempts, [](const ReadAttempt& attempt) { return !attempt.is_open; });
 
   const ReadCall& call = *batch.part->call;
@@ -29,11 +29,18 @@ void GroupReader::request_plan(ReadBatch& batch) {
 
   plan_request_.table = call.get_table().spec.id;
   plan_request_.is_background = call.get_repaired_position().has_value();
+  const bool is_cached = uses_cache(*batch.part);
+  batch.cache_cursor = is_cached ? cache_.get_cursor() : ChangeCursor{};
+  plan_request_.cache_term = batch.cache_cursor.term;
+  plan_request_.cache_cursor = batch.cache_cursor.index;
   plan_request_.excluded.clear();
   for (const Position position : excluded) plan_request_.excluded.push_back(position);
   plan_request_.items.clear();
   for (const ReadAttempt& attempt : batch.attempts) {
     const PlanItem& item = plan_request_.items.emplace_back(attempt.target->item);
+    if (is_cached && attempt.target->attempt_count == 1) {
+      cache_.begin_fetch(get_row_key(*batch.part, *attempt.target), *attempt.target);
+    }
     // Most reads are direct, so a new connection's handshake can overlap the plan's round trip.
     if (!excluded.contains(item.position) && leader_.get_view().members[item.position].is_active()) {
       servers_.get_position_link(item.position).open();
@@ -57,13 +64,9 @@ bool GroupReader::handle_plan_frame(uint64_t batch_id, Bytes frame) {
   switch (plan_.code) {
     case ReplyCode::kOk:
       if (!is_plan_valid(*batch)) return false;
-      leader_.record_commit_index(plan_.snapshot);
-      start_reads(*batch);
-      break;
+      [[fallthrough]];
     case ReplyCode::kBusy:
-      ++context_.statistics.busy_replies;
-      window_.record_busy();
-      repeat_plan(*batch, RetryCause::kBusy, plan_.retry_after_rounds * round_duration_);
+      handle_plan(*batch);
       break;
     case ReplyCode::kUnknownTable:
       call.finish(make_table_dropped_status(call.get_table()));
@@ -89,13 +92,30 @@ bool GroupReader::is_plan_valid(const ReadBatch& batch) const {
          std::ranges::all_of(plan_.grants, [&](Grant grant) { return grant.position < position_count; });
 }
 
+void GroupReader::handle_plan(ReadBatch& batch) {
+  ReadPart& part = *batch.part;
+  leader_.record_commit_index(plan_.snapshot);
+  if (uses_cache(part)) cache_.apply_reply(batch.cache_cursor, plan_);
+  validated_targets_.clear();
+  validated_targets_.swap(batch.cached_targets);
+  if (plan_.code == ReplyCode::kOk) {
+    window_.record_plan(plan_, batch.attempts.size() + validated_targets_.size());
+    start_reads(batch);
+  } else {
+    ++context_.statistics.busy_replies;
+    window_.record_busy();
+    repeat_plan(batch, RetryCause::kBusy, plan_.retry_after_rounds * round_duration_);
+  }
+  resolve_cached_targets(part, validated_targets_);
+}
+
 void GroupReader::start_reads(ReadBatch& batch) {
   if (plan_.roster_epoch > leader_.get_view().roster_epoch) {
-    BATCHSTORE_PROBE("client_plan_has_newer_roster");
+    BATCHSTORE_PROBE("client.plan_has_newer_roster");
     leader_.refresh_view();
     return repeat_plan(batch, RetryCause::kTransient, Duration{});
   }
-  window_.record_plan(plan_);
+
   const size_t scratch_bytes = batch.part->call->get_scratch_bytes(batch.is_hedge);
   batch.scratch.resize(scratch_bytes * batch.attempts.size());
   batch.phase = ReadBatch::Phase::kReading;
@@ -109,6 +129,8 @@ void GroupReader::start_reads(ReadBatch& batch) {
       batch.reads.push_back({index, leader_.get_view().members[grant.position].server, grant});
       last_offset = std::max(last_offset, grant.round_offset);
     }
+    if (attempt.target->has_fetch)
+      cache_.mark_fetch_planned(get_row_key(*batch.part, *attempt.target), *attempt.target);
     if (attempt.target->is_done) {
       close_attempt(batch, attempt);
     } else if (attempt.set_size == 0) {
@@ -192,6 +214,7 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt) {
   if (batch.open_count == 0 && !batch.is_hedge) {
     hedging_.record_batch(batch.reads.size(), context_.runtime.get_time() - batch.last_round_time);
   }
+  if (attempt.target->has_fetch) share_fetched_row(part, attempt);
   part.call->deliver_attempt(attempt);
   part.call->complete_target(part, *attempt.target);
 }

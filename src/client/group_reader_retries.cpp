@@ -32,6 +32,9 @@ void GroupReader::delay_batch(ReadBatch& batch, Duration min_delay) {
 
 void GroupReader::repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_delay) {
   open_cost_ -= batch.open_count * get_row_cost(*batch.part);
+  for (const ReadAttempt& attempt : batch.attempts) {
+    if (attempt.target->attempt_count == 1) abandon_fetch(*batch.part, *attempt.target);
+  }
   batch.retry.cause = cause;
   ++batch.retry.retry_count;
   delay_batch(batch, min_delay);
@@ -41,6 +44,7 @@ void GroupReader::repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_d
 void GroupReader::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, RetryState retry) {
   close_attempt(batch, attempt);
   if (attempt.target->is_done || attempt.target->attempt_count > 0) return;
+  abandon_fetch(*batch.part, *attempt.target);
   ++retry.retry_count;
   for (const uint64_t id : batch.successors) {
     ReadBatch* const successor = find_batch(id);
@@ -60,7 +64,7 @@ void GroupReader::handle_undecodable_attempt(ReadBatch& batch, ReadAttempt& atte
   RetryState retry = batch.retry;
   retry.cause = RetryCause::kUndecodable;
   if (batch.excluded_suspects) {
-    BATCHSTORE_PROBE("client_dropped_suspects");
+    BATCHSTORE_PROBE("client.dropped_suspects");
     retry.ignores_suspects = true;
   } else {
     retry.excluded = {};
@@ -70,7 +74,7 @@ void GroupReader::handle_undecodable_attempt(ReadBatch& batch, ReadAttempt& atte
 
 // One failure is normally a server that has folded a later version. After two, a server is likelier wrong.
 void GroupReader::handle_verification_failure(ReadBatch& batch, ReadAttempt& attempt) {
-  BATCHSTORE_PROBE("client_verification_failed");
+  BATCHSTORE_PROBE("client.verification_failed");
   ++context_.statistics.decode_failures;
   RetryState retry = batch.retry;
   retry.cause = RetryCause::kVerification;
@@ -128,8 +132,7 @@ void GroupReader::on_server_failure(const PeerLink& server) {
 
 void GroupReader::on_batch_timer(ReadBatch& batch) {
   if (batch.phase == ReadBatch::Phase::kDelayed) {
-    batch.phase = ReadBatch::Phase::kQueued;
-    queued_batches_.push_back(batch.id);
+    queue_batch(batch);
     return schedule_admission();
   }
   for (ReadAttempt& attempt : batch.attempts) {
@@ -157,7 +160,7 @@ PositionSet GroupReader::find_late_positions(const ReadBatch& batch, Duration no
   }
   if (elapsed < context_.config.timing.eviction_timeout &&
       hedging_.is_general_delay(late_positions.size(), due_positions.size())) {
-    BATCHSTORE_PROBE("client_withheld_hedges");
+    BATCHSTORE_PROBE("client.withheld_hedges");
     return {};
   }
   return late_positions;
@@ -186,7 +189,7 @@ void GroupReader::hedge_late_reads(ReadBatch& batch, const PositionSet& late_pos
     hedging_.add_suspect(read.grant.position, now + kSuspicionDuration);
   }
   if (hedge == nullptr) return;
-  BATCHSTORE_PROBE("client_hedged_read");
+  BATCHSTORE_PROBE("client.hedged_read");
   context_.statistics.hedged_reads += hedge->attempts.size();
   set_batch_timer(*hedge, now);
 }

@@ -151,7 +151,7 @@ void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
   if (is_final) {
     Status status = write.call->describe_rejection(write.index, reply);
     if (write.doubt_count > 0) {
-      BATCHSTORE_PROBE("client_write_outcome_unknown");
+      BATCHSTORE_PROBE("client.write_outcome_unknown");
       status = {ErrorCode::kOutcomeUnknown, "an earlier attempt may have been applied: " + status.message};
     }
     return complete_write(entry, std::move(status), 0);
@@ -174,7 +174,7 @@ void GroupWriter::on_view_change() {
   for (auto& [request_id, write] : writes_) {
     if (write.server) {
       if (find_primary_server(write) == write.server) continue;
-      BATCHSTORE_PROBE("client_write_moved_to_new_primary");
+      BATCHSTORE_PROBE("client.write_moved_to_new_primary");
       write.server.reset();
     } else if (write.retry_count > 0 && !has_changed) {
       continue;

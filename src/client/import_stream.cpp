@@ -66,7 +66,7 @@ void ImportStream::send_request() {
 }
 
 void ImportStream::leave_out(std::string_view cause) {
-  BATCHSTORE_PROBE("client_import_left_out_server");
+  BATCHSTORE_PROBE("client.import_left_out_server");
   failure_ = fmt::format("{} {}", peer_.describe_peer(), cause);
   phase_ = Phase::kLeftOut;
   unanswered_count_ = 0;

@@ -146,7 +146,7 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
     return false;
   }
   if (leader_ != &coordinator) {
-    if (leader_ != nullptr) BATCHSTORE_PROBE("client_abandoned_silent_leader");
+    if (leader_ != nullptr) BATCHSTORE_PROBE("client.abandoned_silent_leader");
     replace_leader(&coordinator);
   }
   if (reply.view.epoch >= view_.epoch) view_ = reply.view;

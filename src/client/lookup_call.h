@@ -26,11 +26,13 @@ class LookupCall final : public ReadCall {
   bool verify_attempt(const ReadAttempt& attempt) const override;
   void deliver_attempt(const ReadAttempt& attempt) override;
 
+  MutableBytes get_content(const ReadAttempt& attempt) const;
+  // Fills the output of the id at `index` and of its repeats.
+  void deliver_row(uint32_t index, Bytes content, Version version);
+
  private:
   void start() override;
   MutableBytes get_output(size_t index) const;
-  MutableBytes get_content(const ReadAttempt& attempt) const;
-  void deliver_row(uint32_t index, Bytes content, Version version);
 
   LookupArguments arguments_;
   RepeatIndex repeats_;

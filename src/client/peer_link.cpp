@@ -37,7 +37,7 @@ void PeerLink::close() {
 void PeerLink::report_silence() {
   if (silence_timer_ || connection_ == 0) return;
   silence_timer_ = context_.runtime.create_timer([this] {
-    BATCHSTORE_PROBE("client_closed_silent_connection");
+    BATCHSTORE_PROBE("client.closed_silent_connection");
     fail_connection(absl::DeadlineExceededError("no reply"));
   });
   silence_timer_->set_deadline(context_.runtime.get_time() + add_jitter(context_.runtime, kSilenceTimeout));

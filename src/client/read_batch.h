@@ -1,7 +1,7 @@
 // One plan request and the symbol reads that follow from it.
 #pragma once
 
-#include "client/read_call.h"
+#include "client/group_cache.h"
 
 namespace batchstore::client {
 
@@ -42,7 +42,9 @@ struct ReadBatch {
   size_t open_count = 0;
   std::vector<ReadAttempt> attempts;
   std::vector<SymbolRead> reads;
-  std::vector<uint64_t> successors;  // The batches that collect its failed attempts.
+  std::vector<ReadTarget*> cached_targets;  // Expected hits, which the plan reply validates.
+  ChangeCursor cache_cursor;                // In its plan request.
+  std::vector<uint64_t> successors;         // The batches that collect its failed attempts.
   Buffer scratch;
   Duration plan_time{};
   Duration last_round_time{};  // When its last granted round starts.

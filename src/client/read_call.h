@@ -18,6 +18,8 @@ struct ReadTarget {
   uint32_t index = 0;         // Into the call's ids or stripes.
   uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
   bool is_done = false;
+  bool has_fetch = false;  // It began a fetch in GroupCache and has not ended it.
+  bool has_waiters = false;
 };
 
 // One attempt to read a target from one recovery set.
@@ -83,5 +85,9 @@ class ReadCall : public Call {
   size_t target_count_ = 0;
   size_t done_count_ = 0;
 };
+
+inline RowKey get_row_key(const ReadPart& part, const ReadTarget& target) {
+  return {target.item.stripe, part.call->get_table().spec.id, target.item.slot};
+}
 
 }  // namespace batchstore::client

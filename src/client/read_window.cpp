@@ -41,14 +41,14 @@ size_t ReadWindow::get_plan_rows(size_t reply_bytes) const {
   return std::clamp<size_t>(plan_cost_ / get_row_cost(reply_bytes), 1, kMaxPlanItems);
 }
 
-void ReadWindow::record_plan(const PlanReply& reply) {
-  if (!has_budget_ || reply.grants.empty()) return;
+void ReadWindow::record_plan(const PlanReply& reply, size_t row_count) {
+  if (!has_budget_) return;
   size_t offset_sum = 0;
   for (const Grant& grant : reply.grants) offset_sum += grant.round_offset;
-  const size_t step = reply.set_sizes.size() / 2;
+  const size_t step = row_count / 2;
   if (offset_sum > kTargetBacklogRounds * reply.grants.size()) {
     window_ = std::max(window_, plan_cost_ + step) - step;
-  } else if (reply.set_sizes.size() * 2 > plan_cost_) {  // Small plans say nothing about a larger window.
+  } else if (row_count == plan_cost_) {  // Small plans say nothing about a larger window.
     window_ = std::min(window_ + step, max_window_);
   }
 }

@@ -19,7 +19,8 @@ class ReadWindow {
   // Limits the first plan of a call too.
   size_t get_hard_limit() const { return hard_limit_; }
 
-  void record_plan(const PlanReply& reply);
+  // `row_count` includes the cache hits that the request validated.
+  void record_plan(const PlanReply& reply, size_t row_count);
   void record_busy();
 
  private:

@@ -1,0 +1,72 @@
+#include "client/group_reader.h"
+#include "client/lookup_call.h"
+
+namespace batchstore::client {
+namespace {
+
+// Only lookups use the cache.
+LookupCall& get_lookup(const ReadPart& part) { return static_cast<LookupCall&>(*part.call); }
+
+}  // namespace
+
+bool GroupReader::uses_cache(const ReadPart& part) const {
+  return context_.options.cache_bytes != 0 && !part.call->get_repaired_position();
+}
+
+void GroupReader::deliver_cached_row(const Waiter& waiter, Version version, Bytes content) {
+  ++context_.statistics.cache_hits;
+  get_lookup(*waiter.part).deliver_row(waiter.target->index, content, version);
+  waiter.part->call->complete_target(*waiter.part, *waiter.target);
+}
+
+// Runs right after the reply to the batch's request was applied to the cache.
+void GroupReader::resolve_cached_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
+  for (ReadTarget* const target : targets) {
+    if (part.call->is_finished()) return;
+    const RowKey key = get_row_key(part, *target);
+    const Waiter waiter{part.call->get_id(), &part, target};
+    if (const RowCache::Entry* const row = cache_.find_row(key)) {
+      deliver_cached_row(waiter, row->version, row->get_content());
+    } else if (!cache_.join_fetch(key, waiter)) {
+      missed_targets_.push_back(waiter);
+      schedule_admission();
+    }
+  }
+}
+
+void GroupReader::share_fetched_row(const ReadPart& part, const ReadAttempt& attempt) {
+  const Bytes content = get_lookup(part).get_content(attempt);
+  waiters_.clear();
+  cache_.complete_fetch(get_row_key(part, *attempt.target), *attempt.target, attempt.trailer.version, content,
+                        waiters_);
+  for (const Waiter& waiter : waiters_) {
+    if (context_.calls.find_call(waiter.call) != nullptr) {
+      deliver_cached_row(waiter, attempt.trailer.version, content);
+    }
+  }
+}
+
+// The waiters read the row themselves, so that they share neither the owner's backoff nor its deadline.
+void GroupReader::abandon_fetch(const ReadPart& part, ReadTarget& target) {
+  if (!target.has_fetch) return;
+  if (target.has_waiters) schedule_admission();
+  cache_.abandon_fetch(get_row_key(part, target), target, missed_targets_);
+}
+
+// They bypass the cache, so a row that changes faster than it can be validated does not starve its readers.
+void GroupReader::queue_missed_targets() {
+  std::ranges::stable_sort(missed_targets_, {}, &Waiter::call);
+  ReadBatch* batch = nullptr;
+  for (const Waiter& waiter : missed_targets_) {
+    if (context_.calls.find_call(waiter.call) == nullptr) continue;
+    if (batch == nullptr || batch->part != waiter.part ||
+        batch->attempts.size() == window_.get_plan_rows(waiter.part->call->get_reply_bytes())) {
+      batch = &create_batch(*waiter.part);
+      queue_batch(*batch);
+    }
+    add_attempt(*batch, *waiter.target);
+  }
+  missed_targets_.clear();
+}
+
+}  // namespace batchstore::client
