@@ -1,0 +1,1 @@
+add_module_test(coordinator batchstore_coordinator)

@@ -1,0 +1,84 @@
+#include "coordinator/recovery_rule.h"
+
+#include <gmock/gmock.h>
+
+namespace batchstore {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr RowKey kRow{7, 1, 3};
+constexpr Version kFirst = make_stamp(5, 1);
+constexpr Version kSecond = make_stamp(5, 2);
+constexpr Version kRival = make_stamp(6, 1);
+
+std::vector<Version> list_versions(const Recovery& recovery) {
+  std::vector<Version> versions;
+  versions.reserve(recovery.commits.size());
+  for (const CommitEntry& commit : recovery.commits) versions.push_back(commit.version);
+  return versions;
+}
+
+TEST(RecoveryRule, RollsForwardADeltaThatOneHolderHas) {
+  RecoveryRule rule;
+  rule.add_report(9, {kRow, 0, kFirst, 5, false});
+  const Recovery recovery = rule.decide();
+  EXPECT_THAT(recovery.commits, IsEmpty());
+  EXPECT_EQ(recovery.roll_forwards.at(kRow).source, 9);
+  EXPECT_EQ(recovery.roll_forwards.at(kRow).version, kFirst);
+}
+
+TEST(RecoveryRule, CommitsADeltaThatOneHolderKnowsIsCommitted) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kFirst, 5, false});
+  rule.add_report(2, {kRow, 0, kFirst, 5, true});
+  EXPECT_THAT(list_versions(rule.decide()), ElementsAre(kFirst));
+  EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
+}
+
+TEST(RecoveryRule, InfersTheCommitOfABaseVersion) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kFirst, 5, false});
+  rule.add_report(2, {kRow, kFirst, kSecond, 5, false});
+  EXPECT_THAT(list_versions(rule.decide()), ElementsAre(kFirst));
+  EXPECT_EQ(rule.decide().roll_forwards.at(kRow).version, kSecond);
+}
+
+TEST(RecoveryRule, PrefersTheLaterPrepareToTheHigherVersion) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kRival, 6, false});
+  rule.add_report(2, {kRow, 0, kFirst, 7, false});
+  EXPECT_EQ(rule.decide().roll_forwards.at(kRow).version, kFirst);
+}
+
+TEST(RecoveryRule, DropsARivalOfACommittedDelta) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kRival, 6, false});
+  rule.add_commit({kRow, 0, kFirst});
+  EXPECT_THAT(list_versions(rule.decide()), ElementsAre(kFirst));
+  EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
+}
+
+TEST(DiskCheck, RequiresTheStableIndexOfAnActiveMember) {
+  const Member member;
+  EXPECT_TRUE(is_disk_current(member, {.applied_index = make_stamp(5, 9)}, make_stamp(5, 9)));
+  EXPECT_FALSE(is_disk_current(member, {.applied_index = make_stamp(5, 8)}, make_stamp(5, 9)));
+}
+
+TEST(DiskCheck, RequiresTheFrozenIndexOfAMemberThatWasUnreachable) {
+  const Member member{.reachable_epoch = 9, .required_index = make_stamp(5, 9)};
+  EXPECT_TRUE(is_disk_current(member, {.applied_index = make_stamp(5, 9)}, make_stamp(8, 100)));
+  EXPECT_FALSE(is_disk_current(member, {.applied_index = make_stamp(5, 8)}, make_stamp(8, 100)));
+  EXPECT_FALSE(is_disk_current(member, {.applied_index = make_stamp(5, 9)}, make_stamp(9, 0)));
+}
+
+TEST(DiskCheck, RejectsACopyFromTheMiddleOfACatchUp) {
+  const Member member{.joined_epoch = 4, .reachable_epoch = 4};
+  EXPECT_FALSE(is_disk_current(member, {.applied_index = make_stamp(4, 0)}, make_stamp(4, 0)));
+  EXPECT_TRUE(
+      is_disk_current(member, {.applied_index = make_stamp(4, 0), .caught_up_epoch = 4}, make_stamp(4, 0)));
+}
+
+}  // namespace
+}  // namespace batchstore

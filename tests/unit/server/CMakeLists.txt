@@ -1,0 +1,1 @@
+add_module_test(server batchstore_server batchstore_simulated_world batchstore_simulated_disk)
