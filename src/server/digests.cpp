@@ -38,6 +38,8 @@ void compute_digests(const ServerContext& context, const DigestRequest& request,
     std::vector<uint64_t> digests;
     for (const uint64_t bucket : request.buckets) {
       uint64_t& digest = digests.emplace_back(store.get_bucket_digest(table, bucket));
+      // Without a damaged tag, the digest could equal that of a server that has lost the symbol.
+      if (store.has_damaged_tags(table, bucket)) digest = context.environment.runtime.generate_random();
       add_retained_deltas(context, table, bucket, bucket_stripes, request.snapshot, {&digest, 1});
     }
     return on_digests(std::move(digests));

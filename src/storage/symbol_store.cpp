@@ -102,6 +102,11 @@ class FileSymbolStore final : public SymbolStore {
     return table == nullptr ? 0 : table->get_summary(bucket).digest;
   }
 
+  bool has_damaged_tags(TableId table_id, uint64_t bucket) const override {
+    const TableIndex* table = index_.find_table(table_id);
+    return table != nullptr && table->get_tagged_stripes(bucket) != table->get_summary(bucket).present;
+  }
+
   void read_bucket_tags(TableId table, uint64_t bucket, TagsCallback on_tags) override {
     reader_.read_bucket_tags(table, bucket, std::move(on_tags));
   }

@@ -96,6 +96,8 @@ class SymbolStore {
   // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0, and so has
   // one whose tag the store has found damaged.
   virtual uint64_t get_bucket_digest(TableId table, uint64_t bucket) const = 0;
+  // Returns whether the digest leaves out a damaged tag.
+  virtual bool has_damaged_tags(TableId table, uint64_t bucket) const = 0;
   // Yields bucket_stripes tags as they are when `on_tags` runs, possibly inline, without reading symbols.
   // Yields an empty span if they are damaged; writing each symbol of the bucket restores them.
   // They are stored apart from the symbols, so a symbol that differs from its tag is an older image.
