@@ -19,8 +19,9 @@ class PriceTable {
   void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline);
 
   void update_price(Position position, uint32_t backlog) {
-    prices_[position] =
-        backlog > deadline_ ? kLastResortPrice : backlog_prices_[std::min(backlog, kMaxPricedBacklog)];
+    prices_[position] = backlog > deadline_
+                            ? kLastResortPrice
+                            : weights_[position] * backlog_prices_[std::min(backlog, kMaxPricedBacklog)];
   }
   void exclude_position(Position position);
 
@@ -29,11 +30,14 @@ class PriceTable {
   float get_min_price() const { return min_price_; }
 
  private:
-  static constexpr uint32_t kMaxPricedBacklog = 383;
+  static constexpr uint32_t kMaxPricedBacklog = 255;
   static constexpr float kLastResortPrice = 1e35F;
 
   std::array<float, kMaxPricedBacklog + 1> backlog_prices_{};
   std::vector<float> prices_;
+  std::vector<float> weights_;
+  std::vector<float> mean_backlogs_;
+  std::vector<float> utilizations_;
   float min_price_ = 0;
   uint32_t deadline_ = 0;
 };
