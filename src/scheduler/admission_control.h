@@ -2,12 +2,11 @@
 #pragma once
 
 #include "scheduler/plan_job.h"
-#include "scheduler/tuning.h"
 
 namespace batchstore {
 
 // Every lookup whose grants are at most this many rounds ahead is admitted.
-inline const uint32_t kHorizonRounds = get_tuning_value("HORIZON", 42);
+inline constexpr uint32_t kHorizonRounds = 42;
 // One job at a time may pass the horizon up to this offset, so that small jobs cannot starve large ones.
 // With the wait for its planning round and the last grant's own round, it still ends within 50 rounds.
 inline constexpr uint32_t kExtendedHorizonRounds = 47;

@@ -1,40 +1,42 @@
 #include "scheduler/price_table.h"
 
-#include <cmath>
+#include <numeric>
 
 #include "scheduler/set_selector.h"
-#include "scheduler/tuning.h"
 
 namespace batchstore {
+namespace {
 
-PriceTable::PriceTable(uint32_t position_count)
-    : prices_(position_count),
-      weights_(position_count, 1),
-      mean_backlogs_(position_count),
-      utilizations_(position_count) {
-  const float scale = get_tuning_value("SCALE", 10.5F);
-  const float knee = get_tuning_value("KNEE", 1000);
-  const float knee_scale = get_tuning_value("KNEE_SCALE", 6);
-  const float offset = get_tuning_value("OFFSET", 0);
-  for (size_t i = 0; i < backlog_prices_.size(); ++i) {
-    const auto backlog = static_cast<float>(i);
-    backlog_prices_[i] =
-        offset + std::exp(std::min(backlog, knee) / scale + std::max(backlog - knee, 0.F) / knee_scale);
+// The price doubles every 8 rounds of backlog, so a direct read waits up to 8 rounds longer than a pair
+// would. Prices are products, not calls to exp, so that plans are identical on every machine.
+constexpr float kGrowthPerRound = 1.09F;
+
+// During a burst it doubles every 3 rounds near the horizon, which spends tokens so that the burst's grants
+// end together. Under sustained overload that would cost 10% of the throughput. See journal/scheduler.md.
+constexpr float kBurstGrowthPerRound = 1.28F;
+constexpr uint32_t kBurstGrowthBacklog = 36;
+// Load counts as a burst for kBurstRounds after the mean backlog was at most kMaxQuietBacklog.
+constexpr Round kBurstRounds = 24;
+constexpr uint32_t kMaxQuietBacklog = 8;
+
+}  // namespace
+
+PriceTable::PriceTable(uint32_t position_count) : prices_(position_count) {
+  sustained_curve_[0] = burst_curve_[0] = 1;
+  for (uint32_t backlog = 0; backlog < kMaxPricedBacklog; ++backlog) {
+    sustained_curve_[backlog + 1] = sustained_curve_[backlog] * kGrowthPerRound;
+    burst_curve_[backlog + 1] =
+        burst_curve_[backlog] * (backlog < kBurstGrowthBacklog ? kGrowthPerRound : kBurstGrowthPerRound);
   }
 }
 
 void PriceTable::start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline) {
   deadline_ = deadline;
   const std::span<const uint16_t> backlogs = calendar.get_backlogs();
-  static const float backlog_weight = get_tuning_value("BACKLOG_WEIGHT", 0);
-  static const float utilization_weight = get_tuning_value("UTILIZATION_WEIGHT", 0);
-  static const float gain = 4 / get_tuning_value("MEMORY", 256);
-  for (size_t i = 0;
-       calendar.get_round() % 4 == 0 && backlog_weight + utilization_weight > 0 && i < backlogs.size(); ++i) {
-    mean_backlogs_[i] += gain * (backlogs[i] - mean_backlogs_[i]);
-    utilizations_[i] += gain * (static_cast<float>(backlogs[i] > 0) - utilizations_[i]);
-    weights_[i] = std::exp(backlog_weight * mean_backlogs_[i] + utilization_weight * utilizations_[i]);
+  if (std::accumulate(backlogs.begin(), backlogs.end(), 0U) <= kMaxQuietBacklog * backlogs.size()) {
+    burst_end_ = calendar.get_round() + kBurstRounds;
   }
+  is_burst_ = calendar.get_round() < burst_end_;
   for (size_t position = 0; position < backlogs.size(); ++position) {
     update_price(static_cast<Position>(position), backlogs[position]);
   }

@@ -19,9 +19,8 @@ class PriceTable {
   void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline);
 
   void update_price(Position position, uint32_t backlog) {
-    prices_[position] = backlog > deadline_
-                            ? kLastResortPrice
-                            : weights_[position] * backlog_prices_[std::min(backlog, kMaxPricedBacklog)];
+    const PriceCurve& curve = is_burst_ ? burst_curve_ : sustained_curve_;
+    prices_[position] = backlog > deadline_ ? kLastResortPrice : curve[std::min(backlog, kMaxPricedBacklog)];
   }
   void exclude_position(Position position);
 
@@ -30,14 +29,16 @@ class PriceTable {
   float get_min_price() const { return min_price_; }
 
  private:
-  static constexpr uint32_t kMaxPricedBacklog = 255;
+  static constexpr uint32_t kMaxPricedBacklog = 319;  // Keeps every curve below kLastResortPrice.
   static constexpr float kLastResortPrice = 1e35F;
 
-  std::array<float, kMaxPricedBacklog + 1> backlog_prices_{};
+  using PriceCurve = std::array<float, kMaxPricedBacklog + 1>;  // By backlog.
+
+  PriceCurve sustained_curve_{};
+  PriceCurve burst_curve_{};
+  Round burst_end_ = 0;
+  bool is_burst_ = false;
   std::vector<float> prices_;
-  std::vector<float> weights_;
-  std::vector<float> mean_backlogs_;
-  std::vector<float> utilizations_;
   float min_price_ = 0;
   uint32_t deadline_ = 0;
 };

@@ -39,14 +39,27 @@ uint64_t find_cheapest_set(std::span<const Position> members, size_t set_size, c
 
 SetSelector::SetSelector(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)), is_replicated_(layout_->get_parameters().is_replicated) {
-  if (is_replicated_) return;
+  is_replicated_ ? index_replicas() : index_coded_sets();
+}
+
+void SetSelector::index_replicas() {
+  std::vector<std::span<const Position>> listed_sets;
+  for (Pattern pattern = 0; pattern < layout_->get_parameters().pattern_count; ++pattern) {
+    layout_->list_recovery_sets({pattern, layout_->get_plain_position(pattern, 0)}, listed_sets);
+    for (const std::span<const Position> set : listed_sets) replicas_.push_back(set.front());
+    replica_count_ = listed_sets.size();
+  }
+}
+
+void SetSelector::index_coded_sets() {
+  std::vector<std::span<const Position>> listed_sets;
   const uint32_t position_count = layout_->get_parameters().position_count;
   size_classes_.resize(position_count);
   unlisted_sets_.resize(position_count);
   for (Position position = 0; position < position_count; ++position) {
-    layout_->list_recovery_sets({.position = position}, listed_sets_);
+    layout_->list_recovery_sets({.position = position}, listed_sets);
     std::vector<SizeClass>& classes = size_classes_[position];
-    for (const std::span<const Position> set : std::span(listed_sets_).subspan(1)) {
+    for (const std::span<const Position> set : std::span(listed_sets).subspan(1)) {
       if (classes.empty() || classes.back().set_size != set.size()) {
         classes.push_back({.set_size = static_cast<uint32_t>(set.size())});
       }
@@ -73,14 +86,12 @@ std::span<const Position> SetSelector::search_sets(SymbolRequest request, std::s
   return best_price < kUnavailablePrice ? best_set : find_unlisted_set(request, prices);
 }
 
-std::span<const Position> SetSelector::select_replica(SymbolRequest request, std::span<const float> prices) {
-  layout_->list_recovery_sets(request, listed_sets_);
+std::span<const Position> SetSelector::select_replica(SymbolRequest request,
+                                                      std::span<const float> prices) const {
+  const auto replicas = std::span(replicas_).subspan(request.pattern * replica_count_, replica_count_);
   uint64_t best = make_candidate(kUnavailablePrice, 0);
-  for (size_t i = 0; i < listed_sets_.size(); ++i) {
-    best = std::min(best, make_candidate(prices[listed_sets_[i][0]], i));
-  }
-  if (get_candidate_price(best) == kUnavailablePrice) return {};
-  return listed_sets_[get_candidate_index(best)];
+  for (size_t i = 0; i < replicas.size(); ++i) best = std::min(best, make_candidate(prices[replicas[i]], i));
+  return replicas.subspan(get_candidate_index(best), get_candidate_price(best) < kUnavailablePrice ? 1 : 0);
 }
 
 std::span<const Position> SetSelector::find_unlisted_set(SymbolRequest request,

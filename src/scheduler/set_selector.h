@@ -41,9 +41,11 @@ class SetSelector {
     std::vector<Position> members;
   };
 
+  void index_replicas();
+  void index_coded_sets();
   std::span<const Position> search_sets(SymbolRequest request, std::span<const float> prices,
                                         float min_price);
-  std::span<const Position> select_replica(SymbolRequest request, std::span<const float> prices);
+  std::span<const Position> select_replica(SymbolRequest request, std::span<const float> prices) const;
   std::span<const Position> find_unlisted_set(SymbolRequest request, std::span<const float> prices);
 
   std::shared_ptr<const Layout> layout_;
@@ -51,7 +53,8 @@ class SetSelector {
   float min_coded_size_ = kMaxPositions;              // Of any listed set other than a direct read.
   std::vector<std::vector<SizeClass>> size_classes_;  // By position, in increasing size. Codes only.
   std::vector<UnlistedSet> unlisted_sets_;            // By position. Codes only.
-  std::vector<std::span<const Position>> listed_sets_;
+  std::vector<Position> replicas_;                    // By (pattern, copy). Replica layouts only.
+  size_t replica_count_ = 0;
   Position direct_set_ = 0;
 };
 

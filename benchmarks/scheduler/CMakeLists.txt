@@ -1,0 +1,3 @@
+find_package(benchmark REQUIRED GLOBAL)
+add_executable(scheduler_benchmark scheduler_benchmark.cpp)
+target_link_libraries(scheduler_benchmark PRIVATE batchstore_scheduler benchmark::benchmark_main)
