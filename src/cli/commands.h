@@ -19,6 +19,7 @@ void add_import_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_table_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_demo_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 
 }  // namespace batchstore

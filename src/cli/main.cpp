@@ -25,6 +25,7 @@ int run_command(int argc, char** argv) {
   add_export_command(app);
   add_table_command(app);
   add_bench_command(app);
+  add_demo_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -22,21 +22,6 @@ bool parse_setting(absl::string_view field, absl::string_view prefix, uint32_t& 
   return absl::ConsumePrefix(&field, prefix) && absl::SimpleAtoi(field, &value);
 }
 
-std::optional<AuditEntry> parse_entry(absl::string_view line) {
-  const Fields fields = absl::StrSplit(line, ' ');
-  AuditEntry entry;
-  int64_t time = 0;
-  if (fields.size() != 6 || !absl::SimpleAtoi(fields[0], &entry.term) ||
-      !absl::SimpleAtoi(fields[1], &entry.round) || !absl::SimpleAtoi(fields[2], &time) || time < 0 ||
-      (fields[3] != "R" && fields[3] != "M") || !absl::SimpleAtoi(fields[4], &entry.table) ||
-      !absl::SimpleAtoi(fields[5], &entry.stripe)) {
-    return std::nullopt;
-  }
-  entry.time = Duration(time);
-  entry.is_maintenance = fields[3] == "M";
-  return entry;
-}
-
 class AuditChecker {
  public:
   absl::Status check_line(absl::string_view line) {
@@ -46,7 +31,7 @@ class AuditChecker {
     if (line.empty()) return absl::OkStatus();
     if (!has_header_)
       return make_invalid_argument("line {}: expected '{}'", line_number_, kAuditHeaderPrefix);
-    if (const std::optional<AuditEntry> entry = parse_entry(line)) {
+    if (const std::optional<AuditEntry> entry = parse_audit_entry(line)) {
       check_entry(*entry);
     } else {
       torn_line_number_ = line_number_;
@@ -131,6 +116,21 @@ class AuditChecker {
 };
 
 }  // namespace
+
+std::optional<AuditEntry> parse_audit_entry(absl::string_view line) {
+  const Fields fields = absl::StrSplit(line, ' ');
+  AuditEntry entry;
+  int64_t time = 0;
+  if (fields.size() != 6 || !absl::SimpleAtoi(fields[0], &entry.term) ||
+      !absl::SimpleAtoi(fields[1], &entry.round) || !absl::SimpleAtoi(fields[2], &time) || time < 0 ||
+      (fields[3] != "R" && fields[3] != "M") || !absl::SimpleAtoi(fields[4], &entry.table) ||
+      !absl::SimpleAtoi(fields[5], &entry.stripe)) {
+    return std::nullopt;
+  }
+  entry.time = Duration(time);
+  entry.is_maintenance = fields[3] == "M";
+  return entry;
+}
 
 void AuditReport::add_report(const AuditReport& other) {
   read_count += other.read_count;

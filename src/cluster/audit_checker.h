@@ -5,7 +5,10 @@
 
 #include <cstdint>
 #include <istream>
+#include <optional>
 #include <string>
+
+#include "server/server.h"
 
 namespace batchstore {
 
@@ -20,6 +23,9 @@ struct AuditReport {
 
   void add_report(const AuditReport& other);
 };
+
+// Returns nullopt for a header or a malformed line.
+std::optional<AuditEntry> parse_audit_entry(absl::string_view line);
 
 // Reads one server's log in a single pass. Fails if it is malformed; a violation is part of the report.
 absl::StatusOr<AuditReport> check_audit_log(std::istream& input);

@@ -1,0 +1,1 @@
+add_module(demo batchstore_bench batchstore_cluster)
