@@ -12,7 +12,7 @@ echo 256000000 >"$cgroup/memory.limit_in_bytes"
 
 run_fio() {
   fio --name=fio --filename="$directory/fio" --size=2g --direct=1 --ioengine=libaio --output-format=json "$@" |
-    jq -r --arg label "fio $*" '.jobs[0] | "\($label): \(.read.iops + .write.iops | round)/s," +
+    jq -r --arg title "fio $*" '.jobs[0] | "\($title): \(.read.iops + .write.iops | round)/s," +
       " \((.read.bw_bytes + .write.bw_bytes) / 1e6 | round) MB/s"'
 }
 

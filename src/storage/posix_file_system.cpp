@@ -11,16 +11,13 @@
 
 #include "config/errors.h"
 #include "io/file_descriptor.h"
-#include "storage/job_pool.h"
+#include "storage/job_thread.h"
 #include "storage/posix_file.h"
 
 namespace batchstore {
 namespace {
 
 using storage::make_errno_status;
-
-// Indexed by JobQueue. Reading threads only wait for device reads that File::try_read has started.
-constexpr std::array<size_t, 3> kMaxThreadCounts = {1, 1, 4};
 
 absl::Status convert_error(const std::error_code& error, const char* operation,
                            const std::filesystem::path& path) {
@@ -80,19 +77,21 @@ class PosixFileSystem final : public FileSystem {
 
   void submit_job(JobQueue queue, Job job, JobCallback on_done) override {
     const auto index = static_cast<size_t>(queue);
-    if (!pools_[index]) pools_[index].emplace(loop_, kMaxThreadCounts[index]);
-    pools_[index]->submit_job(std::move(job), std::move(on_done));
+    if (!threads_[index]) threads_[index].emplace(loop_);
+    threads_[index]->submit_job(std::move(job), std::move(on_done));
   }
 
   void cancel_jobs() override {
-    for (auto& pool : pools_) pool.reset();
+    for (auto& thread : threads_) thread.reset();
   }
 
  private:
   const std::filesystem::path directory_;
   const FileDescriptor descriptor_;  // Holds the lock.
   EventLoop& loop_;
-  std::array<std::optional<storage::JobPool>, kMaxThreadCounts.size()> pools_;
+  // Indexed by JobQueue. One thread suffices for kRead, because it only waits for device reads that
+  // File::try_read has started; more threads are slower (journal/symbol-store.md).
+  std::array<std::optional<storage::JobThread>, 3> threads_;
 };
 
 }  // namespace
