@@ -131,7 +131,8 @@ void plan_lines(const Layout& layout) {
   for (std::string line; std::getline(std::cin, line);) {
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     const absl::StatusOr<Json> plan = plan_line(layout, line);
-    std::cout << (plan.ok() ? *plan : Json{{"error", std::string(plan.status().message())}}) << std::endl;
+    std::cout << (plan.ok() ? *plan : Json{{"error", std::string(plan.status().message())}}) << '\n'
+              << std::flush;
   }
 }
 

@@ -18,7 +18,7 @@ PositionSet make_first_positions(size_t count) {
 
 TEST(LayoutTest, HasDocumentedParameters) {
   using Figures = std::array<uint32_t, 6>;  // n, k, t, distance, f, t'.
-  const std::pair<const char*, Figures> kExpected[] = {
+  const std::pair<const char*, Figures> expected_figures[] = {
       {"simplex15,simplex15", {225, 16, 64, 64, 24, 40}},
       {"parity3,parity5,simplex31", {465, 40, 64, 64, 24, 40}},
       {"qc20_6,qc24_8", {480, 48, 64, 64, 24, 40}},
@@ -28,7 +28,7 @@ TEST(LayoutTest, HasDocumentedParameters) {
       {"lifted8", {480, 111, 17, 74, 6, 11}},
       {"simplex3", {3, 2, 2, 2, 0, 2}},
       {"replica3", {240, 1, 3, 3, 1, 2}}};
-  for (const auto& [spec, expected] : kExpected) {
+  for (const auto& [spec, expected] : expected_figures) {
     const LayoutParameters actual = make_layout(spec, 480).value()->get_parameters();
     EXPECT_EQ((Figures{actual.position_count, actual.slot_count, actual.batch_size, actual.distance,
                        actual.fault_limit, actual.degraded_batch_size}),
@@ -39,7 +39,7 @@ TEST(LayoutTest, HasDocumentedParameters) {
 
 // A change to these values makes existing data unreadable.
 TEST(LayoutTest, MatchesDiskFormat) {
-  const std::pair<const char*, uint64_t> kExpectedDigests[] = {
+  const std::pair<const char*, uint64_t> expected_digests[] = {
       {"simplex3", 0xb3772859758b3eb5},
       {"simplex7", 0xf3dffc869ae7637c},
       {"simplex15", 0x983aed97ae500567},
@@ -56,7 +56,7 @@ TEST(LayoutTest, MatchesDiskFormat) {
       {"lifted8", 0xd717c59954858caf},
       {"replica3", 0x5661b274a08eb0d7},
       {"replica14", 0x53d12d66251de06e}};
-  for (const auto& [spec, expected] : kExpectedDigests) {
+  for (const auto& [spec, expected] : expected_digests) {
     const auto layout = make_layout(spec, 480).value();
     uint64_t digest = 0;
     for (Pattern pattern = 0; pattern < layout->get_parameters().pattern_count; ++pattern) {
@@ -70,21 +70,21 @@ TEST(LayoutTest, MatchesDiskFormat) {
 }
 
 TEST(LayoutTest, RefusesBadSpecsWithCause) {
-  const std::pair<std::string, const char*> kCases[] = {{"", "unknown component ''"},
-                                                        {"simplex15,", "unknown component ''"},
-                                                        {"simplex16", "unknown component 'simplex16'"},
-                                                        {"simplex255", "unknown component"},
-                                                        {"simplex015", "unknown component"},
-                                                        {"parity2", "unknown component"},
-                                                        {"parity99999999999", "unknown component"},
-                                                        {"replica3,simplex7", "unknown component 'replica3'"},
-                                                        {"replica0", "1 to 128 copies"},
-                                                        {"replica101", "at least 101 servers"},
-                                                        {"simplex127", "at least 127 servers"},
-                                                        {"simplex31,simplex31", "n <= 512"},
-                                                        {"parity13,parity13", "k <= 128"},
-                                                        {std::string(1000, ','), "the limit is 64"}};
-  for (const auto& [spec, cause] : kCases) {
+  const std::pair<std::string, const char*> cases[] = {{"", "unknown component ''"},
+                                                       {"simplex15,", "unknown component ''"},
+                                                       {"simplex16", "unknown component 'simplex16'"},
+                                                       {"simplex255", "unknown component"},
+                                                       {"simplex015", "unknown component"},
+                                                       {"parity2", "unknown component"},
+                                                       {"parity99999999999", "unknown component"},
+                                                       {"replica3,simplex7", "unknown component 'replica3'"},
+                                                       {"replica0", "1 to 128 copies"},
+                                                       {"replica101", "at least 101 servers"},
+                                                       {"simplex127", "at least 127 servers"},
+                                                       {"simplex31,simplex31", "n <= 512"},
+                                                       {"parity13,parity13", "k <= 128"},
+                                                       {std::string(1000, ','), "the limit is 64"}};
+  for (const auto& [spec, cause] : cases) {
     EXPECT_THAT(make_layout(spec, 100).status().ToString(), HasSubstr(cause)) << spec;
   }
 }

@@ -127,10 +127,10 @@ TEST(PlacementTest, MovingShardChangesOnlyItsGroup) {
 // A change to these values makes existing data unreadable.
 TEST(PlacementTest, MatchesDiskFormat) {
   const auto layout = make_layout("simplex15,simplex15", 480).value();
-  const std::pair<uint64_t, uint64_t> kExpectedDigests[] = {
+  const std::pair<uint64_t, uint64_t> expected_digests[] = {
       {1, 0x80be6ecf3bc73738},       {200, 0xcecfb565208114b4},           {5000, 0xb6149d6017151454},
       {200'000, 0x9aa5907fd48c84f6}, {2'000'000'000, 0xbf1cdcdcbe9db982}, {kMaxRowCount, 0xd0688eb3c1a8c475}};
-  for (const auto& [row_count, expected] : kExpectedDigests) {
+  for (const auto& [row_count, expected] : expected_digests) {
     const Placement placement = make_placement(*layout, row_count, 2, 7);
     uint64_t digest = mix_bits(placement.get_stripe_count()) + placement.get_bucket_stripes();
     for (uint64_t index = 0; index < 1000; ++index) {
