@@ -1,1 +1,2 @@
-find_package(Threads REQUIRED GLOBAL) add_module(storage batchstore_common batchstore_io Threads::Threads)
+find_package(Threads REQUIRED GLOBAL)
+add_module(storage batchstore_common batchstore_io Threads::Threads)
