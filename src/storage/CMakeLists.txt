@@ -1,2 +1,1 @@
-find_package(Threads REQUIRED GLOBAL)
-add_module(storage batchstore_common batchstore_io Threads::Threads)
+add_module(storage batchstore_common batchstore_io)
