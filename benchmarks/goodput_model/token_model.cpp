@@ -88,7 +88,7 @@ class TokenModel {
     }
   }
 
-  bool try_read_from_spare(Group& group, TraceRead read, Batch& batch) const {
+  bool try_read_from_spare(Group& group, TraceRead read, Batch& batch) {
     std::vector<Round>& spares = group.spare_free_rounds;
     if (scenario_.spare_use == SpareUse::kNone || spares.empty()) return false;
     auto spare = spares.end();
@@ -101,6 +101,8 @@ class TokenModel {
     if (spare == spares.end() || *spare > round_ + kMaxSpareBacklog) return false;
     *spare = std::max(*spare, round_) + 1;
     batch.end = std::max(batch.end, static_cast<double>(*spare));
+    ++read_count_;
+    ++token_count_;
     return true;
   }
 
