@@ -1,0 +1,131 @@
+"""`bench` and `demo` on real clusters."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from support.local_cluster import EXECUTABLE, Cluster, Json, get_error, run_batchstore, wait_until
+
+BENCH_TABLE_MARKER = 0x62656E636801
+
+
+def run_bench(cluster: Cluster, options: str, *arguments: object) -> Json:
+    command = ["bench", "--cluster", cluster.cluster_file, "--json", *options.split(), *arguments]
+    report: Json = json.loads(run_batchstore(*command).stdout)
+    assert (report["wrong_rows"], report["stale_rows"]) == (0, 0)
+    return report
+
+
+def list_process_ids(text: str) -> list[str]:
+    """Returns the processes whose command line contains `text`."""
+    return subprocess.run(["pgrep", "-f", text], capture_output=True, text=True).stdout.split()
+
+
+def test_concurrent_writers_verify_on_a_new_and_a_reused_table(shared_cluster: Cluster) -> None:
+    options = "--rows 50 --zipf 1.3 --rate 4000 --batch 8 --workers 3 --seconds 1 --update-rate 100 --seed 1"
+    cached, uncached = (run_bench(shared_cluster, options, "--cache-bytes", size) for size in (1 << 20, 0))
+    assert cached["cache_hit_rate"] > uncached["cache_hit_rate"] == 0
+    assert uncached["verified_rows"] == cached["verified_rows"] == 8 * cached["batches"]
+    assert uncached["written_rows"] == cached["written_rows"] > 50
+    assert min(uncached["write_p99_ms"], uncached["batch_p50_ms"], uncached["tokens_per_row"]) > 0
+
+
+def test_trace_starts_on_separate_cold_caches(shared_cluster: Cluster, tmp_path: Path) -> None:
+    trace = tmp_path / "job.trace"
+    trace.write_text("# time worker operation ids\r\n0 0 R 1,2,3\r\n500000 9 R 1,2,3\r\n600000 9 W 4,4,5\r\n")
+    report = run_bench(shared_cluster, "--rows 100 --trace", trace)
+    assert report.items() >= {"workers": 2, "verified_rows": 6, "written_rows": 3, "cache_hits": 0}.items()
+    assert report["tokens"] >= 6
+    error = get_error("bench", "--cluster", shared_cluster.cluster_file, "--rows", 5, "--trace", trace)
+    assert "job.trace: line 4: row_id 5 is out of range" in error
+
+
+def test_wrong_rows_fail_the_run(shared_cluster: Cluster) -> None:
+    connection = ("--cluster", shared_cluster.cluster_file)
+    create = ("table", "create", *connection, "bench-7x64", "--rows", 7, "--dim", 16)
+    bench = ("bench", *connection, "--rows", 7, "--row-bytes", 64, "--in-flight", 1, "--seconds", 1, "--json")
+    run_batchstore(*create)
+    assert "bench did not create it" in get_error(*bench)
+    run_batchstore("table", "drop", *connection, "bench-7x64")
+    run_batchstore(*create, "--initial-seed", BENCH_TABLE_MARKER)  # Looks loaded, but holds zeros.
+    process = run_batchstore(*bench, check=False)
+    report = json.loads(process.stdout)
+    assert (process.returncode, report["rows_per_second"]) == (1, 0)
+    assert report["wrong_rows"] == 64 * report["batches"] > 0
+
+
+def test_sparse_table(shared_cluster: Cluster) -> None:
+    options = (
+        "--rows 2000000000 --sparse --written-rows 40 --zipf 1.1 --rate 2000 --seconds 1 --update-rate 20"
+    )
+    for _ in range(2):
+        report = run_bench(shared_cluster, options)
+        assert 0 < report["unwritten_rows"] < 0.8 * report["verified_rows"]
+
+
+def test_optional_report_fields(shared_cluster: Cluster) -> None:
+    start_time = time.time() + 5
+    options = "--rows 100 --rate 1280 --workers 2 --seconds 1 --lock-step --burst-interval 0.5 --warmup 0.2"
+    report = run_bench(
+        shared_cluster, f"{options} --timeline --histograms --observe-rows 10 --start-at {start_time}"
+    )
+    assert report["start_time"] == pytest.approx(start_time, abs=0.5)
+    counts = [sum(count for _, count in report[f"{name}_histogram"]) for name in ("batch", "step", "burst")]
+    assert counts == [24, 10, 4]
+    assert sum(interval["batches"] for interval in report["timeline"]) == 24
+    assert {observation[0] for observation in report["observations"]} == set(range(10))
+
+
+def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(7, "--read-budget", 50)
+    options = "--rows 5000 --row-bytes 64 --cache-bytes 0 --batch 4 --workers 2 --seconds 1"
+    overload = run_bench(cluster, f"{options} --rate 3000 --timeout 2")
+    assert overload["failed_batches"] > 0
+    assert overload["batch_p99_ms"] > 1900
+    assert 0 < overload["rows_per_second"] < 7 * (50 + 16)
+    search = run_bench(cluster, f"{options} --find-goodput --precision 0.3")
+    assert search["latency_bound_ms"] == 1000
+    assert {trial["passed"] for trial in search["trials"]} == {True, False}
+    assert 0 < search["goodput"] < 7 * (50 + 16)
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ("", "needs --trace, --rate"),
+        ("--rate nan", "--rate: nan is not a number from"),
+        ("--rate 1 --batch 65537", "from 1 to 65536"),
+        ("--rate 1 --row-bytes 20", "not a multiple of 8"),
+        ("--rate 1 --trace x", "excludes"),
+        ("--rate 1 --start-at 1", "--start-at passed"),
+    ],
+)
+def test_bad_options(shared_cluster: Cluster, options: str, cause: str) -> None:
+    assert cause in get_error(
+        "bench", "--cluster", shared_cluster.cluster_file, "--rows", 100, *options.split()
+    )
+
+
+def test_demo_compares_the_layouts_and_cleans_up(tmp_path: Path) -> None:
+    output = run_batchstore("demo", "--servers", 15, env=os.environ | {"TMPDIR": str(tmp_path)}).stdout
+    assert "0 wrong, 0 stale, 0 failed" in output
+    (rounds,) = [line.split()[1:] for line in output.splitlines() if line.startswith("rounds")]
+    assert 0 < int(rounds[0]) < 14 <= int(rounds[1])
+    assert not list(tmp_path.iterdir())
+    assert not list_process_ids(str(tmp_path))
+
+
+def test_interrupted_demo_cleans_up(tmp_path: Path) -> None:
+    command = [str(EXECUTABLE), "demo", "--servers", "15"]
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(tmp_path)}) as process:
+        wait_until(lambda: list(tmp_path.glob("*/embeddings.npy")), "the import has started")
+        assert list_process_ids(str(tmp_path))
+        process.send_signal(signal.SIGINT)
+    assert process.returncode == 1
+    assert not list(tmp_path.iterdir())
+    assert not list_process_ids(str(tmp_path))
