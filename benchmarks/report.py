@@ -12,7 +12,7 @@ from pathlib import Path
 
 from reporting.matrix import DEFAULT_LAYOUTS, Point, Scale, Workload, list_points
 from reporting.plots import plot_bars, plot_codes
-from reporting.processes import BenchmarkError, Result
+from reporting.processes import BenchmarkError
 from reporting.results import ResultStore
 from reporting.systems import Environment, start_system
 from reporting.tables import collect_grids, format_number, format_table, update_document
@@ -56,21 +56,25 @@ def describe_point(point: Point) -> str:
 
 def measure_cluster(environment: Environment, points: list[Point], store: ResultStore, repeat: int) -> int:
     """Measure `points`, which share one cluster. Return the number that failed."""
+    # Each run is one set of workers. Two suites may contain the same workload, which is measured once.
+    runs: dict[tuple[int, bool, str], dict[Workload, list[Point]]] = defaultdict(lambda: defaultdict(list))
+    for point in points:
+        workload = point.workload
+        runs[workload.down_count, point.has_cache, workload.client_options][workload].append(point)
     failure_count = 0
-    results: dict[tuple[Workload, bool], Result] = {}  # Two suites may contain the same measurement.
-    with start_system(environment, points[0]) as measure_point:
-        for point in sorted(points, key=lambda point: point.workload.down_count):
-            start_time = time.monotonic()
-            key = (point.workload, point.has_cache)
+    with start_system(environment, points[0]) as measure_run:
+        for _, workloads in sorted(runs.items(), key=lambda run: run[0][0]):
             try:
-                result = results[key] = results.get(key) or measure_point(point)
+                results = measure_run([equal_points[0] for equal_points in workloads.values()])
             except BenchmarkError as error:
-                print(f"{describe_point(point)}: {error}", file=sys.stderr)
-                failure_count += 1
+                print(f"{points[0].layout}: {error}", file=sys.stderr)
+                failure_count += sum(map(len, workloads.values()))
                 continue
-            store.add_result(point, environment.scale, repeat, result)
-            value = f"{point.workload.metric} {format_number(result[point.workload.metric])}"
-            print(f"{describe_point(point)}: {value} [{time.monotonic() - start_time:.0f} s]", flush=True)
+            for equal_points, result in zip(workloads.values(), results, strict=True):
+                for point in equal_points:
+                    store.add_result(point, environment.scale, repeat, result)
+                    value = f"{point.workload.metric} {format_number(result[point.workload.metric])}"
+                    print(f"{time.strftime('%X')} {describe_point(point)}: {value}", flush=True)
     return failure_count
 
 

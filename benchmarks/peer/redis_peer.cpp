@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kLoadPipelineRows = 256;
 
 struct PeerOptions {
-  LoadOptions load;
+  ClosedLoopOptions load;
   std::vector<uint16_t> ports;
   uint64_t row_count = 0;
   uint32_t row_bytes = 4096;
@@ -177,7 +177,7 @@ class PeerClient {
 int run_peer(int argc, char** argv) {
   CLI::App app("Measures verified lookups of uniformly random rows in Redis or Valkey nodes.");
   PeerOptions options;
-  add_load_options(app, options.load);
+  add_closed_loop_options(app, options.load);
   app.add_option("--ports", options.ports, "The nodes' loopback ports")->required()->delimiter(',');
   app.add_option("--rows", options.row_count, "Rows in the table")->required()->check(CLI::PositiveNumber);
   app.add_option("--row-bytes", options.row_bytes, "A multiple of 8")->check(CLI::Range(16, 65536));

@@ -100,7 +100,7 @@ double ProcessGroup::get_cpu_seconds() const {
   return convert_to_seconds(total);
 }
 
-void add_load_options(CLI::App& app, LoadOptions& options) {
+void add_closed_loop_options(CLI::App& app, ClosedLoopOptions& options) {
   app.option_defaults()->always_capture_default();
   app.add_option("--workers", options.client_count, "Client processes")->check(CLI::Range(1, 4096));
   app.add_option("--batch", options.batch_size, "Rows per lookup")->check(CLI::Range(1, 65536));
@@ -108,7 +108,7 @@ void add_load_options(CLI::App& app, LoadOptions& options) {
   app.add_option("--seconds", options.seconds, "Duration of the measurement")->check(CLI::Range(0.1, 3600.0));
 }
 
-void measure_load(const LoadOptions& options, const ProcessGroup& servers,
+void measure_load(const ClosedLoopOptions& options, const ProcessGroup& servers,
                   const std::function<void(uint32_t, uint64_t&)>& client) {
   const SharedArray<ClientCounter> counters(options.client_count);
   ProcessGroup clients;

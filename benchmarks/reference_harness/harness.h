@@ -50,18 +50,18 @@ class ProcessGroup {
   std::vector<pid_t> process_ids_;
 };
 
-struct LoadOptions {
+struct ClosedLoopOptions {
   uint32_t client_count = 8;
   uint32_t batch_size = 64;
   uint32_t in_flight = 1;  // Batches per client.
   double seconds = 3;
 };
 
-void add_load_options(CLI::App& app, LoadOptions& options);
+void add_closed_loop_options(CLI::App& app, ClosedLoopOptions& options);
 
 // Runs client(index, completed_rows) in one process each. Once every client has completed a batch, it
 // measures and prints JSON. `servers` counts towards server_cpu_seconds.
-void measure_load(const LoadOptions& options, const ProcessGroup& servers,
+void measure_load(const ClosedLoopOptions& options, const ProcessGroup& servers,
                   const std::function<void(uint32_t, uint64_t&)>& client);
 
 // Parses the command line and calls `run`. Returns the exit status.

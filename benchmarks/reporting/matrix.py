@@ -35,7 +35,7 @@ class Scale:
     rows: int = 200_000
     read_budget: int = 500
     cache_bytes: int = 32 << 20
-    warmup_seconds: float = 4
+    warmup_seconds: float = 3
     trial_seconds: float = 1.5
 
     def get_token_rate(self) -> int:
@@ -45,9 +45,13 @@ class Scale:
 @dataclass(frozen=True)
 class Workload:
     name: str
-    options: str  # For `batchstore bench`, or for the reference program of the layout.
+    client_options: str  # Workloads that agree in these can share the workers of one `batchstore bench`.
+    load_options: str
     metric: str = "goodput"  # The field of the result that tables show.
     down_count: int = 0
+
+    def list_options(self) -> list[str]:
+        return [*self.client_options.split(), *self.load_options.split()]
 
 
 @dataclass(frozen=True)
@@ -64,21 +68,27 @@ class Point:
 def list_token_workloads(scale: Scale) -> list[Workload]:
     """Return the workloads that the read budget limits. Those with servers down come last."""
     update_rate = scale.get_token_rate() * UPDATES_PER_TOKEN
-    common = f"--workers {scale.workers} --seconds {scale.trial_seconds}"
+    clients = f"--workers {scale.workers}"
+    common = f"--seconds {scale.trial_seconds}"
     steady = f"{common} --update-rate {update_rate:g} --uniform-updates"
     search = f"{steady} --find-goodput --precision 0.05"
     hot_search = f"{common} --find-goodput --precision 0.05 --zipf 1.1"
     light = f"{steady} --zipf 1.1 --rate {scale.get_token_rate() / 4:g}"
     down_count = max(1, round(scale.servers * DOWN_FRACTION))
     return [
-        *(Workload(f"Zipf {exponent}", f"{search} --zipf {exponent}") for exponent in ZIPF_EXPONENTS),
-        Workload("Zipf 1.1, batch 8", f"{search} --zipf 1.1 --batch 8"),
-        Workload("Zipf 1.3, batch 1", f"{search} --zipf 1.3 --batch 1"),
-        Workload("Zipf 1.1, moving hot set", f"{search} --zipf 1.1 --hot-shift-interval 0.5"),
-        Workload("Zipf 1.1, 10x updates on hot rows", f"{hot_search} --update-rate {10 * update_rate:g}"),
-        Workload("Burst on a cold row", f"{light} --burst-interval 0.25", "burst_p99_ms"),
-        Workload("Lock step, slowest batch", f"{light} --lock-step", "step_p50_ms"),
-        Workload("Zipf 1.1, 5% of servers down", f"{search} --zipf 1.1", down_count=down_count),
+        *(
+            Workload(f"Zipf {exponent}", clients, f"{search} --zipf {exponent}")
+            for exponent in ZIPF_EXPONENTS
+        ),
+        Workload("Zipf 1.1, batch 8", clients, f"{search} --zipf 1.1 --batch 8"),
+        Workload("Zipf 1.3, batch 1", clients, f"{search} --zipf 1.3 --batch 1"),
+        Workload("Zipf 1.1, moving hot set", clients, f"{search} --zipf 1.1 --hot-shift-interval 0.5"),
+        Workload(
+            "Zipf 1.1, 10x updates on hot rows", clients, f"{hot_search} --update-rate {10 * update_rate:g}"
+        ),
+        Workload("Burst on a cold row", clients, f"{light} --burst-interval 0.25", "burst_p99_ms"),
+        Workload("Lock step, slowest batch", clients, f"{light} --lock-step", "step_p50_ms"),
+        Workload("Zipf 1.1, 5% of servers down", clients, f"{search} --zipf 1.1", down_count=down_count),
     ]
 
 
@@ -93,14 +103,12 @@ def list_cpu_workloads(scale: Scale, layout: str) -> Iterator[Workload]:
         (4096, 1, 32, 512),
     ):
         name = f"{batch:,} ids, {in_flight} in flight, {row_bytes:,} B"
-        options = (
-            f"--workers {min(scale.workers, worker_limit)} --batch {batch} --in-flight {in_flight} "
-            f"--seconds {scale.trial_seconds}"
-        )
+        clients = f"--workers {min(scale.workers, worker_limit)}"
+        load = f"--batch {batch} --in-flight {in_flight} --seconds {scale.trial_seconds}"
         if layout != SOCKETS:
-            yield Workload(name, f"{options} --row-bytes {row_bytes}", "rows_per_second")
+            yield Workload(name, f"{clients} --row-bytes {row_bytes}", load, "rows_per_second")
         elif (batch, row_bytes) == (64, 4096):
-            yield Workload(name, options, "rows_per_second")
+            yield Workload(name, clients, load, "rows_per_second")
 
 
 def list_points(suite: str, layouts: Sequence[str], scale: Scale) -> Iterator[Point]:

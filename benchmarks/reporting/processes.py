@@ -36,7 +36,10 @@ def run_json_command(arguments: Sequence[object]) -> Result:
 
 def get_cpu_seconds(process_ids: Sequence[int]) -> float:
     # Linux encodes the CPU-time clock of a process as clock_getcpuclockid(3) does here.
-    return sum(time.clock_gettime(~process_id << 3 | 2) for process_id in process_ids)
+    try:
+        return sum(time.clock_gettime(~process_id << 3 | 2) for process_id in process_ids)
+    except OSError as error:
+        raise BenchmarkError("a server process ended during the measurement") from error
 
 
 def interpolate_samples(samples: Sequence[tuple[float, float]], instant: float) -> float:
@@ -45,19 +48,20 @@ def interpolate_samples(samples: Sequence[tuple[float, float]], instant: float) 
     return first + (last - first) * (instant - start) / (end - start)
 
 
-def run_with_cpu_usage(arguments: Sequence[object], server_process_ids: Sequence[int]) -> Result:
-    """Run a load generator, and add the CPU time that the servers used during its measured period."""
+def run_with_cpu_usage(arguments: Sequence[object], server_process_ids: Sequence[int]) -> list[Result]:
+    """Run a load generator that prints one result per line, and add the servers' CPU time to each."""
     samples = [(time.time(), get_cpu_seconds(server_process_ids))]
     with ThreadPoolExecutor(max_workers=1) as executor:
-        future = executor.submit(run_json_command, arguments)
+        future = executor.submit(run_command, arguments)
         while len(samples) < 2 or not future.done():
             wait([future], timeout=SAMPLE_INTERVAL_SECONDS)
             samples.append((time.time(), get_cpu_seconds(server_process_ids)))
-    result = future.result()
-    start, seconds = result["start_time"], result["seconds"]
-    if server_process_ids:
-        first, last = (interpolate_samples(samples, instant) for instant in (start, start + seconds))
-        result["server_cpu_seconds"] = last - first
-    cpu_seconds = result["client_cpu_seconds"] + result["server_cpu_seconds"]
-    result["rows_per_cpu_second"] = result["rows_per_second"] * seconds / cpu_seconds
-    return result
+    results = [json.loads(line) for line in future.result().splitlines()]
+    for result in results:
+        start, seconds = result["start_time"], result["seconds"]
+        if server_process_ids:
+            first, last = (interpolate_samples(samples, instant) for instant in (start, start + seconds))
+            result["server_cpu_seconds"] = last - first
+        cpu_seconds = result["client_cpu_seconds"] + result["server_cpu_seconds"]
+        result["rows_per_cpu_second"] = result["rows_per_second"] * seconds / cpu_seconds
+    return results

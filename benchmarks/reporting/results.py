@@ -54,7 +54,7 @@ class ResultStore:
 
         def is_replaced(old: Result) -> bool:
             is_same_cell = all(old[key] == record[key] for key in ("layout", "name", "has_cache"))
-            is_outdated = old["repeat"] >= record["repeat"] or old["options"] != record["options"]
+            is_outdated = old["repeat"] >= record["repeat"] or old["load_options"] != record["load_options"]
             return bool(is_same_cell and is_outdated)
 
         records = self.records[suite] = [old for old in self.records[suite] if not is_replaced(old)]

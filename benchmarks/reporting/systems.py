@@ -1,4 +1,4 @@
-"""The systems under test. Each context manager starts one, yields a function that measures a point on it,
+"""The systems under test. Each context manager starts one, yields a function that measures points on it,
 and stops it."""
 
 import contextlib
@@ -17,7 +17,8 @@ from pathlib import Path
 from reporting.matrix import REDIS, SOCKETS, Point, Scale
 from reporting.processes import BenchmarkError, Result, run_command, run_json_command, run_with_cpu_usage
 
-Measure = Callable[[Point], Result]
+# Measures points that agree in client_options, has_cache and down_count.
+Measure = Callable[[list[Point]], list[Result]]
 
 EVICTION_WAIT_SECONDS = 2
 REDIS_START_TIMEOUT_SECONDS = 60
@@ -30,12 +31,19 @@ class Environment:
     data_directory: Path
 
 
-def list_bench_options(point: Point, scale: Scale) -> list[object]:
-    options: list[object] = ["--rows", scale.rows, *point.workload.options.split()]
-    if point.has_cache:
-        warmup = ["--warmup", scale.warmup_seconds, "--warmup-in-flight", 2]
-        return [*options, "--cache-bytes", scale.cache_bytes, *warmup]
-    return [*options, "--cache-bytes", 0, *(["--warmup", 0.5] if point.read_budget == 0 else [])]
+def list_bench_options(points: list[Point], scale: Scale) -> list[object]:
+    first = points[0]
+    warmup = ""
+    if first.has_cache:
+        warmup = f" --warmup {scale.warmup_seconds} --warmup-in-flight 2"
+    elif first.read_budget == 0:
+        warmup = " --warmup 0.5"
+    return [
+        *("--rows", scale.rows, "--cache-bytes", scale.cache_bytes if first.has_cache else 0),
+        *first.workload.list_options(),
+        *warmup.split(),
+        *(f"--then={point.workload.load_options}{warmup}" for point in points[1:]),
+    ]
 
 
 def kill_servers(nodes: list[Result], down_count: int) -> None:
@@ -58,16 +66,17 @@ def start_batchstore(environment: Environment, first: Point, directory: Path) ->
     # Spares must not replace the servers that a workload has killed.
     options += ["--read-budget", first.read_budget, "--set", "timing.replacement_delay_ms=3600000"]
 
-    def measure_point(point: Point) -> Result:
+    def measure_points(points: list[Point]) -> list[Result]:
         nodes = run_json_command([executable, "cluster", "status", "--dir", directory, "--json"])["nodes"]
-        kill_servers(nodes, point.workload.down_count)
+        kill_servers(nodes, points[0].workload.down_count)
         command = [executable, "bench", "--cluster", directory / "cluster.toml", "--json"]
         process_ids = [node["pid"] for node in nodes if node["pid"]]
-        return run_with_cpu_usage([*command, *list_bench_options(point, scale)], process_ids) | {"code": code}
+        results = run_with_cpu_usage([*command, *list_bench_options(points, scale)], process_ids)
+        return [result | {"code": code} for result in results]
 
     try:
         run_command([executable, "cluster", "up", "--dir", directory, *options])
-        yield measure_point
+        yield measure_points
     finally:
         if (directory / "cluster.toml").exists():
             run_command([executable, "cluster", "down", "--dir", directory])
@@ -100,11 +109,11 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
     nodes: dict[Path, subprocess.Popen[bytes]] = {}
 
     def measure_point(point: Point) -> Result:
-        command = [*peer, *point.workload.options.split()]
+        command = [*peer, *point.workload.list_options()]
         run_command([*command, "--load-only"])
         process_ids = [process.pid for process in nodes.values()]
         modes = {"MGET": command, "GET": [*command, "--pipelined-gets"]}
-        results = {mode: run_with_cpu_usage(arguments, process_ids) for mode, arguments in modes.items()}
+        results = {mode: run_with_cpu_usage(arguments, process_ids)[0] for mode, arguments in modes.items()}
         metrics = ("rows_per_second", "rows_per_cpu_second")
         best = {metric: max(result[metric] for result in results.values()) for metric in metrics}
         return best | {"modes": results, "version": version}
@@ -120,7 +129,7 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
             nodes[log_file] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
         for log_file, process in nodes.items():
             wait_for_log_line(process, log_file, "Cluster state changed: ok")
-        yield measure_point
+        yield lambda points: list(map(measure_point, points))
     finally:
         for process in nodes.values():
             process.kill()
@@ -133,12 +142,14 @@ def start_system(environment: Environment, first: Point) -> Iterator[Measure]:
     """Start the system for the layout and read budget of `first`."""
     if first.layout == SOCKETS:
         command = [environment.build_directory / "socket_roofline", "--servers", environment.scale.servers]
-        yield lambda point: run_with_cpu_usage([*command, *point.workload.options.split()], [])
+        yield lambda points: [
+            run_with_cpu_usage([*command, *point.workload.list_options()], [])[0] for point in points
+        ]
         return
     with tempfile.TemporaryDirectory(prefix="batchstore-", dir=environment.data_directory) as name:
         if first.layout == REDIS:
             system = start_redis(environment, Path(name))
         else:
             system = start_batchstore(environment, first, Path(name))
-        with system as measure_point:
-            yield measure_point
+        with system as measure_points:
+            yield measure_points

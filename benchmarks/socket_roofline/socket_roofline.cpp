@@ -46,7 +46,7 @@ uint16_t start_server(ProcessGroup& servers) {
   return ntohs(address.sin_port);
 }
 
-void request_rows(const LoadOptions& options, const std::vector<uint16_t>& ports, uint32_t index,
+void request_rows(const ClosedLoopOptions& options, const std::vector<uint16_t>& ports, uint32_t index,
                   uint64_t& completed_rows) {
   Poller poller;
   std::vector<int> connections;
@@ -74,9 +74,9 @@ void request_rows(const LoadOptions& options, const std::vector<uint16_t>& ports
 
 int run_roofline(int argc, char** argv) {
   CLI::App app("Measures plain sockets with the message pattern of batchstore's read path.");
-  LoadOptions options;
+  ClosedLoopOptions options;
   uint32_t server_count = 8;
-  add_load_options(app, options);
+  add_closed_loop_options(app, options);
   app.add_option("--servers", server_count, "Server processes")->check(CLI::Range(1, 4096));
   return run_main(app, argc, argv, [&] {
     ProcessGroup servers;

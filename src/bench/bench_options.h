@@ -15,19 +15,8 @@ constexpr double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
-struct BenchOptions {
-  std::filesystem::path cluster_file;
-  ClientOptions client;
-  std::function<bool()> is_cancelled;  // Optional. Polled while a phase runs.
-
-  std::string table_name;
-  uint64_t row_count = 0;
-  uint32_t row_bytes = 4096;
-  bool is_sparse = false;
-  uint64_t sparse_written_row_count = 0;
-
-  std::optional<Trace> trace;  // Replaces the settings from here to `hot_shift_seconds`.
-  uint32_t worker_count = 1;
+// What may differ between the measurements of one run.
+struct LoadOptions {
   double seconds = 10;
   double zipf_exponent = 0;
   double rate = 0;         // Requested rows per second, of all workers together.
@@ -39,28 +28,42 @@ struct BenchOptions {
   double burst_seconds = 0;
   uint32_t burst_row_count = 1;
   double hot_shift_seconds = 0;
-
-  uint64_t seed = 0;
-  uint32_t first_worker = 0;
   double warmup_seconds = 0;
   uint32_t warmup_in_flight = 0;
-  double start_at = 0;  // Unix time.
-  uint64_t observed_row_count = 0;
-  bool has_timeline = false;
-  bool has_histograms = false;
-
   bool finds_goodput = false;
   double latency_bound_ms = 0;
   double goodput_precision = 0.03;
 };
 
-// One period of load. Its settings override those of BenchOptions.
+struct BenchOptions {
+  std::filesystem::path cluster_file;
+  ClientOptions client;
+  std::function<bool()> is_cancelled;  // Optional. Polled while a phase runs.
+
+  std::string table_name;
+  uint64_t row_count = 0;
+  uint32_t row_bytes = 4096;
+  bool is_sparse = false;
+  uint64_t sparse_written_row_count = 0;
+
+  uint32_t worker_count = 1;
+  std::vector<LoadOptions> loads;  // Measured in order, with the same workers.
+  std::optional<Trace> trace;      // Replaces the generated requests.
+  uint64_t seed = 0;
+  uint32_t first_worker = 0;
+  double start_at = 0;  // Unix time of the first measurement.
+  uint64_t observed_row_count = 0;
+  bool has_timeline = false;
+  bool has_histograms = false;
+};
+
+// One period of load.
 struct Phase {
+  LoadOptions load;
   uint32_t index = 0;     // Varies the random sequences.
   Duration start_time{};  // On the steady clock, which all processes of a machine share.
-  Duration duration{};
-  double rate = 0;
-  uint32_t in_flight = 0;
+
+  Duration get_duration() const { return convert_to_duration(load.seconds); }
 };
 
 inline Duration get_steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }

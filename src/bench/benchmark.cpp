@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <utility>
+
 #include "bench/goodput_search.h"
 #include "bench/worker_pool.h"
 #include "config/errors.h"
@@ -11,22 +13,29 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(20);
 constexpr Duration kStartDelayPerWorker = std::chrono::microseconds(200);
 constexpr double kCapacityProbeSeconds = 0.5;
-constexpr uint32_t kCapacityProbeRows = 128;  // In flight per worker.
 constexpr double kMinTrialBatches = 20;
+constexpr double kAbortLateFraction = 0.02;  // Twice what a p99 allows.
+
+// Returns a short closed loop whose throughput is near the goodput.
+LoadOptions make_capacity_probe(LoadOptions load) {
+  load.seconds = kCapacityProbeSeconds;
+  load.in_flight = 2;
+  return load;
+}
 
 class Benchmark {
  public:
   Benchmark(const BenchOptions& options, const Verifier& verifier)
       : options_(options), measurements_(options), context_{options, verifier, measurements_} {}
 
-  absl::StatusOr<BenchReport> run_phases() {
-    BATCHSTORE_RETURN_IF_ERROR(pool_.start_workers());
-    const Duration duration =
-        options_.trace ? options_.trace->duration : convert_to_duration(options_.seconds);
-    Phase phase{.duration = duration, .rate = options_.rate, .in_flight = options_.in_flight};
-    BATCHSTORE_RETURN_IF_ERROR(run_warmup(phase));
-    if (options_.start_at != 0) {
-      const Duration delay = convert_to_duration(options_.start_at) - get_wall_time();
+  absl::Status start_workers() { return pool_.start_workers(); }
+
+  // `start_at` is a Unix time, or 0 for now.
+  absl::StatusOr<BenchReport> measure_load(const LoadOptions& load, double start_at) {
+    BATCHSTORE_RETURN_IF_ERROR(run_warmup(load));
+    Phase phase{load};
+    if (start_at != 0) {
+      const Duration delay = convert_to_duration(start_at) - get_wall_time();
       if (delay < Duration{}) {
         return make_failed_precondition("--start-at passed {:.3f} s before the workers were ready",
                                         -convert_to_seconds(delay));
@@ -34,9 +43,9 @@ class Benchmark {
       phase.start_time = get_steady_time() + delay;
     }
     BATCHSTORE_ASSIGN_OR_RETURN(BenchReport report,
-                                options_.finds_goodput ? find_goodput(phase) : run_phase(phase));
-    report["wrong_rows"] = wrong_rows_;
-    report["stale_rows"] = stale_rows_;
+                                load.finds_goodput ? find_goodput(load) : run_phase(phase));
+    report["wrong_rows"] = std::exchange(wrong_rows_, 0);
+    report["stale_rows"] = std::exchange(stale_rows_, 0);
     report["workers"] = options_.worker_count;
     report["seed"] = options_.seed;
     if (options_.observed_row_count != 0) report["observations"] = describe_observations(context_.verifier);
@@ -56,52 +65,47 @@ class Benchmark {
     return make_phase_report(context_, phase);
   }
 
-  Phase make_closed_loop(double seconds) const {
-    const uint32_t in_flight = std::max(kCapacityProbeRows / options_.batch_size, 1U);
-    return {.duration = convert_to_duration(seconds), .in_flight = in_flight};
-  }
-
-  absl::Status run_warmup(Phase phase) {
-    if (options_.warmup_seconds == 0) return absl::OkStatus();
-    if (options_.finds_goodput) phase = make_closed_loop(0);
-    if (options_.warmup_in_flight != 0) phase = {.in_flight = options_.warmup_in_flight};
-    phase.duration = convert_to_duration(options_.warmup_seconds);
-    return run_phase(phase).status();
+  absl::Status run_warmup(LoadOptions load) {
+    if (load.warmup_seconds == 0) return absl::OkStatus();
+    if (load.finds_goodput) load = make_capacity_probe(load);
+    if (load.warmup_in_flight != 0) load.in_flight = load.warmup_in_flight;
+    load.seconds = load.warmup_seconds;
+    return run_phase({load}).status();
   }
 
   // A trial is aborted as soon as it cannot pass, so that it leaves little backlog to drain.
-  absl::StatusOr<BenchReport> run_trial(const Phase& phase) {
+  absl::StatusOr<BenchReport> run_trial(const LoadOptions& load) {
     Totals& totals = measurements_.get_totals();
-    const double expected_batches = phase.rate * options_.seconds / options_.batch_size;
+    const double burst_rate = load.burst_seconds == 0 ? 0 : options_.worker_count / load.burst_seconds;
+    const double expected_batches = (load.rate / load.batch_size + burst_rate) * load.seconds;
     const auto abort_if_failed = [&] {
       const auto late_batches = static_cast<double>(load_atomically(totals.late_batches));
-      if (late_batches > std::max(0.05 * expected_batches, 1.0 * options_.worker_count) ||
+      if (late_batches > kAbortLateFraction * expected_batches + 1 ||
           load_atomically(totals.error_count) != 0) {
         raise_atomically(totals.is_aborted, 1);
       }
     };
-    BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_phase(phase, abort_if_failed));
+    BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_phase({load}, abort_if_failed));
     trial["passed"] = totals.is_aborted == 0 && totals.error_count == 0 && totals.verified_rows != 0 &&
-                      totals.batch_latency.get_quantile_ms(0.99) <= options_.latency_bound_ms;
-    fmt::print(stderr, "trial at {:.0f} rows/s: p99 {} ms, {}\n", phase.rate, trial["batch_p99_ms"].dump(),
+                      totals.batch_latency.get_quantile_ms(0.99) <= load.latency_bound_ms;
+    fmt::print(stderr, "trial at {:.0f} rows/s: p99 {} ms, {}\n", load.rate, trial["batch_p99_ms"].dump(),
                trial["passed"] ? "passed" : "failed");
     return trial;
   }
 
   // Returns the report of the fastest trial that passed, or of the last trial if none did.
-  absl::StatusOr<BenchReport> find_goodput(Phase phase) {
-    if (phase.rate == 0) {
-      BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport probe,
-                                  run_phase(make_closed_loop(kCapacityProbeSeconds)));
-      phase.rate = probe["rows_per_second"];
+  absl::StatusOr<BenchReport> find_goodput(LoadOptions load) {
+    if (load.rate == 0) {
+      BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport probe, run_phase({make_capacity_probe(load)}));
+      load.rate = probe["rows_per_second"];
     }
-    const double min_rate = kMinTrialBatches * options_.batch_size / options_.seconds;
-    GoodputSearch search(std::max(phase.rate, min_rate), min_rate, options_.goodput_precision);
+    const double min_rate = kMinTrialBatches * load.batch_size / load.seconds;
+    GoodputSearch search(std::max(load.rate, min_rate), min_rate, load.goodput_precision);
     BenchReport best = {{"passed", false}};
     BenchReport trials = BenchReport::array();
     while (const std::optional<double> rate = search.get_next_rate()) {
-      phase.rate = *rate;
-      BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_trial(phase));
+      load.rate = *rate;
+      BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_trial(load));
       search.record_trial(trial["passed"]);
       BenchReport& summary = trials.emplace_back();
       for (const char* key : {"offered_rate", "passed", "batch_p99_ms", "failed_batches", "cache_hit_rate"}) {
@@ -110,7 +114,7 @@ class Benchmark {
       if (trial["passed"] || !best["passed"]) best = std::move(trial);
     }
     best["goodput"] = best["passed"] ? best["rows_per_second"].get<double>() : 0.0;
-    best["latency_bound_ms"] = options_.latency_bound_ms;
+    best["latency_bound_ms"] = load.latency_bound_ms;
     best["trials"] = std::move(trials);
     return best;
   }
@@ -126,8 +130,17 @@ class Benchmark {
 
 }  // namespace
 
-absl::StatusOr<BenchReport> run_benchmark(const BenchOptions& options, const Verifier& verifier) {
-  return Benchmark(options, verifier).run_phases();
+absl::Status run_benchmark(const BenchOptions& options, const Verifier& verifier,
+                           const std::function<void(const BenchReport&)>& on_report) {
+  Benchmark benchmark(options, verifier);
+  BATCHSTORE_RETURN_IF_ERROR(benchmark.start_workers());
+  double start_at = options.start_at;
+  for (const LoadOptions& load : options.loads) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport report,
+                                benchmark.measure_load(load, std::exchange(start_at, 0)));
+    on_report(report);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace batchstore

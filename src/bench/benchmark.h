@@ -5,8 +5,9 @@
 
 namespace batchstore {
 
-// Requires a table of rows from fill_row, and a process with only one thread.
-// The report's wrong_rows and stale_rows cover every phase; its other fields cover the measured one.
-absl::StatusOr<BenchReport> run_benchmark(const BenchOptions& options, const Verifier& verifier);
+// Calls `on_report` after each of options.loads. A report's wrong_rows and stale_rows cover its warm-up and
+// trials too. Requires a table of rows from fill_row, and a process with only one thread.
+absl::Status run_benchmark(const BenchOptions& options, const Verifier& verifier,
+                           const std::function<void(const BenchReport&)>& on_report);
 
 }  // namespace batchstore

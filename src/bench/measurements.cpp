@@ -32,12 +32,12 @@ void Measurements::record_read(const Phase& phase, const CallOutcome& outcome) c
   add_atomically(totals.verified_rows, verified_rows);
   raise_atomically(totals.end_nanoseconds, outcome.end_time.count());
   totals.batch_latency.add_sample(latency);
-  if (options_.finds_goodput && latency > convert_to_duration(options_.latency_bound_ms / 1000)) {
+  if (phase.load.finds_goodput && latency > convert_to_duration(phase.load.latency_bound_ms / 1000)) {
     add_atomically(totals.late_batches, 1);
   }
   if (outcome.kind == RequestKind::kBurst) {
     totals.burst_latency.add_sample(latency);
-  } else if (options_.is_lock_step && phase.in_flight == 0) {
+  } else if (phase.load.is_lock_step && phase.load.in_flight == 0) {
     const size_t step = outcome.scheduled_time / get_step_period(options_, phase);
     raise_atomically(step_nanoseconds_[std::min(step, kMaxSteps - 1)], latency.count());
   }
@@ -50,6 +50,7 @@ void Measurements::record_write(const CallOutcome& outcome) const {
   const Duration latency = outcome.end_time - outcome.scheduled_time;
   const uint64_t written_rows = outcome.error ? 0 : outcome.row_count;
   add_atomically(get_totals().written_rows, written_rows);
+  raise_atomically(get_totals().write_end_nanoseconds, outcome.end_time.count());
   get_totals().write_latency.add_sample(latency);
   if (!options_.has_timeline) return;
   raise_atomically(get_interval(outcome.scheduled_time).max_write_microseconds, latency.count() / 1000);
@@ -80,7 +81,7 @@ TimelineInterval& Measurements::get_interval(Duration time) const {
 SharedHistogram Measurements::get_step_latency(const Phase& phase) const {
   SharedHistogram histogram;
   const size_t step_count =
-      std::min<size_t>(phase.duration / get_step_period(options_, phase) + 1, kMaxSteps);
+      std::min<size_t>(phase.get_duration() / get_step_period(options_, phase) + 1, kMaxSteps);
   for (const uint64_t nanoseconds : step_nanoseconds_.get_elements().first(step_count)) {
     if (nanoseconds != 0) histogram.add_sample(Duration(nanoseconds));
   }

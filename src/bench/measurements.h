@@ -21,8 +21,9 @@ struct Totals {
   uint64_t written_rows = 0;
   uint64_t failed_reads = 0;
   uint64_t failed_writes = 0;
-  uint64_t late_batches = 0;  // Above BenchOptions::latency_bound_ms.
-  uint64_t end_nanoseconds = 0;
+  uint64_t late_batches = 0;     // Above LoadOptions::latency_bound_ms.
+  uint64_t end_nanoseconds = 0;  // Of the last read.
+  uint64_t write_end_nanoseconds = 0;
   uint64_t cpu_nanoseconds = 0;
   uint64_t is_aborted = 0;  // Set by the parent: workers start no further calls.
   uint64_t error_count = 0;

@@ -41,9 +41,10 @@ BenchReport describe_timeline(const Measurements& measurements, Duration duratio
 }
 
 BenchReport describe_totals(const Totals& totals, double seconds) {
+  const double write_seconds = std::max(seconds, convert_to_seconds(Duration(totals.write_end_nanoseconds)));
   const auto requested_rows = static_cast<double>(totals.client.requested_rows);
   return {{"rows_per_second", compute_ratio(totals.verified_rows, seconds)},
-          {"updates_per_second", compute_ratio(totals.written_rows, seconds)},
+          {"updates_per_second", compute_ratio(totals.written_rows, write_seconds)},
           {"seconds", seconds},
           {"batches", totals.batch_latency.get_sample_count()},
           {"verified_rows", totals.verified_rows},
@@ -71,18 +72,20 @@ BenchReport describe_totals(const Totals& totals, double seconds) {
 BenchReport make_phase_report(const BenchContext& context, const Phase& phase) {
   const BenchOptions& options = context.options;
   const Totals& totals = context.measurements.get_totals();
-  const Duration duration = std::max(phase.duration, Duration(totals.end_nanoseconds));
+  const Duration duration = std::max(phase.get_duration(), Duration(totals.end_nanoseconds));
   BenchReport report = describe_totals(totals, convert_to_seconds(duration));
   add_latency(options, "batch", totals.batch_latency, report);
   add_latency(options, "write", totals.write_latency, report);
-  if (options.burst_seconds != 0) add_latency(options, "burst", totals.burst_latency, report);
-  if (options.is_lock_step && phase.rate != 0) {
+  if (phase.load.burst_seconds != 0) add_latency(options, "burst", totals.burst_latency, report);
+  if (phase.load.is_lock_step && phase.load.in_flight == 0 && phase.load.rate != 0) {
     add_latency(options, "step", context.measurements.get_step_latency(phase), report);
   }
-  report["offered_rate"] = phase.rate;
+  report["offered_rate"] = phase.load.rate;
   report["start_time"] = convert_to_seconds(get_wall_time() - get_steady_time() + phase.start_time);
   if (totals.error_count != 0) report["first_error"] = totals.first_error.data();
-  if (options.has_timeline) report["timeline"] = describe_timeline(context.measurements, duration);
+  if (options.has_timeline)
+    report["timeline"] =
+        describe_timeline(context.measurements, std::max(duration, Duration(totals.write_end_nanoseconds)));
   return report;
 }
 

@@ -69,18 +69,18 @@ void Worker::run_phase(const Phase& phase) {
 }
 
 bool Worker::is_closed_loop(const Stream& stream) const {
-  return stream.kind == RequestKind::kRead && phase_.in_flight != 0;
+  return stream.kind == RequestKind::kRead && phase_.load.in_flight != 0;
 }
 
 bool Worker::is_at_limit(const Stream& stream) const {
-  if (is_closed_loop(stream)) return stream.call_count >= phase_.in_flight;
+  if (is_closed_loop(stream)) return stream.call_count >= phase_.load.in_flight;
   return stream.call_count >= kMaxCallsInFlight ||
          (stream.call_count >= kMinCallsInFlight && stream.row_count >= max_rows_in_flight_);
 }
 
 Worker::Call* Worker::take_due_call(Stream& stream, Duration now) {
   if (load_atomically(context_.measurements.get_totals().is_aborted) != 0 ||
-      (is_closed_loop(stream) && now >= phase_.duration)) {
+      (is_closed_loop(stream) && now >= phase_.get_duration())) {
     stream.has_next_request = false;
   }
   if (!stream.has_next_request || stream.next_request.time > now || is_at_limit(stream)) return nullptr;
@@ -127,7 +127,7 @@ void Worker::start_call(Call& call) {
                        {ErrorCode::kTimeout, "--timeout passed before the worker could start the call"});
   }
   // One large call of a trace must not leave a large buffer in every Call that it passes through.
-  if (call.rows.size() > std::max<size_t>(4 * ids.size(), context_.options.batch_size) * row_bytes) {
+  if (call.rows.size() > std::max<size_t>(4 * ids.size(), phase_.load.batch_size) * row_bytes) {
     call.rows = Buffer();
   }
   if (call.rows.size() < ids.size() * row_bytes) call.rows.resize(ids.size() * row_bytes);

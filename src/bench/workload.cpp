@@ -20,11 +20,12 @@ class SyntheticSource {
         random_(derive_seed(derive_seed(common_seed_, static_cast<uint64_t>(kind)),
                             kind == RequestKind::kBurst ? 0 : uint64_t{options.first_worker} + worker)),
         ranks_(options.row_count,
-               kind == RequestKind::kWrite && options.has_uniform_updates ? 0 : options.zipf_exponent) {}
+               kind == RequestKind::kWrite && phase.load.has_uniform_updates ? 0 : phase.load.zipf_exponent) {
+  }
 
   bool operator()(Request& request) {
     const std::optional<Duration> time = draw_time();
-    if (!time || *time >= phase_.duration) return false;
+    if (!time || *time >= phase_.get_duration()) return false;
     request.time = *time;
     request.ids.resize(get_request_size());
     const uint64_t offset =
@@ -34,22 +35,22 @@ class SyntheticSource {
   }
 
  private:
-  bool is_closed_loop() const { return kind_ == RequestKind::kRead && phase_.in_flight != 0; }
+  bool is_closed_loop() const { return kind_ == RequestKind::kRead && phase_.load.in_flight != 0; }
 
   size_t get_request_size() const {
     if (kind_ == RequestKind::kWrite) return 1;
-    return kind_ == RequestKind::kRead ? options_.batch_size : options_.burst_row_count;
+    return kind_ == RequestKind::kRead ? phase_.load.batch_size : phase_.load.burst_row_count;
   }
 
   std::optional<Duration> draw_time() {
     if (is_closed_loop()) return Duration{};
     if (kind_ == RequestKind::kBurst) {
-      if (options_.burst_seconds == 0) return std::nullopt;
-      return convert_to_duration(options_.burst_seconds * (static_cast<double>(request_count_++) + 0.5));
+      if (phase_.load.burst_seconds == 0) return std::nullopt;
+      return convert_to_duration(phase_.load.burst_seconds * (static_cast<double>(request_count_++) + 0.5));
     }
-    const double row_rate = kind_ == RequestKind::kRead ? phase_.rate : options_.update_rate;
+    const double row_rate = kind_ == RequestKind::kRead ? phase_.load.rate : phase_.load.update_rate;
     if (row_rate == 0) return std::nullopt;
-    if (kind_ == RequestKind::kRead && options_.is_lock_step) {
+    if (kind_ == RequestKind::kRead && phase_.load.is_lock_step) {
       return get_step_period(options_, phase_) * request_count_++;
     }
     const auto rows_per_arrival = static_cast<double>(get_request_size() * options_.worker_count);
@@ -65,8 +66,8 @@ class SyntheticSource {
 
   // Returns the id of the hottest row at `time`.
   uint64_t get_hot_set_offset(Duration time) const {
-    if (options_.hot_shift_seconds == 0) return 0;
-    const int64_t shift_count = time / convert_to_duration(options_.hot_shift_seconds);
+    if (phase_.load.hot_shift_seconds == 0) return 0;
+    const int64_t shift_count = time / convert_to_duration(phase_.load.hot_shift_seconds);
     return shift_count <= 0 ? 0 : derive_seed(~common_seed_, shift_count) % options_.row_count;
   }
 
@@ -100,7 +101,7 @@ RequestSource make_request_source(const BenchOptions& options, const Phase& phas
 }
 
 Duration get_step_period(const BenchOptions& options, const Phase& phase) {
-  const double seconds = static_cast<double>(options.worker_count) * options.batch_size / phase.rate;
+  const double seconds = static_cast<double>(options.worker_count) * phase.load.batch_size / phase.load.rate;
   return convert_to_duration(std::clamp(seconds, 1e-6, convert_to_seconds(kMaxPhaseDuration)));
 }
 

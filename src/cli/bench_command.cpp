@@ -2,7 +2,7 @@
 #include "bench/bench_table.h"
 #include "bench/benchmark.h"
 #include "bench/row_content.h"
-#include "cli/client_support.h"
+#include "cli/bench_load_options.h"
 #include "cli/transfer_progress.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
@@ -12,14 +12,12 @@ namespace batchstore {
 namespace {
 
 constexpr int kLatencyBoundRounds = 50;
-constexpr double kMaxSeconds = convert_to_seconds(kMaxPhaseDuration);
-constexpr double kMaxRate = 1e9;
-constexpr double kMaxBatchSize = 65536;
-constexpr double kMaxInFlight = 4096;
 
 struct BenchArguments {
   ConnectionArguments connection;
   BenchOptions options;
+  LoadOptions first_load;
+  std::vector<std::string> further_loads;
   std::filesystem::path trace_file;
   bool is_load_only = false;
   bool prints_json = false;
@@ -30,7 +28,25 @@ absl::Status load_trace(const std::filesystem::path& path, BenchOptions& options
   absl::StatusOr<Trace> trace = parse_trace(text, options.row_count);
   if (!trace.ok()) return add_error_context(path.string(), trace.status());
   options.worker_count = trace->workers.size();
+  options.loads = {{.seconds = convert_to_seconds(trace->duration)}};
   options.trace = *std::move(trace);
+  return absl::OkStatus();
+}
+
+absl::Status append_load(LoadOptions load, BenchOptions& options) {
+  if (load.rate == 0 && load.in_flight == 0 && load.update_rate == 0 && load.burst_seconds == 0 &&
+      !load.finds_goodput) {
+    return make_invalid_argument("bench needs --trace, --rate, --in-flight, --find-goodput or --load-only");
+  }
+  if (load.finds_goodput && load.latency_bound_ms == 0) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+    if (config.read_budget == 0) {
+      return make_invalid_argument(
+          "--find-goodput needs --latency-bound-ms on a cluster with no read budget");
+    }
+    load.latency_bound_ms = 1000.0 * kLatencyBoundRounds / config.read_budget;
+  }
+  options.loads.push_back(load);
   return absl::OkStatus();
 }
 
@@ -50,17 +66,11 @@ absl::Status complete_options(BenchArguments& arguments) {
     return make_invalid_argument("--start-at {} is over 24 hours from now", options.start_at);
   }
   if (!arguments.trace_file.empty()) return load_trace(arguments.trace_file, options);
-  if (options.finds_goodput && options.latency_bound_ms == 0) {
-    BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
-    if (config.read_budget == 0) {
-      return make_invalid_argument(
-          "--find-goodput needs --latency-bound-ms on a cluster with no read budget");
-    }
-    options.latency_bound_ms = 1000.0 * kLatencyBoundRounds / config.read_budget;
-  }
-  if (options.rate == 0 && options.in_flight == 0 && options.update_rate == 0 && options.burst_seconds == 0 &&
-      !options.finds_goodput && !arguments.is_load_only) {
-    return make_invalid_argument("bench needs --trace, --rate, --in-flight, --find-goodput or --load-only");
+  if (arguments.is_load_only) return absl::OkStatus();
+  BATCHSTORE_RETURN_IF_ERROR(append_load(arguments.first_load, options));
+  for (const std::string& text : arguments.further_loads) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const LoadOptions load, parse_load_options(text));
+    BATCHSTORE_RETURN_IF_ERROR(append_load(load, options));
   }
   return absl::OkStatus();
 }
@@ -89,19 +99,16 @@ absl::Status run_bench(BenchArguments& arguments) {
     print_report({{"table", options.table_name}}, arguments.prints_json);
     return absl::OkStatus();
   }
-  BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport report, run_benchmark(options, verifier));
-  print_report(report, arguments.prints_json);
-  if (report["wrong_rows"] == 0 && report["stale_rows"] == 0) return absl::OkStatus();
-  return absl::DataLossError(fmt::format("verification failed: {} wrong rows and {} stale rows",
-                                         report["wrong_rows"].dump(), report["stale_rows"].dump()));
-}
-
-template <typename Number>
-CLI::Option* add_number(CLI::App& command, const char* name, Number& value, double minimum, double maximum,
-                        const char* description) {
-  CLI::Option* option = command.add_option(name, value, description);
-  if (value != 0) option->capture_default_str();
-  return option->check(make_range_validator(minimum, maximum));
+  absl::Status verdict;
+  BATCHSTORE_RETURN_IF_ERROR(run_benchmark(options, verifier, [&](const BenchReport& report) {
+    print_report(report, arguments.prints_json);
+    static_cast<void>(std::fflush(stdout));
+    if (report["wrong_rows"] == 0 && report["stale_rows"] == 0) return;
+    verdict.Update(
+        absl::DataLossError(fmt::format("verification failed: {} wrong rows and {} stale rows",
+                                        report["wrong_rows"].dump(), report["stale_rows"].dump())));
+  }));
+  return verdict;
 }
 
 void add_table_options(CLI::App& command, BenchArguments& arguments) {
@@ -116,39 +123,6 @@ void add_table_options(CLI::App& command, BenchArguments& arguments) {
   add_number(command, "--cache-bytes", options.client.cache_bytes, 0, 1e15, "Cache limit of each worker");
   command.add_flag_callback(
       "--no-deduplicate", [&] { options.client.deduplicate = false; }, "Read repeated ids separately");
-}
-
-void add_workload_options(CLI::App& command, BenchOptions& options) {
-  add_number(command, "--zipf", options.zipf_exponent, 0, 10, "Zipf exponent of the ids; 0 is uniform");
-  add_number(command, "--rate", options.rate, 0, kMaxRate, "Requested rows per second, open loop");
-  add_number(command, "--in-flight", options.in_flight, 1, kMaxInFlight, "Closed loop: lookups per worker")
-      ->excludes("--rate");
-  add_number(command, "--workers", options.worker_count, 1, kMaxWorkers, "Clients, one process each");
-  add_number(command, "--seconds", options.seconds, 0.001, kMaxSeconds, "Duration of the run or each trial");
-  add_number(command, "--batch", options.batch_size, 1, kMaxBatchSize, "Ids per lookup");
-  add_number(command, "--update-rate", options.update_rate, 0, kMaxRate, "Rows written per second");
-  command.add_flag("--uniform-updates", options.has_uniform_updates, "Update all rows equally often");
-  command.add_flag("--lock-step", options.is_lock_step, "All workers start each batch at the same time")
-      ->excludes("--in-flight");
-  add_number(command, "--burst-interval", options.burst_seconds, 0.001, kMaxSeconds,
-             "Seconds between reads of the same cold rows by all workers");
-  add_number(command, "--burst-rows", options.burst_row_count, 1, kMaxBatchSize, "Cold rows per burst")
-      ->needs("--burst-interval");
-  add_number(command, "--hot-shift-interval", options.hot_shift_seconds, 0.001, kMaxSeconds,
-             "Seconds between moves of the hot set");
-  command.add_option("--seed", options.seed, "Seed of the ids and arrival times (default: random)");
-  add_number(command, "--first-worker", options.first_worker, 0, 1e9, "Index of this machine's first worker");
-  add_number(command, "--warmup", options.warmup_seconds, 0, kMaxSeconds, "Seconds of unmeasured load");
-  add_number(command, "--warmup-in-flight", options.warmup_in_flight, 1, kMaxInFlight,
-             "Warm up in a closed loop with this many lookups per worker")
-      ->needs("--warmup");
-  command
-      .add_flag("--find-goodput", options.finds_goodput, "Search for the highest rate within the p99 bound")
-      ->excludes("--in-flight");
-  add_number(command, "--latency-bound-ms", options.latency_bound_ms, 0.001, 1e6, "Default: 50 rounds")
-      ->needs("--find-goodput");
-  add_number(command, "--precision", options.goodput_precision, 0.001, 1, "Relative precision of the search")
-      ->needs("--find-goodput");
 }
 
 }  // namespace
@@ -170,7 +144,13 @@ void add_bench_command(CLI::App& app) {
   CLI::Option* trace = command.add_option("--trace", arguments->trace_file, "Replay this trace file");
 
   command.option_defaults()->group("Generated load");
-  add_workload_options(command, options);
+  add_number(command, "--workers", options.worker_count, 1, kMaxWorkers, "Clients, one process each");
+  command.add_option("--seed", options.seed, "Seed of the ids and arrival times (default: random)");
+  add_number(command, "--first-worker", options.first_worker, 0, 1e9, "Index of this machine's first worker");
+  add_load_options(command, arguments->first_load);
+  command
+      .add_option("--then", arguments->further_loads, "--then='OPTIONS': another load for the same workers")
+      ->allow_extra_args(false);
   for (CLI::Option* option : command.get_options()) {
     if (option->get_group() == "Generated load" && !option->check_name("--seed")) trace->excludes(option);
   }

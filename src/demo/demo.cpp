@@ -27,7 +27,7 @@ void print_line(fmt::format_string<Arguments...> format, Arguments&&... argument
 
 absl::Status prepare_cluster(DemoCluster& cluster, uint32_t server_count, std::optional<std::string> code) {
   BATCHSTORE_RETURN_IF_ERROR(cluster.start_cluster(server_count, std::move(code)));
-  print_line("{}", cluster.get_report().description);
+  fmt::print("{}", cluster.get_report().description);
   const Duration start_time = get_steady_time();
   BATCHSTORE_RETURN_IF_ERROR(cluster.import_table(kRowCount, kRowBytes));
   print_line("Imported embeddings.npy, {} rows of {} float32, in {:.1f} s.", kRowCount,
@@ -37,21 +37,21 @@ absl::Status prepare_cluster(DemoCluster& cluster, uint32_t server_count, std::o
 
 absl::Status run_skewed_load(const DemoCluster& cluster, uint32_t server_count) {
   const double token_rate = 1.0 * server_count * kDemoReadBudget;
+  const LoadOptions load{.seconds = 5, .zipf_exponent = 1.1, .rate = token_rate / 2, .update_rate = 4};
   const BenchOptions options{.cluster_file = cluster.get_report().cluster_file,
                              .is_cancelled = is_wait_cancelled,
                              .table_name = kDemoTableName,
                              .row_count = kRowCount,
                              .row_bytes = kRowBytes,
                              .worker_count = 4,
-                             .seconds = 8,
-                             .zipf_exponent = 1.1,
-                             .rate = token_rate / 2,
-                             .update_rate = 4,
+                             .loads = {load},
                              .seed = draw_entropy()};
   print_line("\n== For {} s, {} workers read batches of {} rows at Zipf {} while the hot rows are updated",
-             options.seconds, options.worker_count, options.batch_size, options.zipf_exponent);
+             load.seconds, options.worker_count, load.batch_size, load.zipf_exponent);
   const Verifier verifier({.row_count = kRowCount});
-  BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport report, run_benchmark(options, verifier));
+  BenchReport report;
+  BATCHSTORE_RETURN_IF_ERROR(
+      run_benchmark(options, verifier, [&](const BenchReport& result) { report = result; }));
   const auto get_field = [&](const char* key) { return report[key].get<double>(); };
   const double round_ms = 1000.0 / kDemoReadBudget;
   print_line(

@@ -59,6 +59,23 @@ def test_wrong_rows_fail_the_run(shared_cluster: Cluster) -> None:
     assert report["wrong_rows"] == 64 * report["batches"] > 0
 
 
+def test_further_loads_keep_the_caches(shared_cluster: Cluster) -> None:
+    options = [
+        "--rows",
+        "4",
+        "--in-flight",
+        "1",
+        "--seconds",
+        "0.5",
+        "--then=--rate 100 --batch 2 --seconds 1",
+    ]
+    output = run_batchstore("bench", "--cluster", shared_cluster.cluster_file, "--json", *options).stdout
+    first, second = map(json.loads, output.splitlines())
+    assert first["tokens"] >= 4
+    assert (second["tokens"], second["verified_rows"]) == (0, 2 * second["batches"])
+    assert second["cache_hits"] > 0
+
+
 def test_sparse_table(shared_cluster: Cluster) -> None:
     options = (
         "--rows 2000000000 --sparse --written-rows 40 --zipf 1.1 --rate 2000 --seconds 1 --update-rate 20"
@@ -88,7 +105,7 @@ def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..
     assert overload["failed_batches"] > 0
     assert overload["batch_p99_ms"] > 1900
     assert 0 < overload["rows_per_second"] < 7 * (50 + 16)
-    search = run_bench(cluster, f"{options} --find-goodput --precision 0.3")
+    search = run_bench(cluster, f"{options} --find-goodput --rate 400 --precision 0.6")
     assert search["latency_bound_ms"] == 1000
     assert {trial["passed"] for trial in search["trials"]} == {True, False}
     assert 0 < search["goodput"] < 7 * (50 + 16)
@@ -102,6 +119,7 @@ def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..
         ("--rate 1 --batch 65537", "from 1 to 65536"),
         ("--rate 1 --row-bytes 20", "not a multiple of 8"),
         ("--rate 1 --trace x", "excludes"),
+        ("--rate 1 --then=--sparse", "--then='--sparse'"),
         ("--rate 1 --start-at 1", "--start-at passed"),
     ],
 )

@@ -22,10 +22,10 @@ TEST(Histogram, QuantilesAreUpperBoundsWithinOnePercent) {
 }
 
 TEST(PhaseReport, CountsOnlyVerifiedRowsOverTheRealDuration) {
-  const BenchOptions options{.row_count = 10, .is_lock_step = true, .has_timeline = true};
+  const BenchOptions options{.row_count = 10, .has_timeline = true};
   const Verifier verifier({.row_count = 10});
   const Measurements measurements(options);
-  const Phase phase{.duration = 1s, .rate = 128};
+  const Phase phase{{.seconds = 1, .rate = 128, .is_lock_step = true}};
   measurements.record_call(phase,
                            {RequestKind::kRead, 0ms, 10ms, 64, {}, {.wrong_rows = 3, .stale_rows = 1}});
   measurements.record_call(phase, {RequestKind::kRead, 0ms, 20ms, 64});

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 std::vector<Request> list_requests(const BenchOptions& options, uint32_t worker, RequestKind kind) {
-  RequestSource source = make_request_source(options, {.duration = 10s, .rate = options.rate}, worker, kind);
+  RequestSource source = make_request_source(options, {options.loads.front()}, worker, kind);
   std::vector<Request> requests;
   for (Request request; source(request);) requests.push_back(request);
   return requests;
@@ -59,7 +59,8 @@ TEST(Zipf, CoversTwoBillionRows) {
 }
 
 TEST(Workload, ArrivalsArePoissonAtTheRequestedRowRate) {
-  const BenchOptions options{.row_count = 1000, .worker_count = 4, .rate = 32'000, .batch_size = 8};
+  const BenchOptions options{
+      .row_count = 1000, .worker_count = 4, .loads = {{.rate = 32'000, .batch_size = 8}}};
   const std::vector<Request> requests = list_requests(options, 0, RequestKind::kRead);
   EXPECT_NEAR(requests.size(), 10'000, 400);
   int long_gap_count = 0;
@@ -73,21 +74,23 @@ TEST(Workload, ArrivalsArePoissonAtTheRequestedRowRate) {
 }
 
 TEST(Workload, UpdatesFollowTheHotSetUnlessUniform) {
-  BenchOptions options{.row_count = 1'000'000, .zipf_exponent = 1.3, .rate = 6400, .update_rate = 100};
-  options.hot_shift_seconds = 5;
+  BenchOptions options{
+      .row_count = 1'000'000,
+      .loads = {{.zipf_exponent = 1.3, .rate = 6400, .update_rate = 100, .hot_shift_seconds = 5}}};
   const std::vector<Request> reads = list_requests(options, 0, RequestKind::kRead);
   const std::vector<Request> writes = list_requests(options, 1, RequestKind::kWrite);
   EXPECT_EQ(find_hottest_id(reads, 0s, 5s), 0);
   EXPECT_NE(find_hottest_id(reads, 5s, 10s), 0);
   EXPECT_EQ(find_hottest_id(writes, 5s, 10s), find_hottest_id(reads, 5s, 10s));
-  options.has_uniform_updates = true;
+  options.loads.front().has_uniform_updates = true;
   const std::vector<Request> uniform_writes = list_requests(options, 1, RequestKind::kWrite);
   EXPECT_LT(std::ranges::count_if(uniform_writes, [](const Request& write) { return write.ids[0] < 10; }), 2);
 }
 
 TEST(Workload, WorkersShareStepTimesAndBurstRows) {
-  BenchOptions options{.row_count = 1000, .worker_count = 2, .rate = 1280, .is_lock_step = true};
-  options.burst_seconds = 2;
+  const BenchOptions options{.row_count = 1000,
+                             .worker_count = 2,
+                             .loads = {{.rate = 1280, .is_lock_step = true, .burst_seconds = 2}}};
   const std::vector<Request> steps = list_requests(options, 1, RequestKind::kRead);
   ASSERT_EQ(steps.size(), 100);
   EXPECT_EQ(steps[7].time, 700ms);
