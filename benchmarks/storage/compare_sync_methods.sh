@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Compares ways to make an 8 KiB write to a preallocated file durable, with 450 logs on one disk.
-# Usage: compare_sync_methods.sh DIRECTORY [SYNCS_PER_SECOND_PER_LOG]   (0, the default, is unlimited)
+# Usage: compare_sync_methods.sh DIRECTORY
 set -euo pipefail
 directory=$(mktemp -d "$1/sync-methods.XXXXXX")
 trap 'rm -rf "$directory"' EXIT
@@ -10,14 +10,10 @@ fio "${common[@]}" --bs=1m --direct=1 --end_fsync=1 --output=/dev/null
 for method in "--fdatasync=1" "--sync=dsync" "--sync=dsync --direct=1" \
   "--sync=dsync --direct=1 --ioengine=io_uring" "--sync=dsync --direct=1 --ioengine=libaio"; do
   read -ra options <<<"$method"
-  # Counts the whole machine's CPU time, because io_uring and AIO sync in kernel threads.
-  read -r _ user_before _ system_before _ </proc/stat
   result=$(fio "${common[@]}" "${options[@]}" --bs=8k --time_based --runtime=4 --invalidate=0 \
-    --rate_iops="${2:-0}" --rate_process=poisson --output-format=json)
-  read -r _ user_after _ system_after _ </proc/stat
-  jq -r --arg method "$method" --argjson ticks $((user_after + system_after - user_before - system_before)) '
+    --output-format=json)
+  jq -r --arg method "$method" '
     .jobs[0] | "\($method): \(.write.iops | round) syncs/s," +
     " mean \((.write.lat_ns.mean + .sync.lat_ns.mean) / 1e3 | round) us," +
-    " \((.usr_cpu + .sys_cpu) * .job_runtime * 10 / .write.total_ios | round) us of process CPU and" +
-    " \($ticks * 1e4 / .write.total_ios | round) us of machine CPU per sync"' <<<"$result"
+    " \((.usr_cpu + .sys_cpu) * .job_runtime * 10 / .write.total_ios | round) us of CPU per sync"' <<<"$result"
 done

@@ -62,11 +62,7 @@ void run_reads(const Workload& workload) {
   meter.print_report("read", read_count, workload.symbol_bytes);
 }
 
-}  // namespace
-}  // namespace batchstore
-
-int main(int argc, char** argv) {
-  using namespace batchstore;
+int run_benchmark(int argc, char** argv) {
   CLI::App app("Benchmarks RocksDB as a symbol store");
   Workload workload;
   workload.add_options(app);
@@ -75,4 +71,10 @@ int main(int argc, char** argv) {
     run_reads(workload);
   });
   CLI11_PARSE(app, argc, argv);
+  return 0;
 }
+
+}  // namespace
+}  // namespace batchstore
+
+int main(int argc, char** argv) { return batchstore::run_benchmark(argc, argv); }

@@ -138,11 +138,7 @@ void run_updates(const Workload& workload, size_t server_count, double rate) {
              latencies[latencies.size() * 99 / 100] / 1.0ms);
 }
 
-}  // namespace
-}  // namespace batchstore
-
-int main(int argc, char** argv) {
-  using namespace batchstore;
+int run_benchmark(int argc, char** argv) {
   CLI::App app("Benchmarks the symbol store");
   Workload workload;
   workload.add_options(app);
@@ -161,4 +157,10 @@ int main(int argc, char** argv) {
     run_updates(workload, server_count, rate);
   });
   CLI11_PARSE(app, argc, argv);
+  return 0;
 }
+
+}  // namespace
+}  // namespace batchstore
+
+int main(int argc, char** argv) { return batchstore::run_benchmark(argc, argv); }

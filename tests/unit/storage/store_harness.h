@@ -122,8 +122,9 @@ class StoreDriver {
     observer.failure = absl::OkStatus();
     absl::StatusOr<std::unique_ptr<SymbolStore>> opened =
         SymbolStore::open(*files, runtime, observer, options);
-    if (opened.ok()) store = *std::move(opened);
-    return opened.status();
+    if (!opened.ok()) return opened.status();
+    store = *std::move(opened);
+    return absl::OkStatus();
   }
 
   void close_store() {

@@ -1,0 +1,100 @@
+# The symbol store
+
+## Problem
+
+A server holds up to 62 million fixed-size symbols in under 256 MB of memory, reads each with one device
+read, and syncs a log record for every update while 449 other logs share its disk. A lost symbol must not look
+unwritten, and a power loss may tear the same slot on all 64 holders at once.
+
+All figures come from a 32-core VM that other work kept at a load average of 25 to 460. Only alternated runs
+are comparable. Options without figures were rejected by reasoning, not measured.
+
+## Layout
+
+| Option | Verdict |
+|---|---|
+| RocksDB | Measured: a third of the import rate, 6 times the memory while importing, twice the CPU per read. Its 64 threads read somewhat faster than our two. See `docs/storage.md`. |
+| Out-of-place writes | Needs an index entry per symbol: 250 MB at 4 bytes each |
+| Slots padded to 4 KiB multiples | A 4,240-byte symbol would take 8 KiB |
+| **Packed slots at computed offsets, full images logged first** | No allocation state. A read touches two pages, rarely three, in one request. |
+
+Existence is one bit per symbol in the checkpoint, not a property of the slot. That is why a zeroed range or a
+deleted file is corrupt rather than absent.
+
+ext4 mirrored the holes between held buckets in its physical layout (`filefrag` showed 267-block extents at a
+533-block stride). The import still matched fio with 1 MB buckets. With 13 KB buckets of 28-byte symbols it
+fell to 83 to 114 MB/s of symbols, or 3 to 4 million symbols/s.
+
+## Tags
+
+A write must update the bucket's digest at once, so it needs the old tag, and all tags would take 496 MB. The
+store tries its write buffer, then the bucket's cached tags, then the header of the slot read last, and only
+then blocks for a read. Folds and repairs read the symbol or the tags first, so they rarely get that far.
+
+The first version asked the slot header before the bucket's tags, to save a system call. That is wrong: after a
+lost write the header has an older tag, and the repair would corrupt the digest.
+
+The digest cannot verify the tags on disk: tags 1, 2 and 3 XOR to 0, as a zeroed block does. Each bucket has a
+second, non-linear checksum, at 8 bytes per bucket.
+
+## Log writes
+
+`benchmarks/storage/compare_sync_methods.sh`: 450 threads, 8 KiB writes to preallocated files, closed loop.
+
+| Method | Syncs/s, two runs | CPU of the process per sync, µs |
+|---|---|---|
+| `write`, `fdatasync` | 21,000; 14,300 | 183; 402 |
+| `O_DSYNC` | 20,100; 13,900 | 198; 368 |
+| **`O_DIRECT \| O_DSYNC`** | 25,600; 17,500 | 128; 273 |
+| The same through io_uring | 23,200; 21,000 | 52; 54 |
+| The same through Linux AIO | 18,800; 19,100 | 55; 53 |
+
+Direct writes gain 22% and save 30% of the CPU time. The last two rows omit the kernel threads that do the
+sync, and beat the blocking call's rate in one run of two. io_uring is often blocked in containers, so it
+would be a second path, not a replacement. A blocking call on a thread also lets one job grow the file and
+write. With the hand-off included, 450 stores sustain 13,050 syncs/s at a median of 2 ms. A paced comparison
+of the methods is missing: fio 3.33 died of SIGFPE with `--rate_iops` and 450 jobs.
+
+Only one batch is in flight. That costs some latency, and in return any later batch proves that an earlier one
+was durable, which separates damage from a torn tail.
+
+The first version grew a file only when a batch did not fit. A truncation at exactly an earlier file size then
+dropped synced batches silently. The file now also grows when a batch would end at its end.
+
+## Uncached reads
+
+The guess was that queue depth needs threads. But a failed `RWF_NOWAIT` read has already submitted the device
+read, so a thread only waits. With 2.1 GB of symbols under a 256 MB limit and 64 reads outstanding:
+
+| Variant | Reads/s, two runs | CPU per read, µs |
+|---|---|---|
+| Probe, 4 threads (first version) | 21,500; 20,700 | 64; 68 |
+| **Probe, 1 thread** | 42,800; 59,600 | 26; 22 |
+| No probe, 16 threads | 46,800; 47,100 | 69; 62 |
+| No probe, 32 threads | 39,000; 40,600 | 82; 85 |
+| No probe, 64 threads | 43,700; 36,200 | 93; 105 |
+| fio, buffered io_uring, 8 KiB | 58,200; 65,000 | |
+| fio, direct AIO, 8 KiB | 95,400; 91,000 | |
+
+Waking the thread once per turn instead of once per read gave 48,000 to 65,000 against 47,000 to 55,000 in
+four alternated pairs, two won and two lost. It was dropped.
+
+The target was 80% of fio's direct rate, and it is missed. Even io_uring reaches only two thirds of that rate
+through the page cache. Closing the gap needs direct reads, and so either our own cache for hot symbols or a
+residency probe that starts no read. At 5,000 reads/s per server neither pays yet.
+
+## Imports
+
+Logging the tags of an import looked enough. But if a crash loses the log entry and keeps the slot, and a second
+crash does the reverse, a valid older image sits under a newer tag. Instead, imports become durable only through
+a checkpoint, which syncs the files first. An interrupted import leaves absent symbols, which catch-up notices
+from the digests. The cost is a checkpoint per `sync_imports`: 16 MB at 62 million symbols.
+
+Under heavy load on the machine the import varied from 200 to 1,300 MB/s. In a slow run, 35% of its CPU time
+went to the kernel clearing new page cache pages.
+
+## Opening
+
+`open` copies everything that it replays into a new checkpoint, and starts the log with a new salt. Syncing the
+old files would be cheaper, but after a failed `fsync` Linux may mark pages clean that never reached the device,
+and a new batch written over a torn one could revive it. The copy takes 0.13 s at 62 million symbols.
