@@ -31,7 +31,7 @@ GroupCache::Fetch* GroupCache::find_valid_fetch(const RowKey& key) {
 }
 
 bool GroupCache::use_row(const RowKey& key) {
-  return rows_.use_row(key, generation_) != nullptr || find_valid_fetch(key) != nullptr;
+  return rows_.use_row(key, generation_) || find_valid_fetch(key) != nullptr;
 }
 
 bool GroupCache::join_fetch(const RowKey& key, const Waiter& waiter) {

@@ -134,13 +134,11 @@ bool GroupReader::admit_batch(ReadPart& part) {
     return false;
   }
   ReadBatch& batch = create_batch(part);
-  const bool is_cached = uses_cache(part);
-  for (ReadTarget& target : std::span(part.targets).subspan(part.admitted_count, row_count)) {
-    if (is_cached && cache_.use_row(get_row_key(part, target))) {
-      batch.cached_targets.push_back(&target);
-    } else {
-      add_attempt(batch, target);
-    }
+  const std::span<ReadTarget> targets = std::span(part.targets).subspan(part.admitted_count, row_count);
+  if (uses_cache(part)) {
+    add_targets_through_cache(batch, targets);
+  } else {
+    for (ReadTarget& target : targets) add_attempt(batch, target);
   }
   part.admitted_count += row_count;
   if (part.admitted_count == part.targets.size()) waiting_parts_.erase(part.call->get_id());

@@ -65,6 +65,7 @@ class GroupReader {
 
   // group_reader_cache.cpp: cache hits and merged fetches.
   bool uses_cache(const ReadPart& part) const;
+  void add_targets_through_cache(ReadBatch& batch, std::span<ReadTarget> targets);
   void deliver_cached_row(const Waiter& waiter, Version version, Bytes content);
   void resolve_cached_targets(ReadPart& part, std::span<ReadTarget* const> targets);
   void share_fetched_row(const ReadPart& part, const ReadAttempt& attempt);
@@ -95,9 +96,9 @@ class GroupReader {
   PlanRequest plan_request_;
   PlanReply plan_;
   ReadRequest read_request_;
-  std::vector<uint32_t> first_reads_;  // By position: the head of a list in next_reads_.
-  std::vector<uint32_t> next_reads_;
+  std::vector<uint32_t> first_reads_;  // By position: the head of the list of SymbolRead::next_read.
   std::vector<ReadTarget*> validated_targets_;
+  std::vector<const RowCache::Entry*> found_rows_;
   std::vector<Waiter> waiters_;
 };
 

@@ -4,6 +4,8 @@
 namespace batchstore::client {
 namespace {
 
+constexpr size_t kPrefetchDistance = 8;
+
 // Only lookups use the cache.
 LookupCall& get_lookup(const ReadPart& part) { return static_cast<LookupCall&>(*part.call); }
 
@@ -11,6 +13,19 @@ LookupCall& get_lookup(const ReadPart& part) { return static_cast<LookupCall&>(*
 
 bool GroupReader::uses_cache(const ReadPart& part) const {
   return context_.options.cache_bytes != 0 && !part.call->get_repaired_position();
+}
+
+void GroupReader::add_targets_through_cache(ReadBatch& batch, std::span<ReadTarget> targets) {
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (index + kPrefetchDistance < targets.size()) {
+      context_.cached_rows.prefetch_row(get_row_key(*batch.part, targets[index + kPrefetchDistance]));
+    }
+    if (cache_.use_row(get_row_key(*batch.part, targets[index]))) {
+      batch.cached_targets.push_back(&targets[index]);
+    } else {
+      add_attempt(batch, targets[index]);
+    }
+  }
 }
 
 void GroupReader::deliver_cached_row(const Waiter& waiter, Version version, Bytes content) {
@@ -21,13 +36,15 @@ void GroupReader::deliver_cached_row(const Waiter& waiter, Version version, Byte
 
 // Runs right after the reply to the batch's request was applied to the cache.
 void GroupReader::resolve_cached_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
-  for (ReadTarget* const target : targets) {
-    if (part.call->is_finished()) return;
-    const RowKey key = get_row_key(part, *target);
-    const Waiter waiter{part.call->get_id(), &part, target};
-    if (const RowCache::Entry* const row = cache_.find_row(key)) {
+  // In two passes, so that the cache misses of the index lookups overlap instead of each waiting for a copy.
+  found_rows_.clear();
+  for (const ReadTarget* target : targets) found_rows_.push_back(cache_.find_row(get_row_key(part, *target)));
+  for (size_t index = 0; index < targets.size() && !part.call->is_finished(); ++index) {
+    if (index + 2 < targets.size()) __builtin_prefetch(found_rows_[index + 2]);
+    const Waiter waiter{part.call->get_id(), &part, targets[index]};
+    if (const RowCache::Entry* const row = found_rows_[index]) {
       deliver_cached_row(waiter, row->version, row->get_content());
-    } else if (!cache_.join_fetch(key, waiter)) {
+    } else if (!cache_.join_fetch(get_row_key(part, *waiter.target), waiter)) {
       missed_targets_.push_back(waiter);
       schedule_admission();
     }

@@ -9,7 +9,22 @@
 namespace batchstore::client {
 namespace {
 
-constexpr uint32_t kNoRead = ~uint32_t{0};
+constexpr size_t kPrefetchedOutputBytes = 512;
+constexpr size_t kCacheLineBytes = 64;
+
+// A server answers mostly in order, and consecutive answers belong to scattered attempts. Each reply costs
+// three dependent cache misses (read, attempt, target) unless each is requested one reply earlier.
+void prefetch_next_reads(const ReadBatch& batch, const SymbolRead& read, size_t row_bytes) {
+  const SymbolRead& first = batch.reads[read.next_read];
+  const SymbolRead& second = batch.reads[first.next_read];
+  const ReadAttempt& attempt = batch.attempts[first.attempt];
+  __builtin_prefetch(&batch.reads[second.next_read]);
+  __builtin_prefetch(&batch.attempts[second.attempt]);
+  __builtin_prefetch(attempt.target);
+  for (size_t offset = 0; offset < std::min(row_bytes, kPrefetchedOutputBytes); offset += kCacheLineBytes) {
+    __builtin_prefetch(attempt.buffer + offset, 1);
+  }
+}
 
 }  // namespace
 
@@ -122,11 +137,12 @@ void GroupReader::start_reads(ReadBatch& batch) {
   uint16_t last_offset = 0;
   for (uint32_t index = 0; index < batch.attempts.size(); ++index) {
     ReadAttempt& attempt = batch.attempts[index];
-    if (scratch_bytes != 0) attempt.scratch = &batch.scratch[index * scratch_bytes];
+    attempt.buffer = scratch_bytes == 0 ? batch.part->call->get_output_address(*attempt.target)
+                                        : &batch.scratch[index * scratch_bytes];
     attempt.first_read = static_cast<uint32_t>(batch.reads.size());
     attempt.set_size = plan_.set_sizes[index];
     for (const Grant& grant : std::span(plan_.grants).subspan(attempt.first_read, attempt.set_size)) {
-      batch.reads.push_back({index, leader_.get_view().members[grant.position].server, grant});
+      batch.reads.push_back({index, 0, leader_.get_view().members[grant.position].server, grant});
       last_offset = std::max(last_offset, grant.round_offset);
     }
     if (attempt.target->has_fetch)
@@ -147,10 +163,10 @@ void GroupReader::start_reads(ReadBatch& batch) {
 // Sends one ReadRequest per server.
 void GroupReader::send_reads(ReadBatch& batch) {
   PositionSet positions;
-  next_reads_.resize(batch.reads.size());
+
   for (auto index = static_cast<uint32_t>(batch.reads.size()); index-- > 0;) {
     const Position position = batch.reads[index].grant.position;
-    next_reads_[index] = positions.contains(position) ? first_reads_[position] : kNoRead;
+    batch.reads[index].next_read = positions.contains(position) ? first_reads_[position] : index;
     first_reads_[position] = index;
     positions.insert(position);
   }
@@ -165,7 +181,8 @@ void GroupReader::send_reads(ReadBatch& batch) {
     request.position = position;
     request.items.clear();
     request.pins.clear();
-    for (uint32_t index = first_reads_[position]; index != kNoRead; index = next_reads_[index]) {
+    for (uint32_t index = first_reads_[position], previous = ~0U; index != previous;
+         previous = std::exchange(index, batch.reads[index].next_read)) {
       const SymbolRead& read = batch.reads[index];
       const ReadAttempt& attempt = batch.attempts[read.attempt];
       if (attempt.is_open && !is_open) handle_server_failure(batch, read);
@@ -192,6 +209,7 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   SymbolRead& read = batch->reads[read_index];
   ReadAttempt& attempt = batch->attempts[read.attempt];
   ReadCall& call = *batch->part->call;
+  prefetch_next_reads(*batch, read, call.get_table().row_bytes);
   if (reply.code == ReplyCode::kOk && reply.symbol.size() != call.get_reply_bytes()) return false;
   if (std::exchange(read.is_answered, true) || !attempt.is_open) return true;
 

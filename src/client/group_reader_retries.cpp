@@ -11,6 +11,7 @@ using std::chrono::milliseconds;
 constexpr Backoff kRetryBackoff{milliseconds(2), milliseconds(200)};
 // Longer than the eviction timeout, after which the leader itself avoids a failed server.
 constexpr Duration kSuspicionDuration = milliseconds(500);
+constexpr Duration kMaxLateCheckDelay = milliseconds(100);
 constexpr uint8_t kMaxConcurrentAttempts = 3;
 
 }  // namespace
@@ -143,7 +144,7 @@ void GroupReader::on_batch_timer(ReadBatch& batch) {
   const Duration delay = hedging_.get_hedge_delay(batch.reads.size());
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
   if (now - batch.timer_deadline < delay) hedge_late_reads(batch, find_late_positions(batch, now), now);
-  const Duration overdue = std::min(now - batch.last_round_time, kRetryBackoff.max_delay);
+  const Duration overdue = std::min(now - batch.last_round_time, kMaxLateCheckDelay);
   set_batch_timer(batch, now + std::max(delay, overdue) / 2);
 }
 

@@ -17,20 +17,16 @@ void LookupCall::start() {
   reserve_targets(ids.size());
   for (size_t index = 0; index < ids.size(); ++index) {
     if (repeats_.is_repeat(index)) continue;
-    const RowLocation row = table.placement.locate_row(static_cast<uint64_t>(ids[index]));
+    const auto id = static_cast<uint64_t>(ids[index]);
+    const RowLocation row = table.placement.locate_row(id);
     const Position position = context.layout->get_plain_position(row.pattern, row.slot);
-    add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index);
+    add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index, id);
   }
   submit_targets();
 }
 
 MutableBytes LookupCall::get_output(size_t index) const {
   return arguments_.rows.subspan(index * get_table().row_bytes, get_table().row_bytes);
-}
-
-MutableBytes LookupCall::get_content(const ReadAttempt& attempt) const {
-  if (attempt.scratch != nullptr) return {attempt.scratch, get_table().row_bytes};
-  return get_output(attempt.target->index);
 }
 
 void LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes symbol) {
@@ -48,8 +44,7 @@ void LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes s
 bool LookupCall::verify_attempt(const ReadAttempt& attempt) const {
   const TableSpec& table = get_table().spec;
   if (table.state == TableState::kImported && attempt.trailer.version == 0) return false;
-  const auto row = static_cast<uint64_t>(arguments_.ids[attempt.target->index]);
-  return verify_row(table.id, row, get_content(attempt), attempt.trailer);
+  return verify_row(table.id, attempt.target->row, get_content(attempt), attempt.trailer);
 }
 
 void LookupCall::deliver_attempt(const ReadAttempt& attempt) {

@@ -22,11 +22,16 @@ class LookupCall final : public ReadCall {
 
   // A hedge races an attempt that decodes in the caller's buffer, so it needs its own.
   size_t get_scratch_bytes(bool is_hedge) const override { return is_hedge ? get_table().row_bytes : 0; }
+  std::byte* get_output_address(const ReadTarget& target) const override {
+    return get_output(target.index).data();
+  }
   void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
   bool verify_attempt(const ReadAttempt& attempt) const override;
   void deliver_attempt(const ReadAttempt& attempt) override;
 
-  MutableBytes get_content(const ReadAttempt& attempt) const;
+  MutableBytes get_content(const ReadAttempt& attempt) const {
+    return {attempt.buffer, get_table().row_bytes};
+  }
   // Fills the output of the id at `index` and of its repeats.
   void deliver_row(uint32_t index, Bytes content, Version version);
 

@@ -19,7 +19,8 @@ struct RetryState {
 };
 
 struct SymbolRead {
-  uint32_t attempt = 0;  // Into ReadBatch::attempts.
+  uint32_t attempt = 0;    // Into ReadBatch::attempts.
+  uint32_t next_read = 0;  // The next from the same server; the last refers to itself.
   ServerId server = 0;
   Grant grant;
   bool is_answered = false;

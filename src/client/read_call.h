@@ -15,6 +15,7 @@ struct ReadBatch;
 // One row or symbol to read.
 struct ReadTarget {
   PlanItem item;
+  uint64_t row = 0;           // Of a lookup.
   uint32_t index = 0;         // Into the call's ids or stripes.
   uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
   bool is_done = false;
@@ -25,7 +26,7 @@ struct ReadTarget {
 // One attempt to read a target from one recovery set.
 struct ReadAttempt {
   ReadTarget* target = nullptr;
-  std::byte* scratch = nullptr;  // get_scratch_bytes() bytes, or nullptr if that is 0.
+  std::byte* buffer = nullptr;  // Where it decodes: the caller's buffer, or the batch's scratch memory.
   RowTrailer trailer;
   uint32_t first_read = 0;  // Into ReadBatch::reads.
   uint16_t set_size = 0;
@@ -50,7 +51,9 @@ class ReadCall : public Call {
   std::optional<Position> get_repaired_position() const { return repaired_position_; }
   size_t get_reply_bytes() const { return reply_bytes_; }
 
+  // Returns the scratch memory that an attempt needs, or 0 if it decodes at get_output_address.
   virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
+  virtual std::byte* get_output_address(const ReadTarget& /*target*/) const { return nullptr; }
   // XORs in the symbol of `position`, which has get_reply_bytes() bytes.
   virtual void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
   // Both require every symbol of the recovery set.
@@ -67,8 +70,8 @@ class ReadCall : public Call {
 
   ClientContext& get_context() const { return context_; }
   void reserve_targets(size_t target_count);
-  void add_target(GroupId group, const PlanItem& item, size_t index) {
-    parts_[group].targets.push_back({.item = item, .index = static_cast<uint32_t>(index)});
+  void add_target(GroupId group, const PlanItem& item, size_t index, uint64_t row = 0) {
+    parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
   }
   void submit_targets();
 

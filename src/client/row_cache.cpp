@@ -34,39 +34,40 @@ RowCache::Entry* RowCache::Queue::pop_entry() {
 }
 
 RowCache::~RowCache() {
-  for (const auto& [key, entry] : index_) operator delete(entry);
+  for (const auto& [key, value] : index_) operator delete(value.entry);
 }
 
-const RowCache::Entry* RowCache::use_row(const RowKey& key, uint64_t generation) {
+bool RowCache::use_row(const RowKey& key, uint64_t generation) {
   const auto found = index_.find(key);
-  if (found == index_.end()) return nullptr;
-  Entry& entry = *found->second;
-  if (entry.frequency < kMaxFrequency) ++entry.frequency;
-  return entry.generation == generation ? &entry : nullptr;
+  if (found == index_.end()) return false;
+  IndexValue& value = found->second;
+  if (value.frequency < kMaxFrequency) ++value.frequency;
+  return value.generation == generation;
 }
 
 const RowCache::Entry* RowCache::find_row(const RowKey& key, uint64_t generation) const {
   const auto found = index_.find(key);
-  return found != index_.end() && found->second->generation == generation ? found->second : nullptr;
+  return found != index_.end() && found->second.generation == generation ? found->second.entry : nullptr;
 }
 
 void RowCache::invalidate_row(const RowKey& key) {
-  if (const auto found = index_.find(key); found != index_.end()) found->second->generation = 0;
+  if (const auto found = index_.find(key); found != index_.end()) found->second.generation = 0;
 }
 
 void RowCache::store_row(const RowKey& key, uint64_t generation, Version version, Bytes content) {
   if (content.size() + kOverheadBytes > capacity_bytes_) return;
   Entry* entry = nullptr;
   if (const auto found = index_.find(key); found != index_.end()) {
-    entry = found->second;
+    entry = found->second.entry;
+    found->second.generation = generation;
   } else {
     Queue& queue = has_ghost(key) ? main_queue_ : small_queue_;
     entry = allocate_entry(content.size());
     entry->key = key;
     queue.push_entry(entry);
-    index_.emplace(key, entry);
+    index_.emplace(key, IndexValue{entry, generation});
   }
-  entry->generation = generation;
+
   entry->version = version;
   std::memcpy(static_cast<void*>(entry + 1), content.data(), content.size());
 }
@@ -84,7 +85,7 @@ RowCache::Entry* RowCache::allocate_entry(size_t content_bytes) {
     }
   }
   if (memory == nullptr) memory = operator new(sizeof(Entry) + content_bytes);
-  return new (memory) Entry{.content_bytes = static_cast<uint32_t>(content_bytes)};
+  return new (memory) Entry{.content_bytes = content_bytes};
 }
 
 // Each iteration that does not return lowers a frequency, which bounds the loop.
@@ -93,12 +94,13 @@ RowCache::Entry* RowCache::evict_entry() {
     const bool is_small =
         main_queue_.head == nullptr || small_queue_.bytes > capacity_bytes_ / kSmallQueueDivisor;
     Entry* const entry = (is_small ? small_queue_ : main_queue_).pop_entry();
-    if (entry->frequency == 0) {
+    const auto found = index_.find(entry->key);
+    if (found->second.frequency == 0) {
       if (is_small) add_ghost(entry->key);
-      index_.erase(entry->key);
+      index_.erase(found);
       return entry;
     }
-    entry->frequency = is_small ? 0 : entry->frequency - 1;
+    found->second.frequency = is_small ? 0 : found->second.frequency - 1;
     main_queue_.push_entry(entry);
   }
 }

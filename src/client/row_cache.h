@@ -12,16 +12,15 @@ namespace batchstore::client {
 class RowCache {
  public:
   // Charged per row on top of its content: the entry, malloc's header, the index while it grows, a ghost.
-  static constexpr size_t kOverheadBytes = 176;
+  static constexpr size_t kOverheadBytes = 192;
 
   // The content follows the entry in the same allocation.
   struct Entry {
     RowKey key;
     Version version = 0;
-    uint64_t generation = 0;  // 0 once invalidated. The entry keeps its rank for the row's next version.
+
     Entry* next = nullptr;
-    uint32_t content_bytes = 0;
-    uint8_t frequency = 0;
+    size_t content_bytes = 0;
 
     Bytes get_content() const { return {reinterpret_cast<const std::byte*>(this + 1), content_bytes}; }
   };
@@ -31,9 +30,10 @@ class RowCache {
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache();
 
-  // Counts a use of the row. Returns nullptr unless it is stored in `generation`, which is not 0.
-  const Entry* use_row(const RowKey& key, uint64_t generation);
-  // As use_row, without counting. The entry is valid until the next store_row.
+  void prefetch_row(const RowKey& key) const { index_.prefetch(key); }
+  // Counts a use of the row, and returns whether it is stored in `generation`, which is not 0.
+  bool use_row(const RowKey& key, uint64_t generation);
+  // Returns nullptr unless the row is stored in `generation`. The entry is valid until the next store_row.
   const Entry* find_row(const RowKey& key, uint64_t generation) const;
   void store_row(const RowKey& key, uint64_t generation, Version version, Bytes content);
   void invalidate_row(const RowKey& key);
@@ -41,6 +41,13 @@ class RowCache {
   size_t get_used_bytes() const { return small_queue_.bytes + main_queue_.bytes; }
 
  private:
+  // Holds all that use_row needs, so that it does not touch the entry.
+  struct IndexValue {
+    Entry* entry = nullptr;
+    uint64_t generation : 56 = 0;  // 0 once invalidated. The entry keeps its rank for the row's next version.
+    uint64_t frequency : 8 = 0;
+  };
+
   struct Queue {
     void push_entry(Entry* entry);
     Entry* pop_entry();
@@ -56,7 +63,7 @@ class RowCache {
   bool has_ghost(const RowKey& key) const;
 
   size_t capacity_bytes_;
-  absl::flat_hash_map<RowKey, Entry*> index_;
+  absl::flat_hash_map<RowKey, IndexValue> index_;
   Queue small_queue_;
   Queue main_queue_;
   // Fingerprints of the rows last evicted from the small queue, direct-mapped.
