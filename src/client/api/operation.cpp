@@ -4,6 +4,13 @@ namespace batchstore {
 
 Status Operation::wait() const {
   std::optional<Status> result;
+  if (state_->thread && state_->thread->is_current_thread() && !wait_for(Duration{})) {
+    cancel();  // Waiting would deadlock.
+    if (const auto cancelled = wait_for(Duration{}); cancelled && cancelled->code != ErrorCode::kCancelled)
+      return *cancelled;
+    return {ErrorCode::kInvalidArgument,
+            "a blocking call is not allowed inside on_complete; it was cancelled"};
+  }
   while (!result) result = wait_for(client::kMaxTimeout);
   return *std::move(result);
 }
@@ -14,7 +21,8 @@ std::optional<Status> Operation::wait_for(std::chrono::nanoseconds timeout) cons
                   "the call was started before fork() and continues in the parent only"};
   }
   std::unique_lock lock(state_->mutex);
-  state_->completion.wait_for(lock, std::clamp(timeout, Duration{}, client::kMaxTimeout),
+  if (timeout <= Duration{}) return state_->result;
+  state_->completion.wait_for(lock, std::min(timeout, client::kMaxTimeout),
                               [this] { return state_->result.has_value(); });
   return state_->result;
 }

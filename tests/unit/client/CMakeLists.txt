@@ -1,0 +1,1 @@
+add_module_test(client batchstore_client_core batchstore_simulated_cluster)

@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "unit/client/scripted_cluster.h"
+
+namespace batchstore::client {
+namespace {
+
+using ::testing::ElementsAre;
+using Hedge = ScriptedCluster;
+using Failover = ScriptedCluster;
+
+TEST_F(Hedge, AvoidsALateServerAndIgnoresItsLateReply) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow, kRow + 1});
+  auto reads = answer_plan(take_message<PlanRequest>());
+  if (reads.at(0).message.position != get_plain_position(kRow)) std::swap(reads[0], reads.at(1));
+  const auto hedge = take_message<PlanRequest>(400ms);
+  EXPECT_EQ(hedge.message.excluded.size(), 2);
+  answer_reads({reads[1]});
+  const auto hedge_reads = answer_plan(hedge);
+  for (const auto& read : hedge_reads) EXPECT_EQ(read.message.items.size(), 1);  // Not for the finished row.
+  answer_reads(hedge_reads);
+  commit_row(kRow);
+  answer_reads({reads[0]});
+  expect_rows(call);
+}
+
+TEST_F(Hedge, StartsWellBeforeTheEvictionAndKeepsTheServerExcludedBriefly) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow});
+  answer_plan(take_message<PlanRequest>());
+  answer_reads(answer_plan(take_message<PlanRequest>(100ms)));
+  expect_rows(call);
+  start_lookup({kRow});
+  const auto plan = take_message<PlanRequest>();
+  EXPECT_THAT(plan.message.excluded, ElementsAre(get_plain_position(kRow)));
+  answer_reads(answer_plan(plan));
+  run_for(1s);
+  start_lookup({kRow});
+  EXPECT_TRUE(take_message<PlanRequest>().message.excluded.empty());
+}
+
+TEST_F(Hedge, OriginalReadStillCompletesIfTheHedgeIsRefused) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow});
+  const auto reads = answer_plan(take_message<PlanRequest>());
+  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy);
+  answer_reads(reads);
+  expect_rows(call);
+}
+
+TEST_F(Hedge, WaitsForTheGrantedRound) {
+  start_client({.cache_bytes = 0}, 100);
+  start_lookup({kRow});
+  const auto request = take_message<PlanRequest>();
+  PlanReply plan = make_plan(request.message);
+  plan.grants.at(0).round_offset = 50;
+  network_.deliver_message(request.connection, plan);
+  run_for(500ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
+  run_for(200ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 1);
+}
+
+TEST_F(Hedge, DoesNotAmplifyAGeneralDelay) {
+  start_client();
+  std::vector<int64_t> ids(1000);
+  std::iota(ids.begin(), ids.end(), 0);
+  start_lookup(ids);
+  answer_plan(take_message<PlanRequest>());
+  run_for(250ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
+  run_for(1s);
+  EXPECT_THAT(core_->get_statistics().hedged_reads, ::testing::AllOf(::testing::Gt(0), ::testing::Le(100)));
+}
+
+TEST_F(Hedge, IsNotSentBecauseTheClientWasPaused) {
+  start_client();
+  start_lookup({kRow});
+  answer_plan(take_message<PlanRequest>());
+  process_.get_runtime().pause();
+  run_for(1s);
+  process_.get_runtime().resume();
+  run_for(5ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
+}
+
+TEST_F(Failover, DropsExclusionsThatMakeARowUndecodable) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow});
+  answer_plan(take_message<PlanRequest>());
+  const Position position = get_plain_position(kRow);
+  network_.disconnect_host("server" + std::to_string(position));
+  for (Member& member : view_.members) member.state = MemberState::kOut;
+  view_.members[position].state = MemberState::kInSync;
+  const Duration start_time = get_time();
+  serve_until_complete(call);
+  expect_rows(call);
+  EXPECT_LT(get_time() - start_time, 250ms);
+}
+
+TEST_F(Failover, ReadsFromTheSpareThatANewRosterNames) {
+  start_client();
+  start_lookup({kRow});
+  const auto plan = take_message<PlanRequest>();
+  view_.epoch = view_.roster_epoch = 2;
+  view_.members[get_plain_position(kRow)].server = 7;
+  EXPECT_TRUE(answer_plan(plan).empty());
+  EXPECT_EQ(answer_plan(take_message<PlanRequest>()).at(0).host, "server7");
+}
+
+TEST_F(Failover, LeavesASilentLeaderOnlyForItsSuccessor) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow});
+  const auto lost_plan = take_message<PlanRequest>();
+  silent_hosts_ = {"coordinator0"};
+  run_for(550ms);
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  leader_ = "coordinator1";
+  view_.epoch = view_.term = 2;
+  const auto plan = take_message<PlanRequest>(110ms);
+  EXPECT_EQ(plan.host, "coordinator1");
+  EXPECT_TRUE(answer_plan(lost_plan).empty());
+  answer_reads(answer_plan(plan));
+  expect_rows(call);
+}
+
+TEST_F(Failover, LeavesALeaderThatOnlyAnswersRetry) {
+  start_client();
+  start_lookup({kRow});
+  auto plan = take_message<PlanRequest>();
+  silent_hosts_ = {"coordinator0"};
+  leader_ = "coordinator1";
+  view_.epoch = view_.term = 2;
+  for (int retry = 0; retry < 10 && plan.host == "coordinator0"; ++retry) {
+    refuse_plan(plan, ReplyCode::kRetry);
+    plan = take_message<PlanRequest>();
+  }
+  EXPECT_EQ(plan.host, "coordinator1");
+}
+
+TEST_F(Failover, ReconnectsWithBackoffAndNamesTheCause) {
+  start_client();
+  silent_hosts_ = {"coordinator0", "coordinator1"};
+  const PendingCall& call = start_lookup({kRow}, 2s);
+  while (!call.result) {
+    for (const std::string& host : silent_hosts_)
+      network_.disconnect_host(host, absl::UnavailableError("refused"));
+    run_for(1ms);
+  }
+  expect_failure(call, ErrorCode::kUnavailable, "coordinator1 at coordinator1:1 (refused)");
+  EXPECT_LT(network_.connect_counts["coordinator0"], 20);
+}
+
+TEST_F(Failover, WrongSecretFailsAtOnce) {
+  start_client();
+  silent_hosts_ = {"coordinator0", "coordinator1"};
+  const PendingCall& call = start_lookup({kRow});
+  network_.disconnect_host("coordinator0", absl::PermissionDeniedError("wrong secret"));
+  run_for(1ms);
+  expect_failure(call, ErrorCode::kPermissionDenied, "wrong secret");
+}
+
+}  // namespace
+}  // namespace batchstore::client

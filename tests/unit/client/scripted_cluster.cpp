@@ -1,0 +1,147 @@
+#include "unit/client/scripted_cluster.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/row_record.h"
+
+namespace batchstore::client {
+
+void ScriptedCluster::start_client(const ClientOptions& options, uint32_t read_budget) {
+  config_ = simulation::make_config({.spares_per_group = 1, .read_budget = read_budget});
+  for (ServerId server = 0; server < 7; ++server) view_.members.push_back({.server = server});
+  core_ = std::make_unique<ClientCore>(config_, layout_, process_.get_runtime(), network_, options);
+}
+
+PendingCall& ScriptedCluster::start_lookup(std::vector<int64_t> ids, Duration timeout) {
+  PendingCall& call = calls_.emplace_back(PendingCall{.ids = std::move(ids)});
+  call.id = core_->get_rows(table_, call.ids, call.rows, call.versions, get_time() + timeout,
+                            [&call](Status status) { call.result = std::move(status); });
+  EXPECT_FALSE(call.result);
+  run_for(500us);
+  return call;
+}
+
+PendingCall& ScriptedCluster::start_write(WriteKind kind, std::vector<int64_t> ids, Duration timeout) {
+  PendingCall& call = calls_.emplace_back(PendingCall{.ids = std::move(ids)});
+  for (size_t index = 0; index < call.ids.size(); ++index)
+    call.rows[index * kRowBytes] = static_cast<std::byte>(index);
+  call.id = core_->write_rows(table_, kind, call.ids, call.rows, 0, call.versions, get_time() + timeout,
+                              [&call](Status status) { call.result = std::move(status); });
+  run_for(500us);
+  return call;
+}
+
+void ScriptedCluster::run_for(Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += 100us) {
+    world_.events.run_for(100us);
+    for (const auto& [connection, host, request] : network_.take_messages<ViewRequest>()) {
+      if (silent_hosts_.contains(host)) continue;
+      const ReplyCode code = host == leader_ ? ReplyCode::kOk : ReplyCode::kNotLeader;
+      network_.deliver_message(connection, ViewReply{request.request_id, code, view_, commit_index_});
+    }
+  }
+}
+
+PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
+  PlanReply reply{.request_id = request.request_id,
+                  .term = view_.term,
+                  .roster_epoch = view_.roster_epoch,
+                  .snapshot = commit_index_,
+                  .cache_cursor = changes_.size(),
+                  .cache_reset = request.cache_term != view_.term};
+  if (!reply.cache_reset)
+    reply.changes.assign(changes_.begin() + static_cast<int64_t>(request.cache_cursor), changes_.end());
+  PositionSet down = view_.get_positions(MemberState::kOut);
+  for (const Position position : request.excluded) down.insert(position);
+  for (const PlanItem& item : request.items) {
+    const PositionSet set =
+        layout_->find_recovery_set({item.pattern, item.position}, down).value_or(PositionSet{});
+    reply.set_sizes.push_back(static_cast<uint16_t>(set.size()));
+    for (const Position position : set) reply.grants.push_back({position});
+  }
+  return reply;
+}
+
+std::vector<Sent<ReadRequest>> ScriptedCluster::answer_plan(const Sent<PlanRequest>& request) {
+  network_.deliver_message(request.connection, make_plan(request.message));
+  run_for(200us);
+  return network_.take_messages<ReadRequest>();
+}
+
+void ScriptedCluster::refuse_plan(const Sent<PlanRequest>& request, ReplyCode code) {
+  PlanReply reply = make_plan(request.message);
+  reply.code = code;
+  reply.retry_after_rounds = 5;
+  network_.deliver_message(request.connection, reply);
+}
+
+Buffer ScriptedCluster::make_content(int64_t id, Version version) {
+  const uint64_t word = mix_bits(static_cast<uint64_t>(id) << 8U | version);
+  return wire::encode(word, word + 1, word + 2, word + 3);
+}
+
+Buffer ScriptedCluster::make_symbol(StripeId stripe, Position position, bool with_versions) const {
+  Buffer symbol(get_symbol_bytes(kRowBytes, with_versions ? layout_->get_parameters().slot_count : 0));
+  for (const Slot slot : layout_->get_symbol_slots(placement_.get_pattern(stripe), position)) {
+    const std::optional<uint64_t> row = placement_.find_row(stripe, slot);
+    const Version version = !row ? 0 : versions_.contains(*row) ? versions_.at(*row) : 1;
+    if (version == 0) continue;
+    Buffer record = make_content(static_cast<int64_t>(*row), version);
+    const RowTrailer trailer = make_trailer(table_.id, *row, version, record);
+    record.resize(get_record_bytes(kRowBytes));
+    write_trailer(record, trailer);
+    xor_bytes(MutableBytes(symbol).first(record.size()), record);
+    if (with_versions) wire::encode_into(&symbol[get_symbol_bytes(kRowBytes, slot)], version);
+  }
+  return symbol;
+}
+
+void ScriptedCluster::answer_reads(const std::vector<Sent<ReadRequest>>& requests) {
+  for (const auto& [connection, host, request] : requests) {
+    if (silent_hosts_.contains(host)) continue;
+    for (const ReadItem& item : request.items) {
+      const Buffer symbol = make_symbol(item.stripe, request.position, request.with_versions);
+      network_.deliver_message(connection, SymbolReply{item.tag, ReplyCode::kOk, symbol});
+    }
+  }
+  run_for(200us);
+}
+
+void ScriptedCluster::serve_until_complete(const PendingCall& call) {
+  while (!call.result) {  // Bounded by the call's deadline.
+    run_for(100us);
+    for (const auto& request : network_.take_messages<PlanRequest>()) {
+      if (!silent_hosts_.contains(request.host)) answer_reads(answer_plan(request));
+    }
+  }
+}
+
+void ScriptedCluster::commit_row(int64_t id) {
+  ++versions_.try_emplace(id, 1).first->second;
+  const RowLocation location = placement_.locate_row(static_cast<uint64_t>(id));
+  changes_.push_back({location.stripe, table_.id, location.slot});
+  ++commit_index_;
+}
+
+void ScriptedCluster::expect_rows(const PendingCall& call, Version version) {
+  ASSERT_TRUE(call.result);
+  ASSERT_TRUE(call.result->ok()) << call.result->message;
+  for (size_t index = 0; index < call.ids.size(); ++index) {
+    ASSERT_EQ(call.versions[index], version);
+    ASSERT_TRUE(std::ranges::equal(Bytes(call.rows).subspan(index * kRowBytes, kRowBytes),
+                                   make_content(call.ids[index], version)));
+  }
+}
+
+void ScriptedCluster::expect_failure(const PendingCall& call, ErrorCode code, const std::string& text) {
+  ASSERT_TRUE(call.result);
+  EXPECT_EQ(call.result->code, code) << call.result->message;
+  EXPECT_THAT(call.result->message, ::testing::HasSubstr(text));
+}
+
+Position ScriptedCluster::get_plain_position(int64_t id) const {
+  const RowLocation location = placement_.locate_row(static_cast<uint64_t>(id));
+  return layout_->get_plain_position(location.pattern, location.slot);
+}
+
+}  // namespace batchstore::client

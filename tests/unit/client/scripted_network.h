@@ -1,0 +1,81 @@
+// A Network that records what the client sends, and delivers only what the test injects.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <map>
+
+#include "protocol/message.h"
+
+namespace batchstore::client {
+
+template <typename Message>
+struct Sent {
+  ConnectionId connection = 0;
+  std::string host;
+  Message message;
+};
+
+class ScriptedNetwork final : public Network {
+ public:
+  absl::Status listen(const std::string& /*address*/, NetworkHandler& /*handler*/) override {
+    return absl::UnimplementedError("a client does not listen");
+  }
+  ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
+    const std::string host = address.substr(0, address.find(':'));
+    ++connect_counts[host];
+    peers_[++last_connection_] = {host, &handler};
+    return last_connection_;
+  }
+  std::byte* append_frame(ConnectionId connection, size_t size) override {
+    frames_.push_back({connection, peers_.at(connection).host, Buffer(size)});
+    return frames_.back().message.data();
+  }
+  size_t get_queued_bytes(ConnectionId /*connection*/) override { return 0; }
+  void close(ConnectionId connection) override { peers_.erase(connection); }
+
+  // Removes and returns the frames of one type, in the order sent.
+  template <typename Message>
+  std::vector<Sent<Message>> take_messages() {
+    std::vector<Sent<Message>> messages;
+    for (auto frame = frames_.begin(); frame != frames_.end();) {
+      const auto current = frame++;
+      if (get_message_type(current->message) != Message::kType) continue;
+      messages.push_back({current->connection, current->host});
+      EXPECT_TRUE(decode_message(current->message, messages.back().message));
+      taken_frames_.splice(taken_frames_.end(), frames_, current);
+    }
+    return messages;
+  }
+
+  template <typename Message>
+  void deliver_message(ConnectionId connection, const Message& message) {
+    const auto peer = peers_.find(connection);
+    if (peer == peers_.end()) return;
+    Buffer frame = wire::encode(message);
+    frame.insert(frame.begin(), static_cast<std::byte>(Message::kType));
+    peer->second.handler->on_frame(connection, Role::kNode, frame);
+  }
+
+  void disconnect_host(const std::string& host, const absl::Status& cause = absl::UnavailableError("reset")) {
+    for (const auto& [connection, peer] : std::map(peers_)) {
+      if (peer.host == host && peers_.erase(connection) != 0) peer.handler->on_disconnect(connection, cause);
+    }
+  }
+
+  std::map<std::string, size_t> connect_counts;
+
+ private:
+  struct Peer {
+    std::string host;
+    NetworkHandler* handler = nullptr;
+  };
+
+  ConnectionId last_connection_ = 0;
+  std::map<ConnectionId, Peer> peers_;
+  std::list<Sent<Buffer>> frames_;
+  std::list<Sent<Buffer>> taken_frames_;  // The Bytes members of taken messages alias these.
+};
+
+}  // namespace batchstore::client

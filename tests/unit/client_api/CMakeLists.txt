@@ -1,0 +1,10 @@
+# One CTest test, so that all cases share one cluster.
+add_executable(client_api_test client_api_test.cpp)
+target_link_libraries(client_api_test PRIVATE batchstore_client GTest::gmock GTest::gtest_main)
+target_compile_definitions(
+  client_api_test
+  PRIVATE BATCHSTORE_PROGRAM="$<TARGET_FILE:batchstore>" CMAKE_PROGRAM="${CMAKE_COMMAND}"
+          BUILD_DIRECTORY="${PROJECT_BINARY_DIR}" EXAMPLE_DIRECTORY="${PROJECT_SOURCE_DIR}/examples/cpp"
+          COMPILER_FLAGS="${CMAKE_CXX_FLAGS_RELEASE}")
+add_dependencies(client_api_test batchstore batchstore_shared)
+add_test(NAME client_api_test COMMAND client_api_test)

@@ -1,0 +1,232 @@
+// The public API against a local cluster of real processes.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <fstream>
+#include <future>
+#include <numeric>
+#include <thread>
+
+#include "batchstore/client.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+using Ids = std::vector<int64_t>;
+using Rows = std::vector<float>;
+
+MATCHER(IsOk, "") { return arg.ok(); }
+MATCHER_P2(IsError, code, text, "") {
+  *result_listener << arg.message;
+  return arg.code == code && arg.message.find(text) != std::string::npos;
+}
+
+std::span<std::byte> get_bytes(Rows& rows) { return std::as_writable_bytes(std::span(rows)); }
+std::span<const std::byte> get_bytes(const Rows& rows) { return std::as_bytes(std::span(rows)); }
+
+class ClientApi : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() {
+    directory = ::testing::TempDir() + "batchstore-client-XXXXXX";
+    ASSERT_NE(mkdtemp(directory.data()), nullptr);
+    ASSERT_TRUE(run_command("'{}' cluster up --dir '{}/cluster' --servers 7 --read-budget 0",
+                            BATCHSTORE_PROGRAM, directory));
+  }
+  static void TearDownTestSuite() {
+    EXPECT_TRUE(run_command("'{}' cluster down --dir '{}/cluster'", BATCHSTORE_PROGRAM, directory));
+    std::filesystem::remove_all(directory);
+  }
+
+  template <typename... Arguments>
+  static bool run_command(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+    return std::system(fmt::format(format, std::forward<Arguments>(arguments)...).c_str()) == 0;
+  }
+  static std::string get_cluster_file() { return directory + "/cluster/cluster.toml"; }
+  static std::string get_test_name() {
+    return ::testing::UnitTest::GetInstance()->current_test_info()->name();
+  }
+
+  Table create_table(uint64_t row_count = 1000) const {
+    return *client_.create_table(get_test_name(), {row_count, 1});
+  }
+  static Rows read_rows(const Table& table, const Ids& ids) {
+    Rows rows(ids.size(), -1);
+    EXPECT_THAT(table.get(ids, get_bytes(rows)), IsOk());
+    return rows;
+  }
+
+  static inline std::string directory;
+  Client client_ = *Client::connect(get_cluster_file());
+};
+
+TEST_F(ClientApi, WritesAndReadsTheExtremeIdsOfHugeTables) {
+  for (const int64_t row_count : {int64_t{2'000'000'000}, int64_t{kMaxRowCount}}) {
+    const Table table =
+        *client_.create_table(std::to_string(row_count), {static_cast<uint64_t>(row_count), 1});
+    const Ids ids = {0, std::min(int64_t{1} << 31U, row_count - 2), row_count - 1};
+    ASSERT_THAT(table.put(ids, get_bytes(Rows{1, 2, 3})), IsOk());
+    EXPECT_EQ(read_rows(table, {ids[2], 1, ids[1], 0, ids[2]}), (Rows{3, 0, 2, 1, 3}));
+  }
+}
+
+TEST_F(ClientApi, NamesTheCauseOfBadInput) {
+  const Table table = create_table();
+  Rows rows(2);
+  std::vector<uint64_t> versions(3);
+  const auto invalid = ErrorCode::kInvalidArgument;
+  EXPECT_THAT(table.get(Ids{0, 1000}, get_bytes(rows)), IsError(invalid, "id 1000"));
+  EXPECT_THAT(table.put(Ids{0, -1}, get_bytes(Rows{1, 1})), IsError(invalid, "id -1"));
+  EXPECT_THAT(table.get(Ids{0}, get_bytes(rows)), IsError(invalid, "has 8 bytes; expected 4"));
+  EXPECT_THAT(table.get(Ids{0, 1}, get_bytes(rows), {.versions = versions}), IsError(invalid, "versions"));
+  EXPECT_THAT(client_.create_table("empty", {0, 1}).get_status(), IsError(invalid, "row_count"));
+  EXPECT_THAT(client_.create_table(get_test_name(), {1, 1}).get_status(),
+              IsError(ErrorCode::kAlreadyExists, get_test_name()));
+  EXPECT_THAT(client_.open_table("missing").get_status(), IsError(ErrorCode::kNotFound, "'missing'"));
+  EXPECT_THAT(Client::connect(directory + "/missing.toml").get_status(), IsError(invalid, "missing.toml"));
+  EXPECT_THAT(table.get({}, {}), IsOk());
+  EXPECT_EQ(read_rows(table, {0}), Rows{0});
+}
+
+TEST_F(ClientApi, HandleOfADroppedTableFailsOnceTheLeadersKnow) {
+  const Table table = create_table();
+  ASSERT_THAT(client_.drop_table(get_test_name()), IsOk());
+  EXPECT_FALSE(client_.open_table(get_test_name()).ok());
+  Rows rows(1);
+  Status status;
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (status.ok() && std::chrono::steady_clock::now() < deadline)
+    status = table.get(Ids{0}, get_bytes(rows));
+  EXPECT_THAT(status, IsError(ErrorCode::kNotFound, "dropped"));
+}
+
+TEST_F(ClientApi, RejectsAWrongSecret) {
+  std::filesystem::create_directories(directory + "/other/secrets");
+  std::ofstream(directory + "/other/secrets/client.secret") << std::string(64, '1') << '\n';
+  std::filesystem::copy(get_cluster_file(), directory + "/other");
+  const Client client = *Client::connect(directory + "/other/cluster.toml");
+  EXPECT_THAT(client.list_tables().get_status(), IsError(ErrorCode::kPermissionDenied, "coordinator"));
+}
+
+TEST_F(ClientApi, ThreadsAddExactlyOnceAndReadTheirOwnWrites) {
+  const Table table = create_table();
+  std::vector<std::jthread> threads;
+  for (int64_t id = 1; id <= 8; ++id) {
+    threads.emplace_back([&table, id] {
+      for (int step = 1; step <= 5; ++step) {
+        EXPECT_THAT(table.add(Ids{0, id, 0}, get_bytes(Rows{1, 1, 1})), IsOk());
+        EXPECT_EQ(read_rows(table, {id}), Rows{static_cast<float>(step)});
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(read_rows(table, {0}), Rows{80});
+}
+
+TEST_F(ClientApi, CacheSeesAnotherClientsCompareAndSet) {
+  const Table table = create_table();
+  const Table other = *Client::connect(get_cluster_file())->open_table(get_test_name());
+  EXPECT_EQ(read_rows(table, {7}), read_rows(table, {7}));
+  EXPECT_EQ(client_.get_statistics().cache_hits, 1);
+  ASSERT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{4})), IsOk());
+  EXPECT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{5})), IsError(ErrorCode::kVersionMismatch, "row 7"));
+  EXPECT_EQ(read_rows(table, {7}), Rows{4});
+}
+
+TEST_F(ClientApi, ImportIsAtomicAndDoesNotBlockLookups) {
+  const Table other = create_table();
+  const TableOptions options{100'000, 1};
+  RowSource source{[&](uint64_t id, std::span<std::byte> row) {
+    if (id == 500) return Status{ErrorCode::kInvalidArgument, "truncated file"};
+    std::ranges::fill(row, std::byte{0});
+    return Status{};
+  }};
+  EXPECT_THAT(client_.import_table("imported", options, source).get_status(),
+              IsError(ErrorCode::kInvalidArgument, "truncated file"));
+  EXPECT_FALSE(client_.open_table("imported").ok());
+
+  source.read_row = [&](uint64_t id, std::span<std::byte> row) {
+    if (id == 500) {
+      EXPECT_EQ(read_rows(other, {0}), Rows{0});
+    }
+    std::ranges::copy(get_bytes(Rows{static_cast<float>(id)}), row.begin());
+    return Status{};
+  };
+  const Result<Table> table = client_.import_table("imported", options, source);
+  ASSERT_THAT(table.get_status(), IsOk());
+  Ids ids(options.row_count);
+  std::iota(ids.begin(), ids.end(), 0);
+  EXPECT_EQ(read_rows(*table, ids), Rows(ids.begin(), ids.end()));
+}
+
+TEST_F(ClientApi, TimeoutAndCancellationReleaseTheBuffer) {
+  const Table table = create_table(1'000'000);
+  Ids ids(1'000'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  Rows rows(ids.size());
+  EXPECT_THAT(table.get(ids, get_bytes(rows), {.timeout = 1ms}), IsError(ErrorCode::kTimeout, "timed out"));
+  std::atomic<int> callback_count = 0;
+  const Operation operation =
+      table.get_async(ids, get_bytes(rows), {.on_complete = [&](const Status&) { ++callback_count; }});
+  operation.cancel();
+  std::ranges::fill(rows, 1);
+  EXPECT_THAT(operation.wait(), IsError(ErrorCode::kCancelled, "cancelled"));
+  EXPECT_EQ(read_rows(table, {1, 2, 3}), Rows(3));
+  EXPECT_EQ(rows, Rows(ids.size(), 1));
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(ClientApi, DestroyingTheLastHandleCancelsCalls) {
+  create_table(1'000'000);
+  Ids ids(1'000'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  Rows rows(ids.size());
+  const Operation operation =
+      Client::connect(get_cluster_file())->open_table(get_test_name())->get_async(ids, get_bytes(rows));
+  EXPECT_THAT(operation.wait(), IsError(ErrorCode::kCancelled, "cancelled"));
+  operation.cancel();
+}
+
+TEST_F(ClientApi, CallbackGetsAnErrorFromABlockingCallAndMayDestroyTheClient) {
+  create_table();
+  auto table = std::make_shared<Table>(*Client::connect(get_cluster_file())->open_table(get_test_name()));
+  const Ids ids = {1};
+  Rows rows(1);
+  std::promise<void> submission;
+  const auto on_complete = [&](const Status&) {
+    submission.get_future().wait();
+    EXPECT_THAT(table->get(ids, get_bytes(rows)), IsError(ErrorCode::kInvalidArgument, "on_complete"));
+    table.reset();
+  };
+  const Operation operation = table->get_async(ids, get_bytes(rows), {.on_complete = on_complete});
+  submission.set_value();
+  EXPECT_THAT(operation.wait(), IsOk());
+}
+
+TEST_F(ClientApi, ForkedChildGetsAnErrorInsteadOfHanging) {
+  const Table table = create_table();
+  Rows rows(1);
+  const pid_t child = fork();
+  if (child == 0) _exit(static_cast<int>(table.get(Ids{0}, get_bytes(rows)).code));
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(WEXITSTATUS(status), static_cast<int>(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(read_rows(table, {0}), Rows{0});
+}
+
+TEST_F(ClientApi, ExampleBuildsAndRunsAgainstTheInstalledPackage) {
+  ASSERT_TRUE(run_command("'{}' --install '{}' --component library --prefix '{}/prefix'", CMAKE_PROGRAM,
+                          BUILD_DIRECTORY, directory));
+  ASSERT_TRUE(run_command(
+      "'{0}' -S '{1}' -B '{2}/example' -G Ninja -DCMAKE_PREFIX_PATH='{2}/prefix' -DCMAKE_CXX_FLAGS='{3}'",
+      CMAKE_PROGRAM, EXAMPLE_DIRECTORY, directory, COMPILER_FLAGS));
+  ASSERT_TRUE(run_command("'{}' --build '{}/example'", CMAKE_PROGRAM, directory));
+  EXPECT_TRUE(
+      run_command("'{}/example/lookup' '{}' | grep -x 'row 7: 1.5 2.5'", directory, get_cluster_file()));
+}
+
+}  // namespace
+}  // namespace batchstore
