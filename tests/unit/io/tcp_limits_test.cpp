@@ -1,6 +1,7 @@
 // Limits and malformed input, driven from plain sockets.
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "common/wire.h"
@@ -145,6 +146,8 @@ TEST_P(TcpLimitsTest, AcceptPausesWithoutDescriptorsAndResumes) {
   const std::atomic<uint64_t>& pause_count = get_probe_counter("accept_paused");
   const uint64_t initial_pause_count = pause_count;
   const Duration start_time = loop_->get_time();
+  // UBSan needs a pipe for its first check of each polymorphic type, so use the types of the warning now.
+  spdlog::warn("{}", std::string(make_socket_error("the test is about to cause", EMFILE).message()));
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   limit.rlim_cur = 0;
