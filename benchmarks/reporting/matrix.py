@@ -14,6 +14,8 @@ DEFAULT_LAYOUTS = {
         "parity3,parity5,simplex31",
         "parity4,parity8,simplex15",
         "parity3,parity3,parity3,parity3,parity3",
+        "qc20_6,qc24_8",
+        "qc17_8,qc27_10",
         "simplex127",
         "lifted8",
         "replica4",

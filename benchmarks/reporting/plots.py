@@ -49,7 +49,8 @@ def plot_codes(grid: Grid, path: Path) -> None:
                 legend_entries[f"{layout} (t = {row['t'][0]})"] = axes.scatter(
                     storage, statistics.median(values), color=f"C{index}", marker=marker
                 )
-        axes.set(title=column, xlabel="Storage overhead", xlim=(0, None), ylim=(0, axes.get_ylim()[1] * 1.1))
-        axes.yaxis.set_major_formatter(EngFormatter())
+        axes.set(title=column, xlabel="Storage overhead")
+        axes.set(xlim=(0, axes.get_xlim()[1] * 1.1), ylim=(0, axes.get_ylim()[1] * 1.1))
+        axes.yaxis.set_major_formatter("{x:,.7g}")
     figure.legend(legend_entries.values(), legend_entries, loc="outside lower center", ncols=3, frameon=False)
     figure.savefig(path, dpi=110)

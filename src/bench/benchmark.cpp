@@ -13,7 +13,9 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(20);
 constexpr Duration kStartDelayPerWorker = std::chrono::microseconds(200);
 constexpr double kCapacityProbeSeconds = 0.5;
+// A trial at a low rate is extended to this many batches. The limit on that sets the lowest rate.
 constexpr double kMinTrialBatches = 20;
+constexpr double kMaxExtendedTrialSeconds = 10;
 constexpr double kAbortLateFraction = 0.02;  // Twice what a p99 allows.
 
 // Returns a short closed loop whose throughput is near the goodput.
@@ -21,6 +23,12 @@ LoadOptions make_capacity_probe(LoadOptions load) {
   load.seconds = kCapacityProbeSeconds;
   load.in_flight = 2;
   return load;
+}
+
+TrialResult classify_trial(const BenchReport& trial, const LoadOptions& load) {
+  if (!trial["passed"]) return TrialResult::kFailed;
+  return trial["batch_p99_ms"] <= load.latency_bound_ms / 2 ? TrialResult::kPassedWithMargin
+                                                            : TrialResult::kPassed;
 }
 
 class Benchmark {
@@ -99,14 +107,17 @@ class Benchmark {
       BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport probe, run_phase({make_capacity_probe(load)}));
       load.rate = probe["rows_per_second"];
     }
-    const double min_rate = kMinTrialBatches * load.batch_size / load.seconds;
+    const double seconds = load.seconds;
+    const double min_trial_rows = kMinTrialBatches * load.batch_size;
+    const double min_rate = min_trial_rows / std::max(seconds, kMaxExtendedTrialSeconds);
     GoodputSearch search(std::max(load.rate, min_rate), min_rate, load.goodput_precision);
     BenchReport best = {{"passed", false}};
     BenchReport trials = BenchReport::array();
     while (const std::optional<double> rate = search.get_next_rate()) {
       load.rate = *rate;
+      load.seconds = std::max(seconds, min_trial_rows / *rate);
       BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_trial(load));
-      search.record_trial(trial["passed"]);
+      search.record_trial(classify_trial(trial, load));
       BenchReport& summary = trials.emplace_back();
       for (const char* key : {"offered_rate", "passed", "batch_p99_ms", "failed_batches", "cache_hit_rate"}) {
         summary[key] = trial[key];

@@ -2,31 +2,40 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace batchstore {
 namespace {
 
-constexpr int kMaxTrials = 24;
+constexpr int kMaxTrials = 30;
+constexpr size_t kMaxRepeatedRates = 2;
 constexpr double kMaxFactor = 4;
 
 }  // namespace
 
-std::optional<double> GoodputSearch::get_next_rate() const {
-  const bool is_precise = passed_rate_ && failed_rate_ && *failed_rate_ <= *passed_rate_ * (1 + precision_);
-  const bool has_failed_minimum = failed_rate_ && *failed_rate_ <= min_rate_;
-  if (is_precise || has_failed_minimum || trial_count_ == kMaxTrials) return std::nullopt;
-  return next_rate_;
+void GoodputSearch::record_trial(TrialResult result) {
+  if (result == TrialResult::kFailed) {
+    failed_rates_.push_back(next_rate_.value());
+  } else {
+    passed_rate_ = next_rate_.value();
+    has_margin_ = result == TrialResult::kPassedWithMargin;
+  }
+  next_rate_ = ++trial_count_ == kMaxTrials ? std::nullopt : choose_next_rate();
 }
 
-void GoodputSearch::record_trial(bool has_passed) {
-  ++trial_count_;
-  (has_passed ? passed_rate_ : failed_rate_) = next_rate_;
-  if (passed_rate_ && failed_rate_) {
-    next_rate_ = std::sqrt(*passed_rate_ * *failed_rate_);
-    return;
+std::optional<double> GoodputSearch::choose_next_rate() {
+  const auto take_factor = [&] { return std::exchange(factor_, std::min(factor_ * factor_, kMaxFactor)); };
+  if (failed_rates_.empty()) return passed_rate_ * take_factor();
+  const double failed_rate = failed_rates_.back();
+  if (failed_rate <= min_rate_) return std::nullopt;
+  if (passed_rate_ == 0) return std::max(failed_rate / take_factor(), min_rate_);
+  if (failed_rate > passed_rate_ * (1 + precision_)) return std::sqrt(passed_rate_ * failed_rate);
+  if (!has_margin_ || repeated_rates_.size() == kMaxRepeatedRates ||
+      std::ranges::count(repeated_rates_, failed_rate) != 0) {
+    return std::nullopt;
   }
-  next_rate_ = has_passed ? next_rate_ * factor_ : std::max(next_rate_ / factor_, min_rate_);
-  factor_ = std::min(factor_ * factor_, kMaxFactor);
+  failed_rates_.pop_back();
+  return repeated_rates_.emplace_back(failed_rate);
 }
 
 }  // namespace batchstore

@@ -43,18 +43,28 @@ TEST(PhaseReport, CountsOnlyVerifiedRowsOverTheRealDuration) {
   EXPECT_EQ(report["timeline"][5]["batch_max_ms"], 1500);
 }
 
-TEST(GoodputSearch, ConvergesFromEitherSide) {
-  for (const double capacity : {5.0, 150.0, 950.0, 1050.0, 1e6}) {
-    GoodputSearch search(1000, 10, 0.03);
-    double goodput = 0;
-    int trial_count = 0;
-    for (; const std::optional<double> rate = search.get_next_rate(); ++trial_count) {
-      if (*rate <= capacity) goodput = std::max(goodput, *rate);
-      search.record_trial(*rate <= capacity);
-    }
-    EXPECT_GE(goodput, capacity < 10 ? 0 : capacity / 1.03);
-    EXPECT_LE(trial_count, 15);
+// Returns the highest passed rate. The trial with index `stalled_trial` fails at any rate.
+double search_goodput(double capacity, TrialResult pass_result, int stalled_trial = -1) {
+  GoodputSearch search(1000, 10, 0.03);
+  double goodput = 0;
+  for (int trial = 0; const std::optional<double> rate = search.get_next_rate(); ++trial) {
+    const bool has_passed = *rate <= capacity && trial != stalled_trial;
+    if (has_passed) goodput = std::max(goodput, *rate);
+    search.record_trial(has_passed ? pass_result : TrialResult::kFailed);
   }
+  return goodput;
+}
+
+TEST(GoodputSearch, ConvergesFromEitherSide) {
+  for (const double capacity : {150.0, 950.0, 1050.0, 1e6}) {
+    EXPECT_GE(search_goodput(capacity, TrialResult::kPassed), capacity / 1.03);
+  }
+  EXPECT_EQ(search_goodput(5, TrialResult::kPassed), 0);
+}
+
+TEST(GoodputSearch, RepeatsAFailedRateOnlyAboveAPassWithMargin) {
+  EXPECT_GE(search_goodput(5000, TrialResult::kPassedWithMargin, 1), 5000 / 1.03);
+  EXPECT_LT(search_goodput(5000, TrialResult::kPassed, 1), 1120);
 }
 
 }  // namespace
