@@ -58,12 +58,17 @@ absl::StatusOr<int64_t> parse_transaction_response(const Json& response) {
 }
 
 // Requires etcd's response header, so that another service's "{}" is not read as a missing key.
-absl::StatusOr<Json> parse_response(const absl::StatusOr<std::string>& body) {
-  if (!body.ok()) return body.status();
-  Json response = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+//
+// Takes over an error in `body`: ThreadSanitizer cannot see Abseil's reference counting, and reports a race
+// if copies of one Status are destroyed on two threads.
+template <typename Value>
+absl::StatusOr<Value> parse_response(absl::StatusOr<std::string> body,
+                                     absl::StatusOr<Value> (*parse_value)(const Json&)) {
+  if (!body.ok()) return std::move(body).status();
+  const Json response = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
   int64_t revision = 0;
   if (!parse_revision(find_member(response, "/header/revision"), revision)) return make_malformed_error();
-  return response;
+  return parse_value(response);
 }
 
 class EtcdStore final : public MetadataStore {
@@ -103,8 +108,7 @@ class EtcdStore final : public MetadataStore {
     // Runs on the client's thread, which `loop_` outlives.
     request.on_response = [&loop = loop_, parse_value, weak_count = std::weak_ptr(pending_count_),
                            on_result = std::move(on_result)](absl::StatusOr<std::string> body) mutable {
-      const absl::StatusOr<Json> response = parse_response(body);
-      absl::StatusOr<Value> result = response.ok() ? parse_value(*response) : response.status();
+      absl::StatusOr<Value> result = parse_response(std::move(body), parse_value);
       loop.post([weak_count, result = std::move(result), on_result = std::move(on_result)]() mutable {
         if (weak_count.expired()) return;
         --*weak_count.lock();
