@@ -14,7 +14,9 @@ constexpr size_t kCacheLineBytes = 64;
 
 // A server answers mostly in order, and consecutive answers belong to scattered attempts. Each reply costs
 // three dependent cache misses (read, attempt, target) unless each is requested one reply earlier.
-void prefetch_next_reads(const ReadBatch& batch, const SymbolRead& read, size_t row_bytes) {
+// Unless it is inlined first, GCC deletes the call, because prefetches have no side effects.
+[[gnu::always_inline]] inline void prefetch_next_reads(const ReadBatch& batch, const SymbolRead& read,
+                                                       size_t row_bytes) {
   const SymbolRead& first = batch.reads[read.next_read];
   const SymbolRead& second = batch.reads[first.next_read];
   const ReadAttempt& attempt = batch.attempts[first.attempt];

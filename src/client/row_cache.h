@@ -30,7 +30,7 @@ class RowCache {
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache();
 
-  void prefetch_row(const RowKey& key) const { index_.prefetch(key); }
+  [[gnu::always_inline]] void prefetch_row(const RowKey& key) const { index_.prefetch(key); }
   // Counts a use of the row, and returns whether it is stored in `generation`, which is not 0.
   bool use_row(const RowKey& key, uint64_t generation);
   // Returns nullptr unless the row is stored in `generation`. The entry is valid until the next store_row.

@@ -1,0 +1,2 @@
+add_executable(cache_policies main.cpp)
+target_link_libraries(cache_policies PRIVATE batchstore_client_core batchstore_bench)
