@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cluster/audit_log.h"
 #include "cluster/etcd_member.h"
+#include "cluster/listen_address.h"
 #include "cluster/node.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
@@ -41,6 +42,11 @@ struct NodeProcess {
     raise_open_file_limit();
     BATCHSTORE_ASSIGN_OR_RETURN(config, load_cluster_config(options.cluster_file));
     BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));
+    NodeConfig& own_config = (role == NodeRole::kServer ? config.servers : config.coordinators)[node.index];
+    for (std::string* address : {&own_config.address, &own_config.metrics_address}) {
+      if (address->empty()) continue;
+      BATCHSTORE_ASSIGN_OR_RETURN(*address, resolve_listen_address(*address));
+    }
     BATCHSTORE_ASSIGN_OR_RETURN(layout, make_cluster_layout(config));
     BATCHSTORE_ASSIGN_OR_RETURN(const Secret secret, read_secret_file(config.node_secret_file));
     BATCHSTORE_ASSIGN_OR_RETURN(loop, EventLoop::create());
@@ -122,8 +128,9 @@ absl::Status run_coordinator(const NodeOptions& options) {
 absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
+  BATCHSTORE_ASSIGN_OR_RETURN(const Command command, make_etcd_command(config, *node.config));
   return add_error_context("etcd 3.4 or newer must be on PATH (Debian package etcd-server)",
-                           execute_command(make_etcd_command(config, *node.config)));
+                           execute_command(command));
 }
 
 void add_node_command(CLI::App& app, NodeRole role, const char* description,

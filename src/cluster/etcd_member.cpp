@@ -2,28 +2,21 @@
 
 #include <fmt/format.h>
 
-#include "config/config_validation.h"
+#include "cluster/listen_address.h"
+#include "config/errors.h"
 
 namespace batchstore {
-namespace {
 
-// etcd binds to IP addresses only, so a member with a DNS name listens on all interfaces.
-std::string get_listen_url(const std::string& address) {
-  const HostAndPort parsed = parse_node_address(address).value();
-  if (is_ip_literal(parsed.host) || parsed.host == "localhost") return "https://" + address;
-  return "https://" + format_node_address("0.0.0.0", parsed.port);
-}
-
-}  // namespace
-
-Command make_etcd_command(const ClusterConfig& config, const NodeConfig& member) {
+absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string client_address, resolve_listen_address(member.address));
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string peer_address, resolve_listen_address(member.peer_address));
   const EtcdConfig& etcd = config.etcd;
   std::vector<std::string> peers;
   for (const NodeConfig& peer : etcd.members) peers.push_back(peer.name + "=https://" + peer.peer_address);
   Command command = {"etcd", "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
-                     "--listen-client-urls=" + get_listen_url(member.address),
+                     "--listen-client-urls=https://" + client_address,
                      "--advertise-client-urls=https://" + member.address,
-                     "--listen-peer-urls=" + get_listen_url(member.peer_address),
+                     "--listen-peer-urls=https://" + peer_address,
                      "--initial-advertise-peer-urls=https://" + member.peer_address,
                      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                      "--initial-cluster-token=" + config.cluster_id,

@@ -7,6 +7,6 @@
 namespace batchstore {
 
 // Returns the etcd command line. Both ports require a certificate from the cluster's authority.
-Command make_etcd_command(const ClusterConfig& config, const NodeConfig& member);
+absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member);
 
 }  // namespace batchstore

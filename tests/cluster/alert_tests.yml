@@ -1,0 +1,57 @@
+# Input of `promtool test rules`.
+rule_files: [../../deploy/prometheus/alerts.yml]
+tests:
+  # A healthy group raises no alert.
+  - input_series:
+      - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 1x40}
+      - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="out"}', values: 0x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="unreachable"}', values: 0x40}
+      - {series: 'batchstore_group_fault_limit{cluster="c", group="0"}', values: 24x40}
+      - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="a"}', values: 1x40}
+      - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="b"}', values: 0x40}
+      - {series: 'batchstore_coordinator_plan_requests_total{cluster="c", group="0"}', values: 0+1000x40}
+      - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+5x40}
+      - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 3x40}
+      - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 3x40}
+      - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0x40}
+      - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
+      - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+  # A group with every problem raises every alert.
+  - input_series:
+      - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 0x40}
+      - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 0x40}
+      - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="out"}', values: 20x40}
+      - {series: 'batchstore_group_members{cluster="c", group="0", state="unreachable"}', values: 5x40}
+      - {series: 'batchstore_group_fault_limit{cluster="c", group="0"}', values: 24x40}
+      - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="a"}', values: 1x40}
+      - {series: 'batchstore_coordinator_plan_requests_total{cluster="c", group="0"}', values: 0+1000x40}
+      - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+20x40}
+      - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 0+1x40}
+      - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 0+1x40}
+      - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0+1x40}
+      - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
+      - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 7x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="BatchstoreNodeDown"}', value: 1}
+          - {labels: '{alertname="BatchstoreGroupUnavailable"}', value: 1}
+          - {labels: '{alertname="BatchstoreWritesBlocked"}', value: 1}
+          - {labels: '{alertname="BatchstoreGroupDegraded"}', value: 1}
+          - {labels: '{alertname="BatchstoreFaultLimitExceeded"}', value: 1}
+          - {labels: '{alertname="BatchstoreNoStandby"}', value: 1}
+          - {labels: '{alertname="BatchstoreOverloaded"}', value: 1}
+          - {labels: '{alertname="BatchstoreCorruptSymbols"}', value: 1}
+          - {labels: '{alertname="BatchstoreRepairStalled"}', value: 1}
+          - {labels: '{alertname="BatchstoreFrequentEvictions"}', value: 1}
+          - {labels: '{alertname="BatchstoreEtcdErrors"}', value: 1}

@@ -1,0 +1,130 @@
+"""`cluster plan`, `deploy` and `start-host`."""
+
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from support.local_cluster import EXECUTABLE, Cluster, get_error, run_batchstore, wait_until
+from support.planned_cluster import choose_loopback_hosts, plan_cluster
+from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
+
+
+@pytest.fixture
+def ssh_option(tmp_path):
+    """Installs into tmp_path/hosts/HOST, and afterwards stops what was started there."""
+    root = tmp_path / "hosts"
+    yield "--ssh", shlex.join([sys.executable, str(Path(__file__).with_name("mock_ssh.py")), str(root)])
+    for cluster_file in root.glob("*/etc/batchstore/cluster.toml"):
+        Cluster(cluster_file.parent).run_command("down")
+    shutil.rmtree(root, ignore_errors=True)
+
+
+def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
+    host_file = tmp_path / "hosts.csv"
+    host_file.write_text("host,servers,rack\n" + "".join(f"h{index},8,r{index // 6}\n" for index in range(60)))
+    arguments = ("cluster", "plan", host_file, "--dir", tmp_path / "plan", "--coordinators", 3, "--json")
+    plan = json.loads(run_batchstore(*arguments).stdout)
+    assert (plan["code"], plan["servers"], len(plan["groups"])) == ("simplex15,simplex15", 480, 2)
+    for group in plan["groups"]:
+        assert group["host_losses"] == {"survived": 2, "servers": 6, "coordinators": 2, "data": 15}
+        assert group["rack_losses"] == {"survived": 1, "servers": 1, "coordinators": 2, "data": 2}
+    assert "already holds a cluster" in get_error(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("host_list", "options", "expected_message"),
+    [
+        ("a 3\nb x\n", [], "hosts.txt: line 2: server count 'x'"),
+        ("-oProxyCommand 3\n", [], "is not a host name"),
+        ("a 3\n", ["--data-root", "relative"], "absolute path"),
+        ("a 3\n", ["--first-port", "65530"], "do not fit"),
+        ("a 3\n", ["--etcd-endpoints", "e:2379"], "must start with https://"),
+    ],
+)
+def test_plan_refuses_bad_input_and_writes_nothing(tmp_path, host_list, options, expected_message):
+    (tmp_path / "hosts.txt").write_text(host_list)
+    assert expected_message in get_error("cluster", "plan", "hosts.txt", "--dir", ".", *options, cwd=tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == ["hosts.txt"]
+
+
+def test_systemd_accepts_the_units(tmp_path):
+    cluster = plan_cluster(tmp_path, "a 3\n")
+    units = sorted((cluster.directory / "systemd").iterdir())
+    assert len(units) == 3
+    for unit in units:
+        # systemd-analyze checks that the executable exists.
+        unit.write_text(unit.read_text().replace("/opt/batchstore/bin/batchstore", f'"{EXECUTABLE}"'))
+    result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert "batchstore" not in result.stderr
+    assert "use `cluster deploy`" in cluster.get_error("up")
+
+
+def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, ssh_option):
+    hosts = choose_loopback_hosts(4)
+    host_list = f"{hosts[0]} 0\n{hosts[1]} 0\n{hosts[2]} 0\n{hosts[3]} 7\n"
+    cluster = plan_cluster(tmp_path, host_list, "--audit-log", "--deploy", *ssh_option)
+    assert len(cluster.list_nodes(role="etcd", state="up")) == 3
+    assert cluster.get_status()["groups"][0]["evictions"] == 0
+    rows = import_random_table(cluster.cluster_file)
+
+    server_host = tmp_path / "hosts" / hosts[3]
+    secrets = {path.name: path.stat().st_mode & 0o777 for path in (server_host / "etc/batchstore/secrets").iterdir()}
+    assert secrets == {"client.secret": 0o600, "node.secret": 0o600}
+    assert "useradd --system" in (server_host / "commands.log").read_text()
+    server = Cluster(server_host / "etc/batchstore").get_node("server-0")
+    assert f"{server_host}/opt/batchstore/lib/libsodium" in Path(f"/proc/{server['pid']}/maps").read_text()
+
+    cluster.run_command("deploy", *ssh_option)
+    assert Cluster(server_host / "etc/batchstore").get_node("server-0")["pid"] == server["pid"]
+    with assert_no_failed_lookup(cluster.cluster_file):
+        cluster.run_command("restart", *ssh_option)
+    assert Cluster(server_host / "etc/batchstore").get_node("server-0")["pid"] != server["pid"]
+    assert_table_equals(cluster.cluster_file, rows)
+
+    (tmp_path / "other").mkdir()
+    other_cluster = plan_cluster(tmp_path / "other", f"{hosts[3]} 3\n")
+    assert "belongs to cluster" in other_cluster.get_error("deploy", *ssh_option)
+    assert (server_host / "etc/batchstore/cluster.toml").read_text() == cluster.cluster_file.read_text()
+
+
+def test_deploy_names_the_hosts_that_failed(tmp_path):
+    hosts = choose_loopback_hosts(2)
+    cluster = plan_cluster(tmp_path, f"{hosts[0]} 2\n{hosts[1]} 1\n")
+    error = cluster.get_error("deploy", "--ssh", "false")
+    assert "failed on 2 of 2 hosts" in error
+    assert f"{hosts[1]}: the command exited with status 1" in error
+    assert list(cluster.directory.glob("staging-*")) == []
+
+
+def test_foreground_host_uses_an_existing_etcd_and_restarts_its_nodes(tmp_path, start_cluster):
+    etcd_owner = start_cluster(3)
+    etcd_rows = import_random_table(etcd_owner.cluster_file)
+    secrets = etcd_owner.directory / "secrets"
+    (host,) = choose_loopback_hosts(1)
+    cluster = plan_cluster(
+        tmp_path,
+        f"{host} 7\n",
+        *("--etcd-endpoints", "https://" + etcd_owner.get_node("etcd-0")["address"]),
+        *("--etcd-ca-file", secrets / "etcd-ca.pem", "--etcd-key-file", secrets / "etcd-client.key"),
+        *("--etcd-certificate-file", secrets / "etcd-client.pem"),
+    )
+    assert "no host 'other'" in cluster.get_error("start-host", "other")
+    command = [EXECUTABLE, "cluster", "start-host", "--dir", cluster.directory, host, "--foreground"]
+    with subprocess.Popen(command) as process:
+        try:
+            cluster.wait_until_healthy()
+            rows = import_random_table(cluster.cluster_file)
+            old_pid = cluster.get_node("server-0")["pid"]
+            cluster.signal_node("server-0")
+            wait_until(lambda: cluster.get_node("server-0")["pid"] not in (old_pid, None), "server-0 restarts")
+            assert_table_equals(cluster.cluster_file, rows)
+            assert_table_equals(etcd_owner.cluster_file, etcd_rows)
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    assert {node["pid"] for node in cluster.list_nodes()} == {None}

@@ -1,0 +1,110 @@
+"""Metrics, alert rules and the dashboard, against promtool and a real Prometheus."""
+
+import json
+import re
+import subprocess
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import pytest
+from support.local_cluster import REPOSITORY, wait_until
+from support.planned_cluster import choose_loopback_hosts, plan_cluster
+from support.workload import run_bench
+
+DASHBOARD_FILE = REPOSITORY / "deploy/grafana/dashboard.json"
+ALERTS_FILE = REPOSITORY / "deploy/prometheus/alerts.yml"
+METRIC_NAME = r"\bbatchstore_(?:server|coordinator|group)_[a-z_]+"
+
+
+def fetch_text(url):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as response:
+        return response.read().decode()
+
+
+def scrape_node(node):
+    return fetch_text(f"http://{node['metrics_address']}/metrics")
+
+
+def run_promtool(*arguments, **options):
+    result = subprocess.run(["promtool", *arguments], capture_output=True, text=True, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.fixture(scope="module")
+def planned_cluster(tmp_path_factory):
+    (host,) = choose_loopback_hosts(1)
+    cluster = plan_cluster(tmp_path_factory.mktemp("metrics"), f"{host} 7\n")
+    try:
+        cluster.run_command("start-host", host)
+        cluster.wait_until_healthy()
+        run_bench(cluster.cluster_file)
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+@pytest.fixture
+def query_prometheus(planned_cluster, tmp_path):
+    """Runs Prometheus with the plan's configuration, at a shorter scrape interval."""
+    config_file = planned_cluster.directory / "prometheus/prometheus.yml"
+    config_file.write_text(config_file.read_text().replace("15s", "1s"))
+    address = f"{choose_loopback_hosts(1)[0]}:9090"
+
+    def run_query(expression):
+        try:
+            reply = fetch_text(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
+        except urllib.error.URLError as error:
+            assert getattr(error, "code", 503) == 503, f"{expression}: {error}"
+            return []
+        return [float(sample["value"][1]) for sample in json.loads(reply)["data"]["result"]]
+
+    arguments = [f"--config.file={config_file}", f"--storage.tsdb.path={tmp_path}", "--log.level=warn"]
+    with subprocess.Popen(["prometheus", *arguments, f"--web.listen-address={address}"]) as process:
+        yield run_query
+        process.terminate()
+
+
+def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):
+    for state in ("in_sync", "leader", "standby"):
+        text = scrape_node(planned_cluster.list_nodes(state=state)[0])
+        assert ("batchstore_group_batch_size" in text) == (state == "leader")
+        # The histogram summary of prometheus-cpp's own scrape latency has a name that promtool dislikes.
+        lines = [line for line in text.splitlines(keepends=True) if "batchstore_" in line]
+        run_promtool("check", "metrics", input="".join(lines))
+    run_promtool("check", "config", planned_cluster.directory / "prometheus/prometheus.yml")
+
+
+def test_alerts_fire_on_the_conditions_that_they_describe():
+    run_promtool("test", "rules", Path(__file__).with_name("alert_tests.yml"))
+
+
+def test_alerts_dashboard_and_manual_name_the_metrics_that_exist(planned_cluster):
+    text = "".join(scrape_node(planned_cluster.list_nodes(state=state)[0]) for state in ("in_sync", "leader"))
+    for path in (ALERTS_FILE, DASHBOARD_FILE):
+        names = set(re.findall(METRIC_NAME, path.read_text()))
+        assert names
+        assert names <= set(re.findall(METRIC_NAME, text))
+    documented_names = set(re.findall(METRIC_NAME, (REPOSITORY / "docs/metrics.md").read_text()))
+    assert documented_names == set(re.findall(f"# TYPE ({METRIC_NAME})", text))
+
+
+def test_prometheus_agrees_with_the_status_and_answers_every_panel(planned_cluster, query_prometheus):
+    wait_until(lambda: query_prometheus("sum(up)") == [9], "all nodes are scraped")
+    status = planned_cluster.get_status()
+    served_count = sum(node["symbols_served"] for node in status["nodes"])
+    assert served_count > 0
+    assert query_prometheus("sum(batchstore_server_symbols_served_total)") == [served_count]
+    assert query_prometheus("sum(batchstore_server_read_latency_seconds_count)")[0] > 0
+
+    for panel in json.loads(DASHBOARD_FILE.read_text())["panels"]:
+        for target in panel["targets"]:
+            query = target["expr"].replace("$cluster", status["cluster_id"]).replace("$__rate_interval", "1m")
+            wait_until(lambda query=query: query_prometheus(query), f"{query} has a result")
+
+    planned_cluster.run_command("stop-node", "server-0")
+    wait_until(lambda: query_prometheus("batchstore_group_batch_size") == [3], "t' is 3")
+    pending_alert = 'ALERTS{alertname="BatchstoreNodeDown", node="server-0"}'
+    wait_until(lambda: query_prometheus(pending_alert), "the alert is pending")
+    planned_cluster.run_command("start-node", "server-0", "--wait")

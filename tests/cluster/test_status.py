@@ -1,0 +1,61 @@
+"""`cluster status`."""
+
+import json
+import re
+import shutil
+import signal
+
+from support.local_cluster import run_batchstore, wait_until
+from support.workload import assert_no_failed_lookup, import_random_table
+
+
+def test_json_has_the_documented_fields(shared_cluster):
+    for node in shared_cluster.list_nodes():
+        assert node.keys() >= {"name", "role", "group", "pid", "data_dir", "state", "symbols_served"}
+
+
+def test_a_client_needs_only_the_cluster_file_and_its_secret(shared_cluster, tmp_path):
+    shutil.copy(shared_cluster.cluster_file, tmp_path)
+    (tmp_path / "secrets").mkdir()
+    shutil.copy(shared_cluster.directory / "secrets/client.secret", tmp_path / "secrets")
+    arguments = ("cluster", "status", "--cluster", tmp_path / "cluster.toml", "--json")
+    status = json.loads(run_batchstore(*arguments).stdout)
+    assert status["groups"][0]["in_sync"] == 7
+    assert status["nodes"][-1]["state"] == "unknown"
+
+    (tmp_path / "secrets/client.secret").write_text("0" * 64)
+    assert "authentication failed" in json.loads(run_batchstore(*arguments).stdout)["nodes"][0]["error"]
+
+
+def test_watch_shows_the_load_of_each_position(shared_cluster):
+    with assert_no_failed_lookup(shared_cluster.cluster_file):
+        arguments = ("status", "--watch", "--count", 2, "--interval", 0.3)
+        wait_until(
+            lambda: re.search(r"^  0 \d{7}$", shared_cluster.run_command(*arguments).stdout, re.MULTILINE),
+            "the map shows load on all 7 positions",
+        )
+    assert all(node["symbols_served"] > 0 for node in shared_cluster.list_nodes(state="in_sync"))
+
+
+def test_stalled_server_is_down_and_lowers_the_batch_size(cluster):
+    import_random_table(cluster.cluster_file)
+    cluster.signal_node("server-4", signal.SIGSTOP)
+    node = cluster.get_node("server-4")
+    assert node["state"] == "down"
+    assert "no reply" in node["error"]
+    wait_until(lambda: cluster.get_status()["groups"][0]["current_t"] == 3, "t' is 3")
+    text = cluster.run_command("status", "--watch", "--count", 1, "--interval", 0.1).stdout
+    assert re.search(r"^server-4 +down", text, re.MULTILINE)
+    assert re.search(r"^  0 ....X..$", text, re.MULTILINE)
+    assert "server-5" not in text
+
+    cluster.signal_node("server-4", signal.SIGCONT)
+    cluster.wait_until_healthy()
+
+
+def test_standby_becomes_leader(cluster):
+    (leader,) = cluster.list_nodes(state="leader")
+    (standby,) = cluster.list_nodes(state="standby")
+    cluster.signal_node(leader["name"])
+    cluster.wait_for_state(standby["name"], "leader")
+    assert cluster.get_node(leader["name"]).items() >= {"state": "down", "pid": None}.items()

@@ -1,0 +1,93 @@
+#include "cluster/cluster_status.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/cluster_creation.h"
+#include "cluster/status_format.h"
+#include "config/cluster_layout.h"
+
+namespace batchstore {
+namespace {
+
+// One group of simplex15 (t = 8, f = 3) and one spare, each on its own host. The first coordinator leads.
+class ClusterStatusTest : public testing::Test {
+ public:
+  ClusterStatusTest() {
+    std::vector<Host> hosts(16);
+    for (size_t index = 0; index < hosts.size(); ++index) hosts[index] = {"h" + std::to_string(index), 1};
+    config = make_cluster_config("/", hosts, {.code = "simplex15"}, {}).value();
+    servers.assign(16, {.is_serving = true});
+    leader.view.epoch = 5;
+    for (ServerId id = 0; id < 15; ++id) {
+      leader.view.members.push_back({.server = id});
+      leader.readable.insert(id);
+    }
+  }
+
+  ClusterStatus derive_status() const {
+    std::vector<NodeReply> replies(servers.begin(), servers.end());
+    for (const ServerId id : down_servers) replies[id] = absl::UnavailableError("refused");
+    replies.insert(replies.end(), {leader, standby});
+    return derive_cluster_status(config, make_cluster_layout(config).value()->get_parameters(), replies);
+  }
+
+  ClusterConfig config;
+  std::vector<ServerStatus> servers;
+  std::vector<ServerId> down_servers;
+  CoordinatorStatus leader{.is_leader = true, .accepts_reads = true, .accepts_writes = true};
+  CoordinatorStatus standby;
+};
+
+TEST_F(ClusterStatusTest, AServerIsInSyncOnlyIfItAndTheLeaderAgree) {
+  leader.view.members[0].state = MemberState::kOut;
+  leader.view.members[1].state = MemberState::kCatchingUp;
+  servers[2].is_serving = false;
+  servers[3].pending_repairs = 1;
+  down_servers = {4};
+  const ClusterStatus status = derive_status();
+  for (ServerId id = 0; id < 4; ++id) EXPECT_EQ(status.nodes[id].state, NodeState::kCatchingUp) << id;
+  EXPECT_EQ(status.nodes[4].state, NodeState::kDown);
+  EXPECT_EQ(status.nodes[5].state, NodeState::kInSync);
+  EXPECT_EQ(status.nodes[15].state, NodeState::kSpare);
+  EXPECT_EQ(status.groups[0].current_batch_size, 3);
+}
+
+TEST_F(ClusterStatusTest, TheHighestEpochDecidesBetweenTwoLeaders) {
+  standby = leader;
+  standby.view.epoch = 6;
+  standby.view.members[0].server = 15;
+  const ClusterStatus status = derive_status();
+  EXPECT_EQ(status.nodes[16].state, NodeState::kStandby);
+  EXPECT_EQ(status.nodes[17].state, NodeState::kLeader);
+  EXPECT_EQ(status.nodes[0].state, NodeState::kSpare);
+  EXPECT_EQ(status.nodes[15].position, 0);
+}
+
+TEST_F(ClusterStatusTest, ReportsAViewThatNamesAnUnknownServer) {
+  leader.view.members[0].server = 99;
+  EXPECT_THAT(derive_status().nodes[16].reply.status().ToString(),
+              testing::HasSubstr("not in this cluster.toml"));
+}
+
+TEST_F(ClusterStatusTest, ServersThatAreDownLowerTheTolerance) {
+  EXPECT_EQ(derive_status().groups[0].tolerance.hosts.servers, 3);
+  down_servers = {0, 1};
+  const LossTolerance tolerance = derive_status().groups[0].tolerance.hosts;
+  EXPECT_EQ(tolerance.servers, 1);
+  EXPECT_EQ(tolerance.data, 5);
+  EXPECT_EQ(tolerance.coordinators, 1);
+}
+
+TEST_F(ClusterStatusTest, TheLoadMapShowsTenthsOfTheBudget) {
+  const ClusterStatus previous = derive_status();
+  servers[0].symbols_served = 10000;
+  servers[1].maintenance_tokens = 5000;
+  servers[2].symbols_served = 1;
+  servers[3].is_serving = false;
+  down_servers = {4};
+  EXPECT_THAT(format_load_map(config, previous, derive_status(), std::chrono::seconds(2)),
+              testing::HasSubstr(" 950+X..........\n"));
+}
+
+}  // namespace
+}  // namespace batchstore

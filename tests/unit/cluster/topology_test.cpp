@@ -1,0 +1,68 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "cluster/cluster_creation.h"
+#include "cluster/listen_address.h"
+#include "cluster/node.h"
+#include "cluster/port_reservation.h"
+#include "config/config_file.h"
+
+namespace batchstore {
+namespace {
+
+TEST(Topology, SpreadsEachGroupOverHostsAndRacks) {
+  std::vector<Host> hosts(240);
+  for (size_t i = 0; i < hosts.size(); ++i)
+    hosts[i] = {"h" + std::to_string(i), 8, "r" + std::to_string(i % 10)};
+  const ClusterConfig config =
+      make_cluster_config("/", hosts, {.code = "simplex15,simplex15"}, {.etcd_member_count = 3}).value();
+  ASSERT_TRUE(parse_cluster_config(format_cluster_config(config, "/"), "/").ok());
+  ASSERT_EQ(config.group_count, 8);
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    std::set<std::string> member_hosts;
+    std::map<std::string, int> rack_loads;
+    for (const ServerId id : list_initial_members(config, group, 225)) {
+      member_hosts.insert(get_host(config.servers[id]));
+      ++rack_loads[config.servers[id].rack];
+    }
+    EXPECT_EQ(member_hosts.size(), 225);
+    for (const auto& [rack, load] : rack_loads) EXPECT_LE(load, 23) << rack;
+    EXPECT_NE(config.coordinators[size_t{2} * group].rack, config.coordinators[size_t{2} * group + 1].rack);
+  }
+  const std::vector<NodeConfig>& etcd = config.etcd.members;
+  EXPECT_EQ(std::set({etcd[0].rack, etcd[1].rack, etcd[2].rack}).size(), 3);
+}
+
+TEST(Topology, LeavesTheSparesOnTheLargestHost) {
+  const ClusterConfig config =
+      make_cluster_config("/", {{"large", 6}, {"a", 2}, {"b", 2}}, {.code = "simplex7"}, {}).value();
+  for (ServerId id = 7; id < 10; ++id) EXPECT_EQ(get_host(config.servers[id]), "large");
+}
+
+TEST(Topology, AGroupWithTooFewServersIsInvalid) {
+  ClusterConfig config =
+      make_cluster_config("/", {{"a", 14}}, {.code = "simplex7"}, {.etcd_member_count = 1}).value();
+  config.servers[0].group = 1;
+  EXPECT_THAT(parse_cluster_config(format_cluster_config(config, "/"), "/").status().ToString(),
+              testing::HasSubstr("group 0 has 6 servers, but code simplex7 needs 7"));
+}
+
+TEST(PortReservation, ExcludesOtherReservations) {
+  PortReservation first;
+  const uint16_t port = first.reserve_port_range(3).value();
+  EXPECT_FALSE(PortReservation().reserve_port(port));
+  EXPECT_FALSE(PortReservation().reserve_port(port + 2));
+  EXPECT_LT(port + 2, 32768);
+}
+
+// getaddrinfo converts these hexadecimal names without a DNS query.
+TEST(ListenAddress, ReplacesOnlyTheAliasOfTheOwnHostName) {
+  EXPECT_EQ(resolve_listen_address("0x7f000101:80").value(), "0.0.0.0:80");
+  EXPECT_EQ(resolve_listen_address("0x7f000002:80").value(), "127.0.0.2:80");
+  EXPECT_EQ(resolve_listen_address("127.0.1.1:80").value(), "127.0.1.1:80");
+}
+
+}  // namespace
+}  // namespace batchstore
