@@ -22,9 +22,9 @@ using Links = std::map<path, path>;
 // The C library must match the host's dynamic loader, so it is the only one that is not shipped.
 void add_shared_libraries(Links& links) {
   const auto add_library = [](dl_phdr_info* library, size_t /*size*/, void* output) {
-    static const std::regex kCLibraryName(R"((ld-.*|lib(c|m|dl|rt|pthread|resolv|nss_.*))\.so.*)");
+    static const std::regex c_library_pattern(R"((ld-.*|lib(c|m|dl|rt|pthread|resolv|nss_.*))\.so.*)");
     const path file = library->dlpi_name;
-    if (file.is_absolute() && !std::regex_match(file.filename().string(), kCLibraryName)) {
+    if (file.is_absolute() && !std::regex_match(file.filename().string(), c_library_pattern)) {
       static_cast<Links*>(output)->emplace("lib" / file.filename(), file);
     }
     return 0;
@@ -35,7 +35,7 @@ void add_shared_libraries(Links& links) {
 absl::StatusOr<path> find_etcd_executable() {
   const char* search_path = secure_getenv("PATH");
   for (const absl::string_view directory : absl::StrSplit(absl::NullSafeStringView(search_path), ':')) {
-    const path file = path(std::string(directory)) / "etcd";
+    path file = path(std::string(directory)) / "etcd";
     if (file.is_absolute() && access(file.c_str(), X_OK) == 0) return file;
   }
   return make_failed_precondition(

@@ -24,7 +24,7 @@ using Cells = std::vector<std::string>;
 using Fields = std::map<Column, std::string>;
 
 Column classify_column(const std::string& title) {
-  static const std::map<std::string, Column> kTitles = {
+  static const std::map<std::string, Column> columns = {
       {"", Column::kUntitled},       {"host", Column::kHost},
       {"hosts", Column::kHost},      {"hostname", Column::kHost},
       {"address", Column::kHost},    {"ip", Column::kHost},
@@ -32,8 +32,8 @@ Column classify_column(const std::string& title) {
       {"slots", Column::kServers},   {"rack", Column::kRack},
       {"zone", Column::kRack}};
   const auto entry =
-      kTitles.find(absl::StrReplaceAll(absl::AsciiStrToLower(title), {{" ", ""}, {"_", ""}, {"-", ""}}));
-  return entry == kTitles.end() ? Column::kIgnored : entry->second;
+      columns.find(absl::StrReplaceAll(absl::AsciiStrToLower(title), {{" ", ""}, {"_", ""}, {"-", ""}}));
+  return entry == columns.end() ? Column::kIgnored : entry->second;
 }
 
 // Splits outside double quotes, and drops a comment and trailing empty cells.

@@ -55,7 +55,7 @@ class ClusterLauncher {
 
   absl::Status wait_until_ready() {
     ClusterStatus status;
-    const absl::Status result = wait_until(timeout_, [&] {
+    absl::Status result = wait_until(timeout_, [&] {
       status = session_.query_status();
       BATCHSTORE_RETURN_IF_ERROR(session_.get_supervisor().check_nodes_running(running_nodes_));
       return check_cluster_ready(status, running_nodes_);

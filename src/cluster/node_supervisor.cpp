@@ -126,10 +126,15 @@ std::vector<StartFailure> NodeSupervisor::start_nodes(AdminClient& client, const
                                                       Duration timeout) {
   std::vector<PendingStart> starts;
   for (const Node& node : nodes) starts.push_back({node});
+  // check_metadata_present must see the servers' directories as they were before this start.
+  std::ranges::stable_partition(starts,
+                                [](const PendingStart& start) { return start.node.role == NodeRole::kEtcd; });
   std::vector<StartFailure> failures;
   const absl::Status result = wait_until(timeout, [&] {
     std::erase_if(starts, [&](PendingStart& start) {
-      const absl::Status status = keep_node_running(start);
+      // No node starts after a refusal to run without the metadata.
+      const bool has_lost_metadata = !failures.empty() && absl::IsDataLoss(failures.front().cause);
+      const absl::Status status = has_lost_metadata ? failures.front().cause : keep_node_running(start);
       if (!status.ok()) failures.push_back({start.node, status});
       return !status.ok();
     });

@@ -31,6 +31,20 @@ std::deque<Node> order_restarts(const ClusterStatus& status, const std::vector<N
   return queue;
 }
 
+// Servers that are down or drained do not return by themselves, so waiting for them is futile.
+absl::Status check_restart_possible(const ClusterStatus& status, uint32_t limit) {
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    const auto absent_count = std::ranges::count_if(status.groups[group].members, [&](ServerId server) {
+      return status.nodes[server].state == NodeState::kDown || status.nodes[server].is_drained;
+    });
+    if (absent_count < limit) continue;
+    return make_failed_precondition(
+        "group {} has {} positions down or drained, so a restart would exceed the limit of {}", group,
+        absent_count, limit);
+  }
+  return absl::OkStatus();
+}
+
 // Returns how many nodes like `next` may be restarted now.
 absl::StatusOr<uint32_t> count_allowed_restarts(const ClusterStatus& status,
                                                 const LayoutParameters& parameters, const Node& next) {
@@ -87,7 +101,9 @@ absl::Status restart_nodes(ClusterSession& session, const RestartOptions& option
     return make_invalid_argument("code {} allows at most {} servers of a group to restart at a time, not {}",
                                  session.get_config().code, limit, options.max_parallel_servers);
   }
-  std::deque<Node> queue = order_restarts(session.query_status(), options.nodes);
+  const ClusterStatus initial_status = session.query_status();
+  BATCHSTORE_RETURN_IF_ERROR(check_restart_possible(initial_status, limit));
+  std::deque<Node> queue = order_restarts(initial_status, options.nodes);
   if (queue.empty()) return make_failed_precondition("none of the nodes is running");
   const size_t total_count = queue.size();
   while (!queue.empty()) {

@@ -11,10 +11,12 @@
 
 #define BATCHSTORE_JOIN_TOKENS(left, right) left##right
 #define BATCHSTORE_RESULT_NAME(line) BATCHSTORE_JOIN_TOKENS(macro_result_, line)
+// NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.
 #define BATCHSTORE_ASSIGN_OR_RETURN(target, expression)                                         \
   auto BATCHSTORE_RESULT_NAME(__LINE__) = (expression);                                         \
   if (!BATCHSTORE_RESULT_NAME(__LINE__).ok()) return BATCHSTORE_RESULT_NAME(__LINE__).status(); \
   target = *std::move(BATCHSTORE_RESULT_NAME(__LINE__))
+// NOLINTEND(bugprone-macro-parentheses)
 
 namespace batchstore {
 

@@ -2,7 +2,8 @@
 rule_files: [../../deploy/prometheus/alerts.yml]
 tests:
   # A healthy group raises no alert.
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 1x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
@@ -24,7 +25,8 @@ tests:
         eval_time: 40m
         exp_samples: []
   # A group with every problem raises every alert.
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 0x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}

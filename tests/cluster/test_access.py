@@ -27,6 +27,7 @@ class Connection:
     def __init__(self, node):
         host, port = node["address"].rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout=60)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
 
     def __enter__(self):

@@ -25,7 +25,9 @@ def ssh_option(tmp_path):
 
 def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     host_file = tmp_path / "hosts.csv"
-    host_file.write_text("host,servers,rack\n" + "".join(f"h{index},8,r{index // 6}\n" for index in range(60)))
+    host_file.write_text(
+        "host,servers,rack\n" + "".join(f"h{index},8,r{index // 6}\n" for index in range(60))
+    )
     arguments = ("cluster", "plan", host_file, "--dir", tmp_path / "plan", "--coordinators", 3, "--json")
     plan = json.loads(run_batchstore(*arguments).stdout)
     assert (plan["code"], plan["servers"], len(plan["groups"])) == ("simplex15,simplex15", 480, 2)
@@ -73,7 +75,9 @@ def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, ssh_
     rows = import_random_table(cluster.cluster_file)
 
     server_host = tmp_path / "hosts" / hosts[3]
-    secrets = {path.name: path.stat().st_mode & 0o777 for path in (server_host / "etc/batchstore/secrets").iterdir()}
+    secrets = {
+        path.name: path.stat().st_mode & 0o777 for path in (server_host / "etc/batchstore/secrets").iterdir()
+    }
     assert secrets == {"client.secret": 0o600, "node.secret": 0o600}
     assert "useradd --system" in (server_host / "commands.log").read_text()
     server = Cluster(server_host / "etc/batchstore").get_node("server-0")
@@ -121,7 +125,9 @@ def test_foreground_host_uses_an_existing_etcd_and_restarts_its_nodes(tmp_path, 
             rows = import_random_table(cluster.cluster_file)
             old_pid = cluster.get_node("server-0")["pid"]
             cluster.signal_node("server-0")
-            wait_until(lambda: cluster.get_node("server-0")["pid"] not in (old_pid, None), "server-0 restarts")
+            wait_until(
+                lambda: cluster.get_node("server-0")["pid"] not in (old_pid, None), "server-0 restarts"
+            )
             assert_table_equals(cluster.cluster_file, rows)
             assert_table_equals(etcd_owner.cluster_file, etcd_rows)
         finally:

@@ -1,5 +1,6 @@
 """`cluster up`, `down`, `start-node` and `stop-node`."""
 
+import json
 import os
 import shutil
 import signal
@@ -7,6 +8,9 @@ import socket
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import reduce
+from itertools import combinations
+from operator import xor
 from pathlib import Path
 
 import pytest
@@ -136,7 +140,7 @@ def test_interrupted_start_leaves_no_process(tmp_path):
 
 
 def test_restart_keeps_data_in_a_moved_directory_with_special_characters(tmp_path, start_cluster):
-    cluster = start_cluster(directory=tmp_path / "it's a \"test\" $(x) \\ é")
+    cluster = start_cluster(directory=tmp_path / 'it\'s a "test" $(x) \\ é')
     rows = import_random_table(cluster.cluster_file)
     cluster.signal_node("server-1", signal.SIGSTOP)
     cluster.run_command("down")
@@ -200,14 +204,19 @@ def test_start_node_rebuilds_a_deleted_or_old_data_directory(cluster, disk):
     data_directory = Path(cluster.get_node("server-3")["data_dir"])
     old_copy = shutil.copytree(data_directory, cluster.directory / "old")
     rows = import_random_table(cluster.cluster_file)
-    symbol_count = cluster.get_node("server-3")["symbol_count"]
     cluster.signal_node("server-3")
     cluster.wait_for_state("server-3", "down")
     shutil.rmtree(data_directory)
     if disk == "old":
         old_copy.rename(data_directory)
     cluster.run_command("start-node", "server-3", "--wait")
-    assert cluster.get_node("server-3")["symbol_count"] == symbol_count > 0
+
+    # Three positions whose columns XOR to zero have rank 2, so with only those, decoding needs position 3.
+    code = json.loads(run_batchstore("code", "info", "simplex7", "--json").stdout)
+    columns = [int(column, 16) for column in code["generator_columns"]]
+    others = {0, 1, 2, 4, 5, 6}
+    line = next(trio for trio in combinations(others, 3) if reduce(xor, (columns[p] for p in trio)) == 0)
+    cluster.run_command("stop-node", *(f"server-{position}" for position in others.difference(line)))
     assert_table_equals(cluster.cluster_file, rows)
 
 

@@ -12,7 +12,7 @@ def test_drain_and_undrain_under_load(start_cluster):
         cluster.run_command("drain", "server-1")
         assert cluster.get_node("server-1").items() >= {"drained": True, "state": "catching_up"}.items()
         assert cluster.get_status()["groups"][0]["current_t"] == 3
-        assert "would exceed the limit of 1" in cluster.get_error("restart", "--timeout", 10)
+        assert "would exceed the limit of 1" in cluster.get_error("restart")
 
         cluster.run_command("undrain", "server-1")
         assert cluster.get_node("server-1").items() >= {"drained": False, "state": "in_sync"}.items()

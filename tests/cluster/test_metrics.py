@@ -70,9 +70,7 @@ def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):
     for state in ("in_sync", "leader", "standby"):
         text = scrape_node(planned_cluster.list_nodes(state=state)[0])
         assert ("batchstore_group_batch_size" in text) == (state == "leader")
-        # The histogram summary of prometheus-cpp's own scrape latency has a name that promtool dislikes.
-        lines = [line for line in text.splitlines(keepends=True) if "batchstore_" in line]
-        run_promtool("check", "metrics", input="".join(lines))
+        run_promtool("check", "metrics", input=text)
     run_promtool("check", "config", planned_cluster.directory / "prometheus/prometheus.yml")
 
 

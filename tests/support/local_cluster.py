@@ -21,10 +21,14 @@ Value = TypeVar("Value")
 Json = dict[str, Any]
 
 
-def run_batchstore(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+def run_batchstore(
+    *arguments: object, check: bool = True, **options: Any
+) -> subprocess.CompletedProcess[str]:
     """Runs the executable with captured output. With `check`, asserts that it succeeds."""
     command = [str(argument) for argument in (EXECUTABLE, *arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, **options)
+    result = subprocess.run(
+        command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, **options
+    )
     assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr}"
     return result
 
@@ -55,7 +59,9 @@ class Cluster:
     def cluster_file(self) -> Path:
         return self.directory / "cluster.toml"
 
-    def run_command(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+    def run_command(
+        self, command: str, *arguments: object, **options: Any
+    ) -> subprocess.CompletedProcess[str]:
         """Runs `batchstore cluster COMMAND --dir DIRECTORY ARGUMENTS`."""
         return run_batchstore("cluster", command, "--dir", self.directory, *arguments, **options)
 

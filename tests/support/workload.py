@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-
 from support.local_cluster import Json, run_batchstore
 
 
@@ -31,7 +30,18 @@ def assert_table_equals(cluster_file: Path, expected_rows: np.ndarray, name: str
 def run_bench(cluster_file: Path, rate: int = 1000, seconds: float = 1, update_rate: int = 20) -> Json:
     """Runs verified lookups and updates with the cache off, and asserts that no row was wrong or stale."""
     result: subprocess.CompletedProcess[str] = run_batchstore(
-        *("bench", "--cluster", cluster_file, "--rows", 500, "--row-bytes", 256, "--cache-bytes", 0, "--json"),
+        *(
+            "bench",
+            "--cluster",
+            cluster_file,
+            "--rows",
+            500,
+            "--row-bytes",
+            256,
+            "--cache-bytes",
+            0,
+            "--json",
+        ),
         *("--zipf", 1.1, "--rate", rate, "--batch", 8, "--workers", 2, "--seconds", seconds),
         *("--update-rate", update_rate),
         check=False,
