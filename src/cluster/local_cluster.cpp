@@ -25,6 +25,7 @@ class ClusterLauncher {
     return wait_until_ready();
   }
 
+ private:
   size_t count_running_nodes(NodeRole role, GroupId group) const {
     return std::ranges::count_if(
         running_nodes_, [&](const Node& node) { return node.role == role && node.config->group == group; });
@@ -38,17 +39,29 @@ class ClusterLauncher {
     return node.role == NodeRole::kCoordinator && running_count > 0;
   }
 
+  // On a restart, a node that its group can do without is only a warning.
+  absl::Status handle_failure(const Node& node, const absl::Status& cause) {
+    std::erase_if(running_nodes_, [&](const Node& other) { return other.config == node.config; });
+    if (is_new_ || is_wait_cancelled() || !can_serve_without(node)) return cause;
+    warnings_.emplace_back(cause.message());
+    first_start_failure_.Update(cause);
+    return absl::OkStatus();
+  }
+
   absl::Status start_nodes(const std::vector<Node>& nodes) {
-    const std::vector<StartFailure> failures =
-        session_.get_supervisor().start_nodes(session_.get_client(), nodes, timeout_);
-    std::ranges::copy_if(nodes, std::back_inserter(running_nodes_), [&](const Node& node) {
-      return std::ranges::none_of(
-          failures, [&](const StartFailure& failure) { return failure.node.config == node.config; });
-    });
-    for (const StartFailure& failure : failures) {
-      if (is_new_ || is_wait_cancelled() || !can_serve_without(failure.node)) return failure.cause;
-      warnings_.emplace_back(failure.cause.message());
-      first_start_failure_.Update(failure.cause);
+    running_nodes_.insert(running_nodes_.end(), nodes.begin(), nodes.end());
+    for (const StartFailure& failure :
+         session_.get_supervisor().start_nodes(session_.get_client(), nodes, timeout_)) {
+      BATCHSTORE_RETURN_IF_ERROR(handle_failure(failure.node, failure.cause));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status handle_exited_nodes() {
+    for (const Node& node : std::vector(running_nodes_)) {
+      const absl::Status status = session_.get_supervisor().check_node_running(node);
+      if (status.ok()) continue;
+      BATCHSTORE_RETURN_IF_ERROR(handle_failure(node, add_error_context(node.get_name(), status)));
     }
     return absl::OkStatus();
   }
@@ -57,7 +70,7 @@ class ClusterLauncher {
     ClusterStatus status;
     absl::Status result = wait_until(timeout_, [&] {
       status = session_.query_status();
-      BATCHSTORE_RETURN_IF_ERROR(session_.get_supervisor().check_nodes_running(running_nodes_));
+      BATCHSTORE_RETURN_IF_ERROR(handle_exited_nodes());
       return check_cluster_ready(status, running_nodes_);
     });
     if (result.ok() || is_new_ || is_wait_cancelled()) return result;

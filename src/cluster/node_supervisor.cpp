@@ -66,14 +66,11 @@ std::optional<pid_t> NodeSupervisor::find_pid(const Node& node) const {
   return find_lock_owner(get_lock_file(node));
 }
 
-absl::Status NodeSupervisor::check_nodes_running(const std::vector<Node>& nodes) const {
-  for (const Node& node : nodes) {
-    if (find_pid(node)) continue;
-    const std::filesystem::path log_file = get_log_file(node);
-    return make_failed_precondition("the {} process exited; {} ends with: {}", get_role_name(node.role),
-                                    log_file.string(), read_last_line(log_file));
-  }
-  return absl::OkStatus();
+absl::Status NodeSupervisor::check_node_running(const Node& node) const {
+  if (find_pid(node)) return absl::OkStatus();
+  const std::filesystem::path log_file = get_log_file(node);
+  return make_failed_precondition("the process exited; {} ends with: {}", log_file.string(),
+                                  read_last_line(log_file));
 }
 
 // With an empty etcd the cluster would have an empty catalog, and its servers would delete every table.
@@ -108,7 +105,7 @@ absl::Status NodeSupervisor::keep_node_running(PendingStart& start) {
     if (start.spawn_count != 0 || elapsed < kRunningNodeTimeout) return absl::OkStatus();
     return make_failed_precondition("process {} is running, but does not reply", *pid);
   }
-  if (start.spawn_count == kMaxSpawnCount) return check_nodes_running({start.node});
+  if (start.spawn_count == kMaxSpawnCount) return check_node_running(start.node);
   if (elapsed < start.spawn_count * kRespawnDelay) return absl::OkStatus();
   ++start.spawn_count;
   start.spawn_time = Clock::now();

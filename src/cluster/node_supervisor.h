@@ -24,8 +24,8 @@ class NodeSupervisor {
   // Returns whether the node has ever been started from this directory.
   bool has_started(const Node& node) const { return access(get_lock_file(node).c_str(), F_OK) == 0; }
 
-  // Fails, with the last line of its log, if one of the nodes is not running.
-  absl::Status check_nodes_running(const std::vector<Node>& nodes) const;
+  // Fails, with the last line of its log, if the node is not running.
+  absl::Status check_node_running(const Node& node) const;
 
   // Starts the node without waiting for it to reply. It must not be running.
   absl::Status spawn_node(const Node& node);

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -241,6 +242,22 @@ def test_concurrent_starts_get_distinct_ports(start_cluster, tmp_path):
         clusters = list(pool.map(lambda directory: start_cluster(3, directory=directory), directories))
     assert len({node["address"] for cluster in clusters for node in cluster.list_nodes()}) == 3 * 6
     assert len(list_processes(tmp_path)) == 3 * 6
+
+
+def test_server_exits_with_the_cause_when_its_disk_is_full(cluster):
+    cluster.run_command("stop-node", "server-0")
+    command = [EXECUTABLE, "server", "--cluster", cluster.cluster_file, "--name", "server-0"]
+    # With restore_signals=False the server inherits Python's ignored SIGXFSZ, so its writes fail instead.
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, restore_signals=False) as process:
+        try:
+            cluster.wait_for_state("server-0", "in_sync")
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+            rows = import_random_table(cluster.cluster_file)
+            assert "File too large" in process.communicate(timeout=120)[1].splitlines()[-1]
+        finally:
+            process.kill()
+    assert process.returncode == 1
+    assert_table_equals(cluster.cluster_file, rows)
 
 
 def test_server_exits_with_status_0_on_sigterm(cluster):

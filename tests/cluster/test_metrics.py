@@ -56,7 +56,9 @@ def query_prometheus(planned_cluster, tmp_path):
         try:
             reply = fetch_text(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
         except urllib.error.URLError as error:
-            assert getattr(error, "code", 503) == 503, f"{expression}: {error}"
+            # While Prometheus starts, it refuses connections and then answers 503.
+            if getattr(error, "code", 503) != 503:
+                raise
             return []
         return [float(sample["value"][1]) for sample in json.loads(reply)["data"]["result"]]
 
