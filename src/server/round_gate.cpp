@@ -34,6 +34,7 @@ void RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
     used_rounds_.assign(kRoundWordCount, {});
     clock_offset_samples_.clear();
     spare_rounds_.clear();
+    queued_read_count_ = 0;
     for (auto& [round, read] : std::exchange(queue_, {})) {
       if (read.on_token) read.on_token(false);
     }
@@ -77,7 +78,7 @@ RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey st
     spend_token(0, stripe, false, environment_.on_token ? environment_.runtime.get_time() : Duration{});
     return Admission::kPassed;
   }
-  if (queue_.size() >= environment_.config.limits.queued_reads) return Admission::kQueueFull;
+  if (queued_read_count_ >= environment_.config.limits.queued_reads) return Admission::kQueueFull;
   if (!claim_round(round)) return Admission::kInvalidGrant;
   const Duration now = environment_.runtime.get_time();
   const bool is_first = queue_.empty() || round < queue_.begin()->first;
@@ -87,6 +88,7 @@ RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey st
 }
 
 void RoundGate::queue_read(Round round, StripeKey stripe, GateCallback on_token) {
+  if (on_token) ++queued_read_count_;
   queue_.emplace(round, QueuedRead{stripe, std::move(on_token)});
   wake_at(std::max(get_round_start(round), get_token_time(1)));
 }
@@ -126,6 +128,7 @@ void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, D
 void RoundGate::run_queue_head(Duration now) {
   auto head = queue_.extract(queue_.begin());
   if (head.mapped().on_token) {
+    --queued_read_count_;
     spend_token(head.key(), head.mapped().stripe, false, now);
     head.mapped().on_token(true);
   } else if (!urgent_waiters_.empty() || !background_waiters_.empty()) {

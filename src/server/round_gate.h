@@ -26,7 +26,7 @@ class RoundGate {
   // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read.
   Admission admit_read(Epoch term, Round round, StripeKey stripe);
   void queue_read(Round round, StripeKey stripe, GateCallback on_token);
-  size_t get_queued_read_count() const { return queue_.size(); }
+  size_t get_queued_read_count() const { return queued_read_count_; }
 
   // Calls `on_token`, never inline, after spending a token in a round that the leader has given this server
   // for maintenance. An urgent request goes before readers; others take only spare tokens.
@@ -76,6 +76,7 @@ class RoundGate {
   std::vector<RoundWord> used_rounds_;
 
   absl::btree_map<Round, QueuedRead> queue_;
+  size_t queued_read_count_ = 0;  // The other entries of queue_ are reserved rounds.
   std::deque<Round> spare_rounds_;
   std::deque<Maintenance> urgent_waiters_;
   std::deque<Maintenance> background_waiters_;
