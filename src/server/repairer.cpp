@@ -40,6 +40,10 @@ void Repairer::start_batch(const TableEntry& table) {
                                                     stripe->table == selected.table &&
                                                     selected.stripes.size() < kBatchStripeCount;) {
     cursor_.stripe = stripe->stripe + 1;
+    if (context_.get_own_slots(table, stripe->stripe).empty()) {  // Requested for an earlier position.
+      stripe = waiting_.erase(stripe);
+      continue;
+    }
     if (!active_.insert(*stripe).second) {
       ++stripe;
       continue;
