@@ -51,7 +51,7 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
 }
 
 bool ViewChanger::needs_fence() const {
-  if (drained_ != group_.view.drained ||
+  if (has_failed_write_ || drained_ != group_.view.drained ||
       context_.catalog.get_catalog().generation != fenced_catalog_.generation ||
       static_cast<uint32_t>(group_.commits.get_commit_index()) >= kCounterRenewalThreshold) {
     return true;
@@ -99,7 +99,8 @@ void ViewChanger::write_view(GroupView view) {
        proposal = make_proposal(context_, std::move(view))](const absl::StatusOr<int64_t>& revision) {
         if (self.expired()) return;
         ViewChanger& changer = **self.lock();
-        if (!revision.ok()) return changer.reread_view();
+        changer.has_failed_write_ = !revision.ok();
+ if (!revision.ok()) return changer.reread_view();
         changer.is_writing_ = false;
         changer.blocked_time_.reset();
         changer.install_view(proposal, *revision);

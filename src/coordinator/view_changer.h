@@ -47,6 +47,8 @@ class ViewChanger {
   // A view of this leader that the store holds although its write seemed to fail. It was never fenced.
   std::optional<GroupView> unfenced_view_;
   bool is_writing_ = false;
+  // A failed write may still be applied. Until a later one succeeds, the store could hold an unfenced view.
+  bool has_failed_write_ = false;
   std::optional<Duration> blocked_time_;
   Duration install_time_{};
   // Metadata callbacks can outlive a deposed leader.
