@@ -8,6 +8,8 @@ namespace {
 constexpr int kOverloadTimeoutFactor = 8;
 constexpr uint32_t kMaxBackoffDoublings = 5;
 constexpr int kStallMemoryTimeouts = 128;
+constexpr int kReconnectMemoryTimeouts = 4;
+constexpr uint32_t kMaxReconnectCount = 2;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ void FailureDetector::update_verdicts() {
   failed_ = {};
   judge_silence();
   judge_stalls();
+  judge_reconnects();
 }
 
 int FailureDetector::get_timeout_factor(const PositionSet& late) const {
@@ -66,6 +69,32 @@ void FailureDetector::judge_stalls() {
   if (const auto member = find_partitioned_member(late | suspected_, is_calm ? timeout : 4 * timeout)) {
     BATCHSTORE_PROBE("detector.peer_link_failed");
     record_stall(*member);
+  }
+}
+
+// A server in a crash loop is never silent for long, but each restart costs a view change, and after a
+// takeover it waits out a lease promise before it answers the Fence.
+void FailureDetector::judge_reconnects() {
+  const Duration now = context_.get_time();
+  const Duration memory = kReconnectMemoryTimeouts * context_.get_timing().eviction_timeout;
+  PositionSet looping;
+  for (Position position = 0; position < records_.size(); ++position) {
+    const ServerLink& link = group_.get_link(position);
+    Record& record = records_[position];
+    if (now - record.last_reconnect_time > memory) record.reconnect_count = 0;
+    if (!group_.active.contains(position)) {
+      record.connection = 0;
+      record.reconnect_count = 0;
+    } else if (link.has_replied && link.connection != record.connection) {
+      if (std::exchange(record.connection, link.connection) != 0) ++record.reconnect_count;
+      record.last_reconnect_time = now;
+    }
+    if (record.reconnect_count > kMaxReconnectCount) looping.insert(position);
+  }
+  if (get_timeout_factor(looping) != 1) return;  // This leader's own connections are failing.
+  for (const Position position : looping) {
+    BATCHSTORE_PROBE("detector.crash_loop");
+    record_stall(position);
   }
 }
 

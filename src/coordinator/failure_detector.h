@@ -1,5 +1,5 @@
 // Judges which members should get no reads, and which have failed: silent, stuck on their disk, cut off
-// from their peers, or shutting down.
+// from their peers, restarting in a loop, or shutting down.
 #pragma once
 
 #include "coordinator/group_state.h"
@@ -28,12 +28,16 @@ class FailureDetector {
     uint32_t stall_count = 0;
     Duration last_stall_time{};
     Duration return_time{};
+    ConnectionId connection = 0;  // The last one on which it answered.
+    uint32_t reconnect_count = 0;
+    Duration last_reconnect_time{};
   };
 
   // When many members are late together, the cause is more likely an overloaded machine or network.
   int get_timeout_factor(const PositionSet& late) const;
   void judge_silence();
   void judge_stalls();
+  void judge_reconnects();
   std::optional<Position> find_partitioned_member(const PositionSet& explained, Duration timeout);
   void record_stall(Position position);
 
