@@ -198,6 +198,13 @@ void Leader::accept_commits() {
          group_.has_lease()) {
     auto [connection, entry] = waiting_commits_.front();
     waiting_commits_.pop_front();
+    const auto roll_forward = group_.roll_forwards.find(entry.row);
+    if (roll_forward != group_.roll_forwards.end() &&
+        group_.tables.get_holders(entry.row).intersects(group_.unreachable)) {
+      BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
+      roll_forward->second.is_replicated = true;
+      continue;
+    }
     if (entry.version != entry.base_version) {
       entry.index = group_.commits.append_commit(entry, group_.tables.get_holders(entry.row));
       ++context_.status.commits;

@@ -64,12 +64,35 @@ bool MembershipPolicy::add_members(GroupView& view) {
       member.reachable_epoch = view.epoch;
       has_changed = true;
     } else if (member.state == MemberState::kCatchingUp && group_.is_resolved && group_.is_fenced(position) &&
-               group_.followers[position].report.caught_up_epoch == member.joined_epoch) {
+               group_.followers[position].report.caught_up_epoch == member.joined_epoch &&
+               has_pending_deltas(position)) {
       member.state = MemberState::kInSync;
       has_changed = true;
     }
   }
   return has_changed;
+}
+
+// A catch-up copies only committed writes, but a pending delta may have been acknowledged too. A promotion
+// lets the members that have it be evicted, so the new member must have it first.
+bool MembershipPolicy::has_pending_deltas(Position position) const {
+  for (const auto& [row, roll_forward] : group_.roll_forwards) {
+    if (!roll_forward.is_replicated && group_.tables.get_holders(row).contains(position)) return false;
+  }
+  if (group_.unreachable.empty()) return true;
+  // The roll-forwards are complete for the rows of a symbol only if in-sync members can decode it.
+  const Layout& layout = *context_.environment.layout;
+  const LayoutParameters& parameters = context_.get_parameters();
+  const PositionSet down = group_.unreachable | group_.view.get_positions(MemberState::kOut) |
+                           group_.view.get_positions(MemberState::kCatchingUp);
+  for (Pattern pattern = 0; pattern < (parameters.is_replicated ? parameters.pattern_count : 1); ++pattern) {
+    if (!layout.get_symbol_slots(pattern, position).empty() &&
+        !layout.find_recovery_set({pattern, position}, down)) {
+      BATCHSTORE_PROBE("membership.promotion_awaits_holder");
+      return false;
+    }
+  }
+  return true;
 }
 
 bool MembershipPolicy::fill_position(GroupView& view, Position position) {

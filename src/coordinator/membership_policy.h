@@ -23,6 +23,7 @@ class MembershipPolicy {
  private:
   bool is_ready(ServerId server, const GroupView& view) const;
   std::optional<ServerId> find_spare(const GroupView& view) const;
+  bool has_pending_deltas(Position position) const;
   bool fill_position(GroupView& view, Position position);
 
   const CoordinatorContext& context_;

@@ -10,6 +10,8 @@ namespace batchstore {
 struct RollForward {
   Position source = 0;  // A member that has the delta.
   Version version = 0;
+  // Every active holder has the delta, but it cannot commit because another holder is unreachable.
+  bool is_replicated = false;
 };
 
 struct Recovery {

@@ -100,7 +100,7 @@ void ViewChanger::write_view(GroupView view) {
         if (self.expired()) return;
         ViewChanger& changer = **self.lock();
         changer.has_failed_write_ = !revision.ok();
- if (!revision.ok()) return changer.reread_view();
+        if (!revision.ok()) return changer.reread_view();
         changer.is_writing_ = false;
         changer.blocked_time_.reset();
         changer.install_view(proposal, *revision);
@@ -181,7 +181,6 @@ void ViewChanger::apply_recovery_rule() {
   }
   group_.roll_forwards = std::move(recovery.roll_forwards);
   for (const auto& [row, roll_forward] : group_.roll_forwards) {
-    if (group_.tables.get_holders(row).intersects(group_.unreachable)) continue;
     group_.followers[roll_forward.source].unsent_roll_forwards.push_back(row);
   }
   if (!group_.has_recovered) {
