@@ -1,5 +1,4 @@
 // Disjoint recovery sets, reads under constant updates, and reads that reach a deposed leader.
-#include "placement/placement.h"
 #include "protocol/read_messages.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -39,9 +38,8 @@ class RepeatedRow : public Scenario {
 TEST_F(RepeatedRow, SixtyFourRepeatsUseDisjointSetsInOneRound) { expect_disjoint_sets(64); }
 
 TEST_F(RepeatedRow, FortyRepeatsUseDisjointSetsWithTwentyFourHoldersDown) {
-  const RowLocation location = Placement(table_->spec, cluster_->layout->get_parameters()).locate_row(kRow);
   size_t down_count = 0;
-  for (const Position holder : cluster_->layout->get_holders(location.pattern, location.slot)) {
+  for (const Position holder : get_holders(kRow)) {
     if (down_count++ < 24) cluster_->servers[holder].crash();
   }
   run_for(1s);

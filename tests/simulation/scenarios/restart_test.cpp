@@ -88,17 +88,28 @@ TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
   EXPECT_EQ(reply.code, ReplyCode::kRetry);
 }
 
+TEST_F(RestartedServer, InACrashLoopDoesNotBlockATakeover) {
+  start_cluster({});
+  cluster_->find_leader(0)->crash();
+  const PendingCall read = start_read({kRow}, 0, /*timeout=*/2s);
+  for (; !read->has_value(); run_for(150ms)) {
+    cluster_->servers[3].crash();
+    cluster_->servers[3].start();
+  }
+  EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+}
+
 TEST_F(LostSymbolLooksUnwritten, MissingSymbolFileIsRepaired) {
   start_cluster({});
   ServerNode& server = cluster_->servers[get_plain_server(kRow)];
   write_row(WriteKind::kPut, kRow);
   ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
-  run_for(2s);
-  server.crash();
+  server.begin_shutdown();
+  wait_until([&] { return server.get_process() == nullptr; });
   server.start();  // Recovery writes a checkpoint, after which the log no longer has the symbol.
   server.crash();
-  while (server.get_disk().remove_random_file("symbols-")) {
-  }
+  ASSERT_TRUE(server.get_disk().remove_random_file("symbols-"));
+  ASSERT_EQ(server.get_disk().list_files("symbols-").size(), 0);
   server.start();
   for (int count = 0; count < 200; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
   EXPECT_GT(get_probe_count("server.corrupt_symbol_read"), 0);

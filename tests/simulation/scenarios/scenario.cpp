@@ -95,6 +95,11 @@ ServerId Scenario::get_plain_server(int64_t id) const {
   return cluster_->get_view(location.group).members[position].server;
 }
 
+PositionSet Scenario::get_holders(int64_t id) const {
+  const RowLocation location = Placement(table_->spec, cluster_->layout->get_parameters()).locate_row(id);
+  return cluster_->layout->get_holders(location.pattern, location.slot);
+}
+
 std::vector<int64_t> Scenario::list_stripe_neighbors(int64_t id) const {
   const Placement placement(table_->spec, cluster_->layout->get_parameters());
   const RowLocation location = placement.locate_row(id);

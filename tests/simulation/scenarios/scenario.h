@@ -40,6 +40,7 @@ class Scenario : public ::testing::Test {
 
   // Returns the server with the plain copy of the row, which is its first primary.
   ServerId get_plain_server(int64_t id) const;
+  PositionSet get_holders(int64_t id) const;
   // Returns the other rows of the row's stripe.
   std::vector<int64_t> list_stripe_neighbors(int64_t id) const;
   // Returns how often the probe has run during this test.

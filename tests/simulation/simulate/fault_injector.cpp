@@ -29,6 +29,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Disk
 
 void FaultInjector::choose_victims() {
   const LayoutParameters& parameters = cluster_.layout->get_parameters();
+  const auto [hot_group, holders] = workload_.draw_hot_row_holders();
+  const GroupView view = cluster_.get_view(hot_group);
+  for (const Position position : holders) hot_holders_.insert(view.members[position].server);
   const size_t group_size = cluster_.servers.size() / cluster_.config.group_count;
   const size_t coordinator_count = cluster_.coordinators.size() / cluster_.config.group_count;
   const size_t faulty_count = mode_ == FaultMode::kUnlimited  ? group_size
@@ -38,6 +41,9 @@ void FaultInjector::choose_victims() {
     std::vector<ServerId> servers(group_size);
     std::iota(servers.begin(), servers.end(), static_cast<ServerId>(group * group_size));
     random_.shuffle_elements(servers);
+    if (random_.draw_boolean(0.5)) {
+      std::ranges::stable_partition(servers, [&](ServerId server) { return hot_holders_.contains(server); });
+    }
     std::copy_n(servers.begin(), faulty_count, std::back_inserter(faulty_servers_));
     std::copy_n(servers.begin(), parameters.fault_limit, std::back_inserter(damaged_servers_));
     for (size_t index = group * coordinator_count; index < (group + 1) * coordinator_count; ++index) {
@@ -66,8 +72,9 @@ void FaultInjector::choose_faults() {
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
   permit_faults(mode_ == FaultMode::kUnlimited,
-                {&Self::cut_cluster_power, &Self::pause_cluster, &Self::block_random_links,
-                 &Self::split_cluster, &Self::delay_random_frames, &Self::hold_message_type});
+                {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
+                 &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,
+                 &Self::hold_message_type});
   permit_faults(mode_ == FaultMode::kRollback && !damaged_servers_.empty(), {&Self::corrupt_log});
   random_.shuffle_elements(permitted);
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
@@ -135,19 +142,28 @@ ServerId FaultInjector::draw_server(const std::vector<ServerId>& candidates) {
 std::vector<ServerId> FaultInjector::draw_servers(const std::vector<ServerId>& candidates) {
   if (random_.draw_boolean(0.6)) return {draw_server(candidates)};
   std::vector<ServerId> servers = candidates;
+  if (random_.draw_boolean(0.5)) {
+    std::erase_if(servers, [&](ServerId server) { return !hot_holders_.contains(server); });
+    if (servers.empty()) return {draw_server(candidates)};
+  }
   random_.shuffle_elements(servers);
   servers.resize(random_.draw_integer(1, servers.size()));
   return servers;
 }
 
 Node& FaultInjector::draw_node() {
-  for (const size_t index : faulty_coordinators_) {
-    if (cluster_.coordinators[index].get_name() == trigger_host_) return cluster_.coordinators[index];
+  const Duration now = cluster_.world.events.get_time();
+  const auto triggering = std::ranges::find_if(faulty_coordinators_, [&](size_t index) {
+    return cluster_.coordinators[index].get_name() == trigger_host_;
+  });
+  const bool is_triggering = triggering != faulty_coordinators_.end();
+  if (faulty_coordinators_.empty() || now < next_coordinator_fault_time_ ||
+      (trigger_host_.empty() ? random_.draw_boolean(0.65) : !is_triggering)) {
+    return cluster_.servers[draw_server(faulty_servers_)];
   }
-  if (trigger_host_.empty() && !faulty_coordinators_.empty() && random_.draw_boolean(0.35)) {
-    return cluster_.coordinators[random_.draw_element(faulty_coordinators_)];
-  }
-  return cluster_.servers[draw_server(faulty_servers_)];
+  // No group makes progress if each leader fails before it has taken over.
+  if (mode_ == FaultMode::kSurvivable) next_coordinator_fault_time_ = now + 2s;
+  return cluster_.coordinators[is_triggering ? *triggering : random_.draw_element(faulty_coordinators_)];
 }
 
 std::vector<Node*> FaultInjector::list_nodes() {

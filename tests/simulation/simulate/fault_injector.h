@@ -1,6 +1,8 @@
 // Injects random faults for one phase of a simulation, within the limits under which the promises hold.
 #pragma once
 
+#include <set>
+
 #include "simulation/simulate/workload.h"
 
 namespace batchstore::simulation {
@@ -10,8 +12,8 @@ enum class FaultMode : uint8_t {
   kUnlimited,
   // At most f servers of a group also get an old disk. Fewer servers than the distance have any fault.
   kRollback,
-  // At most f servers of a group have any fault, and either one coordinator of the group at a time or the
-  // metadata store. Every lookup must succeed.
+  // At most f servers of a group have any fault, and either the metadata store or one coordinator per
+  // group, the latter at most once in two seconds. Every lookup must succeed.
   kSurvivable,
 };
 
@@ -47,6 +49,7 @@ class FaultInjector {
   // In node_faults.cpp.
   void crash_node();
   void crash_servers();
+  void crash_servers_and_leaders();
   void cut_node_power();
   void cut_cluster_power();
   void pause_node();
@@ -90,9 +93,11 @@ class FaultInjector {
   const Duration mean_fault_interval_;
   const Duration max_fault_duration_;
 
+  std::set<ServerId> hot_holders_;         // Of one hot row. Faults prefer them.
   std::vector<ServerId> faulty_servers_;   // May become unavailable.
   std::vector<ServerId> damaged_servers_;  // May lose stored data. A subset of faulty_servers_.
   std::vector<size_t> faulty_coordinators_;
+  Duration next_coordinator_fault_time_{};
   std::vector<Fault> faults_;
   std::map<uint64_t, Callback> undos_;
   uint64_t undo_count_ = 0;

@@ -38,6 +38,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--determinism-interval", run.determinism_interval,
                  "Run the multiples of this seed twice and compare; 0 for none")
       ->capture_default_str();
+  app.add_option("--cpu-seconds", run.cpu_seconds_per_seed, "The CPU time after which a seed fails")
+      ->capture_default_str();
   app.add_option("--max-failures", run.max_failure_count, "Stop after this many failed seeds")
       ->capture_default_str();
   app.add_flag("--require-probes", arguments.requires_probes,

@@ -24,6 +24,17 @@ void FaultInjector::crash_servers() {
   }
 }
 
+// A new leader then finds pending deltas that it cannot tell from acknowledged ones, and lacks some holders.
+void FaultInjector::crash_servers_and_leaders() {
+  crash_servers();
+  for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
+    CoordinatorNode* leader = cluster_.find_leader(group);
+    if (leader == nullptr) continue;
+    schedule_undo("crash " + leader->get_name(), [leader] { leader->start(); });
+    leader->crash();
+  }
+}
+
 void FaultInjector::cut_node_power() {
   Node& node = draw_node();
   schedule_undo("cut the power of " + node.get_name(), [&node] { node.start(); });

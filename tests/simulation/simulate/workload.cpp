@@ -138,6 +138,13 @@ bool Workload::check_writes_succeed() {
   return !cluster_.monitor.get_violation();
 }
 
+std::pair<GroupId, PositionSet> Workload::draw_hot_row_holders() {
+  const Target& target = targets_.front();
+  const Placement placement(target.table->spec, cluster_.layout->get_parameters());
+  const RowLocation row = placement.locate_row(random_.draw_element(target.hot_rows));
+  return {row.group, cluster_.layout->get_holders(row.pattern, row.slot)};
+}
+
 void Workload::restart_client(ClientNode& client) {
   client.crash();
   client.start();

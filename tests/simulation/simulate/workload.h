@@ -27,6 +27,7 @@ class Workload {
   // Writes once to hot rows of each table. Each write must succeed.
   bool check_writes_succeed();
 
+  std::pair<GroupId, PositionSet> draw_hot_row_holders();
   // Abandons the client's calls, and empties its cache.
   void restart_client(ClientNode& client);
   void cancel_random_call();
