@@ -43,6 +43,7 @@ TEST_F(UnreachableHolder, IsNotEvictedWhileOnlyFailedHoldersHaveAPendingDelta) {
   start_with_layout({});
   for (const size_t index : {1, 2}) get_holder(index).crash();
   wait_for_state(2, MemberState::kOut);
+  run_for(1s);
   write_row(WriteKind::kPut, kRow);
   get_holder(0).crash();
   cluster_->find_leader(0)->crash();

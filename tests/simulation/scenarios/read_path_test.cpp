@@ -77,6 +77,7 @@ class DeposedLeader : public Scenario {
     read_row(kRow);
     read_row(kRow);
 
+    ASSERT_GT(cluster_->clients[0].get_core().get_statistics().cache_hits, 0);
     leader_ = cluster_->find_leader(0);
     Links& links = cluster_->world.links;
     links.isolate_host(leader_->get_name());

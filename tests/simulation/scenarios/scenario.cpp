@@ -7,6 +7,8 @@ namespace batchstore::simulation {
 
 void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions& client_options,
                              uint32_t dimension) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (const char* level = std::getenv("SCENARIO_TRACE")) set_trace_level(spdlog::level::from_str(level));
   cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, options);
   ClientNode& client = cluster_->add_client(client_options);
   cluster_->add_client({.cache_bytes = 0});
