@@ -73,7 +73,7 @@ absl::Status NodeSupervisor::check_node_running(const Node& node) const {
                                   read_last_line(log_file));
 }
 
-// With an empty etcd the cluster would have an empty catalog, and its servers would delete every table.
+// No coordinator would lead with an empty etcd. Refusing here gives the cause at once instead of a timeout.
 absl::Status NodeSupervisor::check_metadata_present(const Node& member) const {
   if (config_.etcd.members.size() > 1 || has_entries(member.config->data_directory)) return absl::OkStatus();
   const auto has_data = [](const NodeConfig& server) { return has_entries(server.data_directory); };
