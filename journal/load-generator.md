@@ -76,3 +76,5 @@ opposite signs and are within the noise of that machine.
 
 The Redis client does not use hiredis, which allocates and copies each reply. Row sizes are known, so `readv` can put
 them straight into the output. A peer that is slower than it needs to be would make the comparison worthless.
+Its first version sent each lookup separately even with several in flight, while batchstore's client merges all
+messages of one event-loop turn. It now does the same.

@@ -1,6 +1,7 @@
 // Looks up batchstore's benchmark rows in Redis or Valkey nodes on loopback, and verifies each.
-// benchmarks/report.py starts the nodes. The client is the fastest that the protocol allows: a lookup is one
-// send per node, and since reply sizes are known, readv places the rows straight in the output buffer.
+// benchmarks/report.py starts the nodes. The client does the least work possible: one send per
+// node and turn of its loop, and since reply sizes are known, readv places the rows straight in the output
+// buffer.
 #include <fmt/compile.h>
 #include <sys/uio.h>
 
@@ -68,6 +69,11 @@ class PeerClient {
     std::vector<Lookup> lookups(options_.load.in_flight);
     for (Lookup& lookup : lookups) start_lookup(lookup);
     while (true) {
+      for (Node* node : nodes_with_output_) {
+        send_bytes(node->socket, node->output);
+        node->output.clear();
+      }
+      nodes_with_output_.clear();
       for (const epoll_event& event : poller_.wait_for_input()) receive_replies(nodes_[event.data.u32]);
     }
   }
@@ -81,6 +87,7 @@ class PeerClient {
 
   struct Node {
     int socket = -1;
+    std::string output;
     std::vector<uint32_t> row_indexes;  // Of the lookup that is being started.
     std::vector<iovec> destinations;    // Of the reply bytes still expected.
     // Each lookup in flight, with the value of `received_bytes` at which its reply ends.
@@ -109,22 +116,22 @@ class PeerClient {
       node.row_indexes.push_back(index);
     }
     lookup.pending_node_count = used_nodes_.size();
-    for (Node* node : used_nodes_) send_request(*node, lookup);
+    for (Node* node : used_nodes_) queue_request(*node, lookup);
   }
 
   // The framing of replies is discarded: any reply but the expected one misaligns the rows, which then fail
   // verification.
-  void send_request(Node& node, Lookup& lookup) {
-    command_.clear();
+  void queue_request(Node& node, Lookup& lookup) {
+    if (node.output.empty()) nodes_with_output_.push_back(&node);
     size_t framing_bytes = 0;
     if (!options_.uses_pipelined_gets) {
       const size_t key_count = node.row_indexes.size();
-      fmt::format_to(std::back_inserter(command_), FMT_COMPILE("*{}\r\n$4\r\nMGET\r\n"), key_count + 1);
+      fmt::format_to(std::back_inserter(node.output), FMT_COMPILE("*{}\r\n$4\r\nMGET\r\n"), key_count + 1);
       framing_bytes = fmt::formatted_size(FMT_COMPILE("*{}\r\n"), key_count);
     }
     for (const uint32_t index : node.row_indexes) {
-      if (options_.uses_pipelined_gets) command_ += "*2\r\n$3\r\nGET\r\n";
-      append_key(command_, lookup.ids[index]);
+      if (options_.uses_pipelined_gets) node.output += "*2\r\n$3\r\nGET\r\n";
+      append_key(node.output, lookup.ids[index]);
       node.expect_bytes(framing_.data(), framing_bytes + row_header_bytes_);
       node.expect_bytes(get_row(lookup, index).data(), options_.row_bytes);
       framing_bytes = 2;
@@ -132,7 +139,6 @@ class PeerClient {
     node.expect_bytes(framing_.data(), framing_bytes);
     node.replies.emplace_back(&lookup, node.expected_bytes);
     node.row_indexes.clear();
-    send_bytes(node.socket, command_);
   }
 
   void receive_replies(Node& node) {
@@ -170,7 +176,7 @@ class PeerClient {
   Poller poller_;
   std::vector<Node> nodes_;
   std::vector<Node*> used_nodes_;
-  std::string command_;
+  std::vector<Node*> nodes_with_output_;
   std::array<char, 32> framing_{};
 };
 

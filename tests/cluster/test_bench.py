@@ -4,12 +4,14 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from support.local_cluster import EXECUTABLE, Cluster, Json, get_error, run_batchstore, wait_until
+from support.local_cluster import EXECUTABLE, REPOSITORY, Cluster, Json, get_error, run_batchstore, wait_until
 
 BENCH_TABLE_MARKER = 0x62656E636801
 
@@ -98,6 +100,21 @@ def test_optional_report_fields(shared_cluster: Cluster) -> None:
     assert {observation[0] for observation in report["observations"]} == set(range(10))
 
 
+def test_concurrent_runs_merge(shared_cluster: Cluster, tmp_path: Path) -> None:
+    run_batchstore("bench", "--cluster", shared_cluster.cluster_file, "--rows", 20, "--load-only")
+    options = "--rows 20 --zipf 1.1 --rate 4000 --batch 4 --update-rate 50 --seconds 1"
+    options += " --histograms --observe-rows 20"
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(run_bench, [shared_cluster] * 2, [options] * 2))
+    paths = [tmp_path / "a.json", tmp_path / "b.json"]
+    for path, report in zip(paths, reports, strict=True):
+        path.write_text(json.dumps(report))
+    command = [sys.executable, REPOSITORY / "benchmarks/merge_results.py", "--clock-error-ms", "0", *paths]
+    merged = json.loads(subprocess.check_output(command))
+    assert merged["batch_max_ms"] == max(report["batch_max_ms"] for report in reports)
+    assert merged["observed_versions"] >= merged["written_rows"] > 0
+
+
 def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(7, "--read-budget", 50)
     options = "--rows 5000 --row-bytes 64 --cache-bytes 0 --batch 4 --workers 2 --seconds 1"
@@ -146,4 +163,22 @@ def test_interrupted_demo_cleans_up(tmp_path: Path) -> None:
         process.send_signal(signal.SIGINT)
     assert process.returncode == 1
     assert not list(tmp_path.iterdir())
+    assert not list_process_ids(str(tmp_path))
+
+
+def test_report_writes_tables_and_resumes(tmp_path: Path) -> None:
+    document = tmp_path / "performance.md"
+    document.write_text("<!-- table: throughput -->\nold\n<!-- end table -->\n")
+    options = "--suite cpu --layout simplex7 --layout sockets --servers 7 --workers 2 --rows 500"
+    command = [
+        *(sys.executable, REPOSITORY / "benchmarks/report.py", *options.split()),
+        *("--workload", "64 ids, 1 in flight, 4,096 B", "--build-directory", EXECUTABLE.parent),
+        *("--results-directory", tmp_path / "results", "--data-directory", tmp_path),
+    ]
+    assert len(subprocess.check_output(command).splitlines()) == 2
+    assert subprocess.check_output(command) == b""
+    records = json.loads((tmp_path / "results/cpu.json").read_text())["records"]
+    assert min(record["result"]["server_cpu_seconds"] for record in records) > 0
+    assert "| simplex7 | sockets |" in document.read_text()
+    assert (tmp_path / "results/throughput.png").exists()
     assert not list_process_ids(str(tmp_path))
