@@ -60,6 +60,15 @@ Re-sending plans to another coordinator on a timeout would double the load on a 
 Instead a silent leader keeps its requests while all coordinators get a ViewRequest, at most one unanswered each.
 The requests move only when another one answers as leader, at most 100 ms after it has taken over.
 
+On 15 real servers with a budget of 2,000 symbols/s, at 3,000 rows/s and 100 updates/s (one run each, no failed
+call, no wrong or stale row):
+
+| fault | slowest lookup | slowest write |
+|---|---|---|
+| leader paused | 528 ms | 509 ms |
+| leader killed | 529 ms | 459 ms |
+| one server paused | 27 ms, with 20 hedges | 294 ms |
+
 ## CPU per row
 
 On 4,096-id lookups, `perf` showed the reply handler costing as much as the kernel's copy of the 4 KiB row. Nearly

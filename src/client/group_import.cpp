@@ -27,7 +27,7 @@ ImportShape choose_shape(const ClientContext& context, const TableContext& table
 }  // namespace
 
 GroupImport::GroupImport(ClientContext& context, const TableContext& table, const RowSource& source,
-                         GroupId group, const GroupView& view, std::function<void()> on_change)
+                         GroupId group, const GroupView& view, const std::function<void()>& on_change)
     : context_(context),
       table_(table),
       source_(source),

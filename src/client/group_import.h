@@ -15,7 +15,7 @@ class GroupImport {
  public:
   // `on_change` runs when a server answers or fails. The references must outlive the object.
   GroupImport(ClientContext& context, const TableContext& table, const RowSource& source, GroupId group,
-              const GroupView& view, std::function<void()> on_change);
+              const GroupView& view, const std::function<void()>& on_change);
 
   // Encodes and sends stripes until a window is full or a time slice's worth of bytes is sent.
   Status send_stripes();

@@ -18,8 +18,8 @@ using namespace std::chrono_literals;
 using Ids = std::vector<int64_t>;
 using Rows = std::vector<float>;
 
-MATCHER(IsOk, "") { return arg.ok(); }
-MATCHER_P2(IsError, code, text, "") {
+MATCHER(is_ok, "") { return arg.ok(); }
+MATCHER_P2(is_error, code, text, "") {
   *result_listener << arg.message;
   return arg.code == code && arg.message.find(text) != std::string::npos;
 }
@@ -42,7 +42,7 @@ class ClientApi : public ::testing::Test {
 
   template <typename... Arguments>
   static bool run_command(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+    // NOLINTNEXTLINE(bugprone-command-processor,concurrency-mt-unsafe)
     return std::system(fmt::format(format, std::forward<Arguments>(arguments)...).c_str()) == 0;
   }
   static std::string get_cluster_file() { return directory + "/cluster/cluster.toml"; }
@@ -55,7 +55,7 @@ class ClientApi : public ::testing::Test {
   }
   static Rows read_rows(const Table& table, const Ids& ids) {
     Rows rows(ids.size(), -1);
-    EXPECT_THAT(table.get(ids, get_bytes(rows)), IsOk());
+    EXPECT_THAT(table.get(ids, get_bytes(rows)), is_ok());
     return rows;
   }
 
@@ -68,7 +68,7 @@ TEST_F(ClientApi, WritesAndReadsTheExtremeIdsOfHugeTables) {
     const Table table =
         *client_.create_table(std::to_string(row_count), {static_cast<uint64_t>(row_count), 1});
     const Ids ids = {0, std::min(int64_t{1} << 31U, row_count - 2), row_count - 1};
-    ASSERT_THAT(table.put(ids, get_bytes(Rows{1, 2, 3})), IsOk());
+    ASSERT_THAT(table.put(ids, get_bytes(Rows{1, 2, 3})), is_ok());
     EXPECT_EQ(read_rows(table, {ids[2], 1, ids[1], 0, ids[2]}), (Rows{3, 0, 2, 1, 3}));
   }
 }
@@ -78,29 +78,29 @@ TEST_F(ClientApi, NamesTheCauseOfBadInput) {
   Rows rows(2);
   std::vector<uint64_t> versions(3);
   const auto invalid = ErrorCode::kInvalidArgument;
-  EXPECT_THAT(table.get(Ids{0, 1000}, get_bytes(rows)), IsError(invalid, "id 1000"));
-  EXPECT_THAT(table.put(Ids{0, -1}, get_bytes(Rows{1, 1})), IsError(invalid, "id -1"));
-  EXPECT_THAT(table.get(Ids{0}, get_bytes(rows)), IsError(invalid, "has 8 bytes; expected 4"));
-  EXPECT_THAT(table.get(Ids{0, 1}, get_bytes(rows), {.versions = versions}), IsError(invalid, "versions"));
-  EXPECT_THAT(client_.create_table("empty", {0, 1}).get_status(), IsError(invalid, "row_count"));
+  EXPECT_THAT(table.get(Ids{0, 1000}, get_bytes(rows)), is_error(invalid, "id 1000"));
+  EXPECT_THAT(table.put(Ids{0, -1}, get_bytes(Rows{1, 1})), is_error(invalid, "id -1"));
+  EXPECT_THAT(table.get(Ids{0}, get_bytes(rows)), is_error(invalid, "has 8 bytes; expected 4"));
+  EXPECT_THAT(table.get(Ids{0, 1}, get_bytes(rows), {.versions = versions}), is_error(invalid, "versions"));
+  EXPECT_THAT(client_.create_table("empty", {0, 1}).get_status(), is_error(invalid, "row_count"));
   EXPECT_THAT(client_.create_table(get_test_name(), {1, 1}).get_status(),
-              IsError(ErrorCode::kAlreadyExists, get_test_name()));
-  EXPECT_THAT(client_.open_table("missing").get_status(), IsError(ErrorCode::kNotFound, "'missing'"));
-  EXPECT_THAT(Client::connect(directory + "/missing.toml").get_status(), IsError(invalid, "missing.toml"));
-  EXPECT_THAT(table.get({}, {}), IsOk());
+              is_error(ErrorCode::kAlreadyExists, get_test_name()));
+  EXPECT_THAT(client_.open_table("missing").get_status(), is_error(ErrorCode::kNotFound, "'missing'"));
+  EXPECT_THAT(Client::connect(directory + "/missing.toml").get_status(), is_error(invalid, "missing.toml"));
+  EXPECT_THAT(table.get({}, {}), is_ok());
   EXPECT_EQ(read_rows(table, {0}), Rows{0});
 }
 
 TEST_F(ClientApi, HandleOfADroppedTableFailsOnceTheLeadersKnow) {
   const Table table = create_table();
-  ASSERT_THAT(client_.drop_table(get_test_name()), IsOk());
+  ASSERT_THAT(client_.drop_table(get_test_name()), is_ok());
   EXPECT_FALSE(client_.open_table(get_test_name()).ok());
   Rows rows(1);
   Status status;
   const auto deadline = std::chrono::steady_clock::now() + 30s;
   while (status.ok() && std::chrono::steady_clock::now() < deadline)
     status = table.get(Ids{0}, get_bytes(rows));
-  EXPECT_THAT(status, IsError(ErrorCode::kNotFound, "dropped"));
+  EXPECT_THAT(status, is_error(ErrorCode::kNotFound, "dropped"));
 }
 
 TEST_F(ClientApi, RejectsAWrongSecret) {
@@ -108,7 +108,7 @@ TEST_F(ClientApi, RejectsAWrongSecret) {
   std::ofstream(directory + "/other/secrets/client.secret") << std::string(64, '1') << '\n';
   std::filesystem::copy(get_cluster_file(), directory + "/other");
   const Client client = *Client::connect(directory + "/other/cluster.toml");
-  EXPECT_THAT(client.list_tables().get_status(), IsError(ErrorCode::kPermissionDenied, "coordinator"));
+  EXPECT_THAT(client.list_tables().get_status(), is_error(ErrorCode::kPermissionDenied, "coordinator"));
 }
 
 TEST_F(ClientApi, ThreadsAddExactlyOnceAndReadTheirOwnWrites) {
@@ -117,7 +117,7 @@ TEST_F(ClientApi, ThreadsAddExactlyOnceAndReadTheirOwnWrites) {
   for (int64_t id = 1; id <= 8; ++id) {
     threads.emplace_back([&table, id] {
       for (int step = 1; step <= 5; ++step) {
-        EXPECT_THAT(table.add(Ids{0, id, 0}, get_bytes(Rows{1, 1, 1})), IsOk());
+        EXPECT_THAT(table.add(Ids{0, id, 0}, get_bytes(Rows{1, 1, 1})), is_ok());
         EXPECT_EQ(read_rows(table, {id}), Rows{static_cast<float>(step)});
       }
     });
@@ -131,8 +131,9 @@ TEST_F(ClientApi, CacheSeesAnotherClientsCompareAndSet) {
   const Table other = *Client::connect(get_cluster_file())->open_table(get_test_name());
   EXPECT_EQ(read_rows(table, {7}), read_rows(table, {7}));
   EXPECT_EQ(client_.get_statistics().cache_hits, 1);
-  ASSERT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{4})), IsOk());
-  EXPECT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{5})), IsError(ErrorCode::kVersionMismatch, "row 7"));
+  ASSERT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{4})), is_ok());
+  EXPECT_THAT(other.compare_and_set(7, 0, get_bytes(Rows{5})),
+              is_error(ErrorCode::kVersionMismatch, "row 7"));
   EXPECT_EQ(read_rows(table, {7}), Rows{4});
 }
 
@@ -145,7 +146,7 @@ TEST_F(ClientApi, ImportIsAtomicAndDoesNotBlockLookups) {
     return Status{};
   }};
   EXPECT_THAT(client_.import_table("imported", options, source).get_status(),
-              IsError(ErrorCode::kInvalidArgument, "truncated file"));
+              is_error(ErrorCode::kInvalidArgument, "truncated file"));
   EXPECT_FALSE(client_.open_table("imported").ok());
 
   source.read_row = [&](uint64_t id, std::span<std::byte> row) {
@@ -156,7 +157,7 @@ TEST_F(ClientApi, ImportIsAtomicAndDoesNotBlockLookups) {
     return Status{};
   };
   const Result<Table> table = client_.import_table("imported", options, source);
-  ASSERT_THAT(table.get_status(), IsOk());
+  ASSERT_THAT(table.get_status(), is_ok());
   Ids ids(options.row_count);
   std::iota(ids.begin(), ids.end(), 0);
   EXPECT_EQ(read_rows(*table, ids), Rows(ids.begin(), ids.end()));
@@ -167,13 +168,13 @@ TEST_F(ClientApi, TimeoutAndCancellationReleaseTheBuffer) {
   Ids ids(1'000'000);
   std::iota(ids.begin(), ids.end(), 0);
   Rows rows(ids.size());
-  EXPECT_THAT(table.get(ids, get_bytes(rows), {.timeout = 1ms}), IsError(ErrorCode::kTimeout, "timed out"));
+  EXPECT_THAT(table.get(ids, get_bytes(rows), {.timeout = 1ms}), is_error(ErrorCode::kTimeout, "timed out"));
   std::atomic<int> callback_count = 0;
   const Operation operation =
       table.get_async(ids, get_bytes(rows), {.on_complete = [&](const Status&) { ++callback_count; }});
   operation.cancel();
   std::ranges::fill(rows, 1);
-  EXPECT_THAT(operation.wait(), IsError(ErrorCode::kCancelled, "cancelled"));
+  EXPECT_THAT(operation.wait(), is_error(ErrorCode::kCancelled, "cancelled"));
   EXPECT_EQ(read_rows(table, {1, 2, 3}), Rows(3));
   EXPECT_EQ(rows, Rows(ids.size(), 1));
   EXPECT_EQ(callback_count, 1);
@@ -186,7 +187,7 @@ TEST_F(ClientApi, DestroyingTheLastHandleCancelsCalls) {
   Rows rows(ids.size());
   const Operation operation =
       Client::connect(get_cluster_file())->open_table(get_test_name())->get_async(ids, get_bytes(rows));
-  EXPECT_THAT(operation.wait(), IsError(ErrorCode::kCancelled, "cancelled"));
+  EXPECT_THAT(operation.wait(), is_error(ErrorCode::kCancelled, "cancelled"));
   operation.cancel();
 }
 
@@ -198,12 +199,12 @@ TEST_F(ClientApi, CallbackGetsAnErrorFromABlockingCallAndMayDestroyTheClient) {
   std::promise<void> submission;
   const auto on_complete = [&](const Status&) {
     submission.get_future().wait();
-    EXPECT_THAT(table->get(ids, get_bytes(rows)), IsError(ErrorCode::kInvalidArgument, "on_complete"));
+    EXPECT_THAT(table->get(ids, get_bytes(rows)), is_error(ErrorCode::kInvalidArgument, "on_complete"));
     table.reset();
   };
   const Operation operation = table->get_async(ids, get_bytes(rows), {.on_complete = on_complete});
   submission.set_value();
-  EXPECT_THAT(operation.wait(), IsOk());
+  EXPECT_THAT(operation.wait(), is_ok());
 }
 
 TEST_F(ClientApi, ForkedChildGetsAnErrorInsteadOfHanging) {
