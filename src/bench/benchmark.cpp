@@ -4,7 +4,7 @@
 
 #include "bench/goodput_search.h"
 #include "bench/worker_pool.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

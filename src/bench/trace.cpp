@@ -9,7 +9,7 @@
 
 #include <cmath>
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <csignal>
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/bench_load_options.h"
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

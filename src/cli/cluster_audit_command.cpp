@@ -4,8 +4,8 @@
 #include "cluster/audit_checker.h"
 #include "cluster/audit_log.h"
 #include "cluster/status_format.h"
+#include "common/errors.h"
 #include "config/config_file.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

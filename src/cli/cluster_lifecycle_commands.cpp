@@ -3,7 +3,7 @@
 #include "cluster/cluster_session.h"
 #include "cluster/local_cluster.h"
 #include "cluster/polling.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

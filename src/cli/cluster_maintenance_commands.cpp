@@ -1,7 +1,7 @@
 // `cluster drain`, `undrain`, `replace` and `restart`.
 #include "cli/cluster_commands.h"
 #include "cluster/maintenance.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/cluster_commands.h"
 #include "cluster/cluster_session.h"
 #include "cluster/status_format.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

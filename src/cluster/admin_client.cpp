@@ -1,6 +1,6 @@
 #include "cluster/admin_client.h"
 
-#include "config/errors.h"
+#include "common/errors.h"
 #include "etcd/etcd_store.h"
 #include "io/tcp_network.h"
 

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "cluster/audit_log.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

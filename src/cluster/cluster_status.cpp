@@ -1,7 +1,7 @@
 #include "cluster/cluster_status.h"
 
+#include "common/errors.h"
 #include "config/cluster_layout.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/listen_address.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 

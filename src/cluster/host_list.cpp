@@ -9,9 +9,9 @@
 #include <cmath>
 #include <map>
 
+#include "common/errors.h"
 #include "config/config_schema.h"
 #include "config/config_validation.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

@@ -5,8 +5,8 @@
 #include <array>
 #include <memory>
 
+#include "common/errors.h"
 #include "config/config_validation.h"
-#include "config/errors.h"
 
 namespace batchstore {
 

@@ -1,9 +1,9 @@
 #include "cluster/local_config.h"
 
 #include "cluster/node_supervisor.h"
+#include "common/errors.h"
 #include "config/config_file.h"
 #include "config/config_validation.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "common/errors.h"
 #include "config/config_validation.h"
-#include "config/errors.h"
 
 namespace batchstore {
 

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "cluster/host_bundle.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cluster/maintenance.h"
 #include "cluster/remote_hosts.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

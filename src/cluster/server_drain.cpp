@@ -1,5 +1,5 @@
 #include "cluster/maintenance.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

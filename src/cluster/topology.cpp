@@ -4,8 +4,8 @@
 #include <map>
 #include <numeric>
 
+#include "common/errors.h"
 #include "config/config_validation.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

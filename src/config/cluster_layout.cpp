@@ -1,6 +1,6 @@
 #include "config/cluster_layout.h"
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 

@@ -8,8 +8,8 @@
 
 #include <algorithm>
 
+#include "common/errors.h"
 #include "config/cluster_layout.h"
-#include "config/errors.h"
 
 namespace batchstore {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 

@@ -6,7 +6,7 @@
 
 #include "bench/benchmark.h"
 #include "cluster/polling.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "demo/demo_cluster.h"
 #include "demo/hot_row.h"
 

@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {

@@ -1,7 +1,7 @@
 #include "storage/checkpoint_file.h"
 
 #include "common/bytes.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "storage/file_names.h"
 
 namespace batchstore::storage {

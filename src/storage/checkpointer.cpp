@@ -1,7 +1,7 @@
 #include "storage/checkpointer.h"
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "storage/checkpoint_file.h"
 #include "storage/file_names.h"
 

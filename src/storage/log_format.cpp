@@ -6,7 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore::storage {
 namespace {

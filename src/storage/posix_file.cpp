@@ -11,7 +11,7 @@
 #include <atomic>
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "io/file_descriptor.h"
 
 namespace batchstore::storage {

@@ -9,7 +9,7 @@
 #include <array>
 #include <optional>
 
-#include "config/errors.h"
+#include "common/errors.h"
 #include "io/file_descriptor.h"
 #include "storage/job_thread.h"
 #include "storage/posix_file.h"

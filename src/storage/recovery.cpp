@@ -3,7 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "storage/checkpoint_file.h"
 #include "storage/file_names.h"
 

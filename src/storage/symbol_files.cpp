@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "storage/file_names.h"
 
 namespace batchstore::storage {

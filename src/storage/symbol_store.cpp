@@ -1,7 +1,7 @@
 #include "storage/symbol_store.h"
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 #include "storage/checkpointer.h"
 #include "storage/file_names.h"
 #include "storage/recovery.h"

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "batchstore/table_options.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 

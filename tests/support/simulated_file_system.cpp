@@ -1,7 +1,7 @@
 #include "support/simulated_file_system.h"
 
 #include "common/check.h"
-#include "config/errors.h"
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {
