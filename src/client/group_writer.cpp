@@ -139,14 +139,14 @@ void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
   switch (reply.code) {
     case ReplyCode::kOk:
       return complete_write(entry, {}, reply.version);
-    case ReplyCode::kVersionMismatch:
-    case ReplyCode::kUnwrittenRow:
+    case ReplyCode::kVersionMismatch:  // Versions never repeat, so a delayed attempt fails too.
       return complete_write(entry, write.call->describe_rejection(write.index, reply), 0);
     default:
       break;
   }
   if (write.server != server) return;  // The answer to an earlier attempt.
   const bool is_final = reply.code == ReplyCode::kUnknownTable || reply.code == ReplyCode::kInvalidArgument ||
+                        reply.code == ReplyCode::kUnwrittenRow ||
                         (reply.code == ReplyCode::kHistoryTooShort && write.doubt_count > 0);
   if (is_final) {
     Status status = write.call->describe_rejection(write.index, reply);
