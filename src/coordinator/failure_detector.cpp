@@ -72,8 +72,7 @@ void FailureDetector::judge_stalls() {
   }
 }
 
-// A server in a crash loop is never silent for long, but each restart costs a view change, and after a
-// takeover it waits out a lease promise before it answers the Fence.
+// A server in a crash loop is never silent for long, but each restart stalls writes until a view change.
 void FailureDetector::judge_reconnects() {
   const Duration now = context_.get_time();
   const Duration memory = kReconnectMemoryTimeouts * context_.get_timing().eviction_timeout;

@@ -24,7 +24,7 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
   group_.active = view.get_positions(MemberState::kInSync) | view.get_positions(MemberState::kCatchingUp);
   group_.unreachable = view.get_positions(MemberState::kUnreachable);
   group_.is_resolved = false;
-  Fence fence{context_.environment.config.cluster_id, 0, view, proposal.catalog};
+  Fence fence{context_.environment.config.cluster_id, 0, view, proposal.catalog, group_.has_fenced_majority};
   for (Position position = 0; position < view.members.size(); ++position) {
     const Member& member = view.members[position];
     const bool has_changed = previous.epoch != 0 && previous.members[position] != member;

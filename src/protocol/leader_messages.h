@@ -32,7 +32,10 @@ struct Fence {
   ServerId server = 0;
   GroupView view;
   Catalog catalog;
-  BATCHSTORE_FIELDS(cluster_id, server, view, catalog)
+  // A majority has answered a Fence of this term. No earlier leader has a lease then, so the server does not
+  // wait for its promise. Otherwise servers that restart in turn would delay a takeover without bound.
+  bool has_fenced_majority = false;
+  BATCHSTORE_FIELDS(cluster_id, server, view, catalog, has_fenced_majority)
 };
 
 struct DeltaReport {

@@ -12,7 +12,7 @@ LeaderGuard::LeaderGuard(const ServerContext& context, absl::AnyInvocable<void(c
       promise_end_time_(context.get_time() + context.get_timing().lease_duration) {}
 
 bool LeaderGuard::can_adopt(Epoch term) const {
-  // A term is logged only after all earlier promises have expired.
+  // A term is logged only after the leases of all earlier terms have expired.
   return term == context_.state.get_view().term || context_.get_time() >= promise_end_time_;
 }
 
@@ -45,7 +45,7 @@ bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
   }
   highest_epoch_ = fence.view.epoch;
   last_leader_time_ = context_.get_time();
-  const bool must_wait = !can_adopt(fence.view.term);
+  const bool must_wait = !fence.has_fenced_majority && !can_adopt(fence.view.term);
   waiting_fence_.emplace(connection, std::move(fence));
   if (must_wait) {
     BATCHSTORE_PROBE("server.fence_waited_for_promise");
