@@ -86,5 +86,20 @@ TEST_F(RetriedRequest, OlderThanTheDeduplicationWindowHasAnUnknownOutcome) {
   EXPECT_EQ(read_row(kRow).adds.size(), 6);
 }
 
+TEST_F(RetriedRequest, IsNotReportedAsRejectedWhileAnEarlierAttemptIsInTransit) {
+  start_cluster({}, {}, {.row_count = 1000, .dimension = 16, .unwritten_rows = UnwrittenRows::kError});
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const bool is_first =
+        get_message_type(info.frame) == MessageType::kWriteRequest && intercepted_count_++ == 0;
+    return is_first ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  // The client closes the silent connection, and its second attempt finds the row unwritten.
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow})), ErrorCode::kOutcomeUnknown);
+  write_row(WriteKind::kPut, kRow, 1);
+  cluster_->set_frame_hook(nullptr);
+  run_for(100ms);
+  EXPECT_EQ(read_row(kRow), (history::RowValue{1, {0}}));
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

@@ -68,6 +68,26 @@ TEST_F(StripeUnderConstantUpdates, CodedReadsNeedNoRetry) {
   EXPECT_EQ(cluster_->clients[0].get_core().get_statistics().decode_failures, 0);
 }
 
+TEST_F(StripeUnderConstantUpdates, ReadThatOutlastsItsSnapshotIsNotTorn) {
+  start_cluster({.timing = {.delta_retention = 10ms}});
+  write_row(WriteKind::kPut, kRow);
+  cluster_->servers[get_plain_server(kRow)].crash();
+  run_for(1s);
+  // One server of the recovery set answers at once, and the other only after it has folded newer versions.
+  size_t frame_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const bool is_held = info.source == "client0" &&
+                         get_message_type(info.frame) != MessageType::kViewRequest && ++frame_count > 2;
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const PendingCall read = start_read({kRow});
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, list_stripe_neighbors(kRow), 1)), ErrorCode::kOk);
+  run_for(500ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+  EXPECT_EQ(cluster_->clients[0].get_core().get_statistics().decode_failures, 1);
+}
+
 class DeposedLeader : public Scenario {
  protected:
   // Client 0 caches the row, and can reach no coordinator but the leader, which can reach only client 0.

@@ -12,7 +12,8 @@ using RestartedServer = Scenario;
 using LostSymbolLooksUnwritten = Scenario;
 
 TEST_F(TornSymbolWrite, PowerLossOnAllHoldersDuringFoldsLosesNothing) {
-  start_cluster({.timing = {.delta_retention = 10ms}, .limits = {.checkpoint_log_bytes = 4096}}, {}, 2048);
+  start_cluster({.timing = {.delta_retention = 10ms}, .limits = {.checkpoint_log_bytes = 4096}}, {},
+                {.row_count = 1000, .dimension = 2048});
   ServerNode& holder = cluster_->servers[get_plain_server(kRow)];
   for (history::WriteNumber put = 1; put <= 60; ++put) {
     write_row(WriteKind::kPut, kRow);
@@ -88,13 +89,23 @@ TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
   EXPECT_EQ(reply.code, ReplyCode::kRetry);
 }
 
-TEST_F(RestartedServer, InACrashLoopDoesNotBlockATakeover) {
+TEST_F(RestartedServer, InACrashLoopIsEvicted) {
   start_cluster({});
-  cluster_->find_leader(0)->crash();
-  const PendingCall read = start_read({kRow}, 0, /*timeout=*/2s);
-  for (; !read->has_value(); run_for(150ms)) {
+  const CoordinatorNode& leader = *cluster_->find_leader(0);
+  for (int count = 0; count < 4; ++count, run_for(150ms)) {
     cluster_->servers[3].crash();
     cluster_->servers[3].start();
+  }
+  EXPECT_EQ(leader.get_status().evictions, 1);
+}
+
+TEST_F(RestartedServer, InARollingRestartDoesNotBlockATakeover) {
+  start_cluster({.code = "simplex15"});
+  cluster_->find_leader(0)->crash();
+  const PendingCall read = start_read({kRow}, 0, /*timeout=*/2s);
+  for (size_t index = 0; !read->has_value(); ++index, run_for(200ms)) {
+    cluster_->servers[index].crash();
+    cluster_->servers[index].start();
   }
   EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
 }

@@ -6,7 +6,7 @@
 namespace batchstore::simulation {
 
 void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions& client_options,
-                             uint32_t dimension) {
+                             const TableOptions& table_options) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (const char* level = std::getenv("SCENARIO_TRACE")) set_trace_level(spdlog::level::from_str(level));
   cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, options);
@@ -14,8 +14,7 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
   cluster_->add_client({.cache_bytes = 0});
   const auto spec = cluster_->run_call<Result<TableSpec>>(
       [&](TableCallback on_complete) {
-        client.start_creation("rows", {.row_count = 1000, .dimension = dimension}, kCallTimeout,
-                              std::move(on_complete));
+        client.start_creation("rows", table_options, kCallTimeout, std::move(on_complete));
       },
       2 * kCallTimeout);
   ASSERT_EQ(spec.get_status().message, "");

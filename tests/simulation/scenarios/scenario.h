@@ -21,7 +21,7 @@ class Scenario : public ::testing::Test {
  protected:
   // Client 0 has `client_options`, and client 1 has no cache.
   void start_cluster(const ClusterOptions& options, const ClientOptions& client_options = {.cache_bytes = 0},
-                     uint32_t dimension = 256);
+                     const TableOptions& table_options = {.row_count = 1000, .dimension = 256});
   void TearDown() override;
 
   PendingCall start_read(std::vector<int64_t> ids, size_t client = 0, Duration timeout = kCallTimeout);

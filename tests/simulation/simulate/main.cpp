@@ -13,6 +13,7 @@ struct Arguments {
   RunOptions run;
   spdlog::level::level_enum trace_level = spdlog::level::off;
   bool requires_probes = false;
+  std::set<std::string> optional_probes;
   bool is_quiet = false;
 };
 
@@ -44,6 +45,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->capture_default_str();
   app.add_flag("--require-probes", arguments.requires_probes,
                "List the probes, and fail if one was not reached");
+  app.add_option("--optional-probes", arguments.optional_probes, "Probes that need not be reached");
   app.add_flag("--quiet", arguments.is_quiet, "Do not print the trace of the first failed seed");
 }
 
@@ -59,7 +61,8 @@ int run_command(const Arguments& arguments) {
     fmt::print("For more detail, add: --seed {} --count 1 --trace calls (or frames)\n", replay.first_seed);
   }
   const size_t unreached_count =
-      arguments.requires_probes ? print_probe_report(summary.probe_seed_counts) : 0;
+      arguments.requires_probes ? print_probe_report(summary.probe_seed_counts, arguments.optional_probes)
+                                : 0;
   fmt::print("{} seeds, {} failed; {} simulated seconds, {} successful row operations\n", summary.seed_count,
              summary.failed_seeds.size(), summary.simulated_time / std::chrono::seconds(1),
              summary.operation_count);

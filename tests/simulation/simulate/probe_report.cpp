@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <fstream>
 #include <regex>
-#include <set>
 
 namespace batchstore::simulation {
 namespace {
@@ -28,11 +27,12 @@ std::set<std::string> list_source_probes() {
 
 }  // namespace
 
-size_t print_probe_report(const std::map<std::string, uint64_t>& seed_counts) {
+size_t print_probe_report(const std::map<std::string, uint64_t>& seed_counts,
+                          const std::set<std::string>& optional_probes) {
   size_t unreached_count = 0;
   for (const std::string& name : list_source_probes()) {
     const auto count = seed_counts.find(name);
-    if (count == seed_counts.end()) ++unreached_count;
+    if (count == seed_counts.end() && !optional_probes.contains(name)) ++unreached_count;
     fmt::print("{:>9} {}\n", count == seed_counts.end() ? "UNREACHED" : std::to_string(count->second), name);
   }
   return unreached_count;

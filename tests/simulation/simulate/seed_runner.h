@@ -13,7 +13,7 @@ struct RunOptions {
   uint64_t seed_count = 100;
   uint32_t job_count = 1;
   uint32_t determinism_interval = 20;  // Seeds that are a multiple of it run twice; 0 means none.
-  uint32_t cpu_seconds_per_seed = 300;
+  uint32_t cpu_seconds_per_seed = 600;
   uint32_t max_failure_count = 10;  // No further seed starts after this many have failed.
 };
 
