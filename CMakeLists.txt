@@ -14,7 +14,9 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 include(cmake/modules.cmake)
 
 add_child_directories(src)
-if(BATCHSTORE_BUILD_FUZZERS)
+if(SKBUILD)
+  add_subdirectory(python/native)
+elseif(BATCHSTORE_BUILD_FUZZERS)
   enable_testing()
   add_subdirectory(tests/fuzz)
 elseif(BATCHSTORE_BUILD_TESTS)

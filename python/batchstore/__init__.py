@@ -1,0 +1,69 @@
+"""The batchstore client. docs/python.md is the manual."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from batchstore._command import INSTALL_HINT
+
+try:
+    importlib.import_module("batchstore._native")
+except ImportError as error:
+    raise ImportError(f"batchstore cannot load its extension module: {error}\n{INSTALL_HINT}") from error
+
+from batchstore.client import Client, Statistics, connect
+from batchstore.errors import (
+    AlreadyExistsError,
+    ArgumentTypeError,
+    BusyError,
+    CancelledError,
+    Error,
+    InvalidArgumentError,
+    LocalClusterError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    TimeoutError,
+    UnavailableError,
+    UnwrittenRowError,
+    VersionMismatchError,
+)
+from batchstore.future import Future
+from batchstore.local_cluster import LocalCluster
+from batchstore.table import Table, TableInfo, VersionedRows
+
+__all__ = [
+    "AlreadyExistsError",
+    "ArgumentTypeError",
+    "BusyError",
+    "CancelledError",
+    "Client",
+    "Error",
+    "Future",
+    "InvalidArgumentError",
+    "LocalCluster",
+    "LocalClusterError",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "Statistics",
+    "Table",
+    "TableInfo",
+    "TimeoutError",
+    "UnavailableError",
+    "UnwrittenRowError",
+    "VersionMismatchError",
+    "VersionedRows",
+    "connect",
+]
+
+if TYPE_CHECKING:
+    from batchstore import torch as torch
+else:
+
+    def __getattr__(name):
+        # torch is optional and slow to import.
+        if name == "torch":
+            return importlib.import_module("batchstore.torch")
+        if name == "__version__":
+            return importlib.import_module("importlib.metadata").version("batchstore")
+        raise AttributeError(f"module 'batchstore' has no attribute {name!r}")

@@ -1,0 +1,68 @@
+"""Validates scalar arguments, so that a wrong one raises a batchstore.Error that names it."""
+
+import enum
+import numbers
+import os
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+
+from batchstore._native import DataType
+from batchstore.errors import ArgumentTypeError, InvalidArgumentError
+
+PathLike = str | os.PathLike[str]
+Member = TypeVar("Member", bound=enum.Enum)
+
+
+def convert_unsigned(parameter: str, value: object, bit_count: int = 64) -> int:
+    if isinstance(value, bool) or not isinstance(value, numbers.Integral):
+        raise ArgumentTypeError(f"{parameter} is {value!r}; expected an integer")
+    if not 0 <= int(value) < 2**bit_count:
+        raise InvalidArgumentError(f"{parameter} is {value}; expected a value in [0, 2**{bit_count})")
+    return int(value)
+
+
+def convert_nonnegative(parameter: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
+        raise ArgumentTypeError(f"{parameter} is {value!r}; expected a number")
+    if not float(value) >= 0:
+        raise InvalidArgumentError(f"{parameter} is {value}; expected a value of at least 0")
+    return float(value)
+
+
+def convert_timeout(timeout: float | None) -> float | None:
+    return None if timeout is None else convert_nonnegative("timeout", timeout)
+
+
+def check_text(parameter: str, value: object) -> str:
+    if not isinstance(value, str):
+        raise ArgumentTypeError(f"{parameter} is {value!r}; expected a str")
+    try:
+        value.encode()
+    except UnicodeEncodeError:
+        raise InvalidArgumentError(f"{parameter} is {value!r}, which UTF-8 cannot encode") from None
+    return value
+
+
+def convert_path(parameter: str, value: object) -> Path:
+    """Returns an absolute path, which stays valid after chdir and in other processes."""
+    if not isinstance(value, str | os.PathLike):
+        raise ArgumentTypeError(f"{parameter} is {value!r}; expected a path")
+    if "\0" in os.fspath(value):
+        raise InvalidArgumentError(f"{parameter} is {value!r}, which contains a null character")
+    return Path(value).absolute()
+
+
+def find_member(parameter: str, name: object, enumeration: type[Member]) -> Member:
+    if not isinstance(name, str) or name not in enumeration.__members__:
+        raise InvalidArgumentError(
+            f"{parameter} is {name!r}; expected one of {', '.join(enumeration.__members__)}"
+        )
+    return enumeration[name]
+
+
+def convert_dtype(dtype: object) -> DataType:
+    """Accepts a name, a NumPy dtype or scalar type, or a torch dtype."""
+    name = np.dtype(dtype).name if isinstance(dtype, type) else str(dtype).removeprefix("torch.")
+    return find_member("dtype", name, DataType)

@@ -1,0 +1,154 @@
+"""Converts ids and rows to the C-contiguous NumPy arrays that the extension module reads and fills.
+
+An array or CPU tensor with the right dtype and layout is never copied. `dtype` is a table's dtype name.
+"""
+
+import functools
+import sys
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from batchstore.errors import ArgumentTypeError, InvalidArgumentError
+
+Array = Any
+"""A numpy.ndarray or a torch.Tensor."""
+
+Shape = tuple[int, ...]
+
+_INT64 = np.dtype(np.int64)
+
+
+def is_tensor(value: object) -> bool:
+    torch = sys.modules.get("torch")  # No tensor can exist before torch is imported.
+    return torch is not None and isinstance(value, torch.Tensor)
+
+
+@functools.cache
+def get_numpy_dtype(dtype: str) -> np.dtype[Any]:
+    if dtype != "bfloat16":
+        return np.dtype(dtype)
+    try:
+        import ml_dtypes
+    except ImportError:
+        raise ArgumentTypeError(
+            "NumPy needs the ml_dtypes package for bfloat16 rows: pip install ml_dtypes, or pass torch tensors"
+        ) from None
+    return np.dtype(ml_dtypes.bfloat16)
+
+
+def get_torch_dtype(dtype: str) -> Any:
+    return getattr(sys.modules["torch"], dtype)
+
+
+def view_tensor(tensor: Any) -> NDArray[Any]:
+    """Shares a CPU tensor's memory, which torch then refuses to reallocate. bfloat16 appears as int16."""
+    if tensor.dtype == get_torch_dtype("bfloat16"):
+        tensor = tensor.view(get_torch_dtype("int16"))
+    array: NDArray[Any] = tensor.numpy()
+    return array
+
+
+def convert_to_array(parameter: str, value: Any) -> NDArray[Any]:
+    """Preserves the values; a bfloat16 tensor becomes float32."""
+    try:
+        if is_tensor(value):
+            value = value.detach().cpu()
+            value = (value.float() if value.dtype == get_torch_dtype("bfloat16") else value).numpy()
+        return np.asarray(value)
+    except (TypeError, ValueError) as error:
+        raise ArgumentTypeError(f"{parameter} is not a dense rectangular array: {error}") from None
+
+
+def cast_integers(parameter: str, array: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    if array.size == 0:  # An empty list has dtype float64.
+        return np.empty(array.shape, dtype)
+    if array.dtype.kind not in "iu":
+        raise ArgumentTypeError(f"{parameter} has dtype {array.dtype}; expected integers that fit in {dtype}")
+    if not np.can_cast(array.dtype, dtype):
+        limits = np.iinfo(dtype)
+        for value in (int(array.min()), int(array.max())):
+            if not limits.min <= value <= limits.max:
+                raise InvalidArgumentError(f"{parameter} contains {value}, which does not fit in {dtype}")
+    return array.astype(dtype, order="C", copy=False)
+
+
+def contains_bool(values: Any) -> bool:
+    """NumPy silently converts a list such as [2, True] to integers."""
+    if not isinstance(values, list | tuple):
+        return isinstance(values, bool | np.bool_)
+    return not {int}.issuperset(map(type, values)) and any(map(contains_bool, values))
+
+
+def convert_ids(ids: Any) -> NDArray[np.int64]:
+    if type(ids) is np.ndarray and ids.dtype is _INT64 and ids.flags.carray:
+        return ids
+    array = cast_integers("ids", convert_to_array("ids", ids), _INT64)
+    if contains_bool(ids):
+        raise ArgumentTypeError("ids contains a bool; expected integers")
+    return array if array.flags.aligned else array.copy()
+
+
+def cast_floats(parameter: str, array: NDArray[Any], dtype: str) -> NDArray[Any]:
+    # Other libraries store bfloat16 bit patterns in 16-bit integers, so such input is ambiguous.
+    is_ambiguous = dtype == "bfloat16" and array.dtype.name in ("int16", "uint16")
+    if is_ambiguous or (array.dtype.kind not in "fiu" and array.dtype.name != "bfloat16"):
+        raise ArgumentTypeError(f"{parameter} has dtype {array.dtype}, which is not converted to {dtype}")
+    with np.errstate(over="ignore"):
+        result = array.astype(get_numpy_dtype(dtype), order="C")
+    if np.count_nonzero(np.isinf(result)) != np.count_nonzero(np.isinf(array)):
+        raise InvalidArgumentError(f"{parameter} contains a finite value that overflows {dtype}")
+    return result
+
+
+def check_shape(parameter: str, shape: Shape, ids: NDArray[np.int64], dim: int) -> None:
+    if shape != (*ids.shape, dim) and shape != (ids.size, dim):
+        raise InvalidArgumentError(f"{parameter} has shape {shape}; expected {(*ids.shape, dim)}")
+
+
+def convert_rows(parameter: str, rows: Any, ids: NDArray[np.int64], dim: int, dtype: str) -> NDArray[Any]:
+    """Rounds real numbers to a floating-point dtype. Integer dtypes take only integers that fit."""
+    if dtype == "bfloat16" and is_tensor(rows) and rows.is_floating_point() and not rows.is_sparse:
+        array = view_tensor(rows.detach().to("cpu", get_torch_dtype(dtype)))
+    else:
+        array = convert_to_array(parameter, rows)
+        if array.dtype != (expected_dtype := get_numpy_dtype(dtype)):
+            is_integer = expected_dtype.kind in "iu"
+            array = (
+                cast_integers(parameter, array, expected_dtype)
+                if is_integer
+                else cast_floats(parameter, array, dtype)
+            )
+    if array.size != 0 or ids.size != 0:
+        check_shape(parameter, array.shape, ids, dim)
+    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+
+
+def allocate_output(shape: Shape, dtype: str, as_tensor: bool) -> tuple[Array, NDArray[Any]]:
+    """Returns the output and a NumPy view of it."""
+    if as_tensor:
+        tensor = sys.modules["torch"].empty(shape, dtype=get_torch_dtype(dtype), device="cpu")
+        return tensor, view_tensor(tensor)
+    array = np.empty(shape, get_numpy_dtype(dtype))
+    return array, array
+
+
+def view_output(out: Any, ids: NDArray[np.int64], dim: int, dtype: str) -> NDArray[Any]:
+    """Validates the caller's `out`, which is filled in place and so is never converted."""
+    is_array = isinstance(out, np.ndarray)
+    if not is_array and not is_tensor(out):
+        raise ArgumentTypeError(
+            f"out has type {type(out).__name__}; expected a NumPy array or a torch tensor"
+        )
+    if out.dtype != (get_numpy_dtype(dtype) if is_array else get_torch_dtype(dtype)):
+        raise ArgumentTypeError(f"out has dtype {out.dtype}; expected {dtype}")
+    if not is_array and (out.device.type != "cpu" or out.requires_grad or out.is_sparse):
+        raise InvalidArgumentError("out must be a dense CPU tensor with requires_grad=False")
+    array: NDArray[Any] = out if is_array else view_tensor(out)
+    check_shape("out", array.shape, ids, dim)
+    if not array.flags.carray:
+        raise InvalidArgumentError("out must be C-contiguous, aligned and writable")
+    if np.may_share_memory(array, ids):
+        raise InvalidArgumentError("out overlaps ids")
+    return array

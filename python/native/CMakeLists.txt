@@ -1,0 +1,9 @@
+find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(nanobind CONFIG REQUIRED)
+
+nanobind_add_module(_native NB_SUPPRESS_WARNINGS module.cpp operation.cpp waiting.cpp)
+target_link_libraries(_native PRIVATE batchstore_tensor_file)
+target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+
+install(TARGETS _native LIBRARY DESTINATION batchstore COMPONENT python)
+install(TARGETS batchstore RUNTIME DESTINATION batchstore/bin COMPONENT python)

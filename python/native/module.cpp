@@ -1,0 +1,138 @@
+// batchstore._native: the C++ client, with unchecked buffers. python/batchstore holds the public API.
+#include <nanobind/stl/filesystem.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "operation.h"
+#include "tensor_file/table_transfer.h"
+
+namespace batchstore::python {
+namespace {
+
+namespace nb = nanobind;
+using Path = std::filesystem::path;
+
+void bind_enums(nb::module_& module) {
+  nb::enum_<ErrorCode>(module, "ErrorCode")
+      .value("invalid_argument", ErrorCode::kInvalidArgument)
+      .value("not_found", ErrorCode::kNotFound)
+      .value("already_exists", ErrorCode::kAlreadyExists)
+      .value("permission_denied", ErrorCode::kPermissionDenied)
+      .value("busy", ErrorCode::kBusy)
+      .value("timeout", ErrorCode::kTimeout)
+      .value("unavailable", ErrorCode::kUnavailable)
+      .value("outcome_unknown", ErrorCode::kOutcomeUnknown)
+      .value("version_mismatch", ErrorCode::kVersionMismatch)
+      .value("unwritten_row", ErrorCode::kUnwrittenRow)
+      .value("cancelled", ErrorCode::kCancelled);
+  nb::enum_<DataType> data_types(module, "DataType");
+  for (const ElementType& element : kElementTypes) {
+    if (element.data_type) data_types.value(std::string(element.name).c_str(), *element.data_type);
+  }
+  nb::enum_<UnwrittenRows>(module, "UnwrittenRows")
+      .value("zeros", UnwrittenRows::kZeros)
+      .value("random", UnwrittenRows::kRandom)
+      .value("error", UnwrittenRows::kError);
+  nb::enum_<CallKind>(module, "CallKind")
+      .value("get", CallKind::kGet)
+      .value("put", CallKind::kPut)
+      .value("add", CallKind::kAdd)
+      .value("compare_and_set", CallKind::kCompareAndSet);
+}
+
+// The fields of batchstore.TableInfo, in order.
+nb::tuple convert_info(const TableInfo& info) {
+  const TableOptions& options = info.options;
+  return nb::make_tuple(
+      info.name, options.row_count, options.dimension, nb::cast(options.data_type).attr("name"),
+      nb::cast(options.unwritten_rows).attr("name"), options.initial_seed, options.initial_scale);
+}
+
+// The fields of batchstore.Statistics, in order.
+nb::tuple get_statistics(const Client& client) {
+  const ClientStatistics totals = client.get_statistics();
+  return nb::make_tuple(totals.requested_rows, totals.cache_hits, totals.symbols_read, totals.busy_replies,
+                        totals.hedged_reads, totals.decode_failures, totals.write_retries);
+}
+
+ProgressCallback make_cancel_check(const CancelFlag& cancel_flag) {
+  return [&cancel_flag](uint64_t, uint64_t) { return !cancel_flag; };
+}
+
+// Keeps the GIL, so that no other thread can fork() during the libraries' one-time initialization.
+Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate,
+                      double timeout_seconds) {
+  return get_value(
+      Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds)}));
+}
+
+Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,
+                   DataType data_type, UnwrittenRows unwritten_rows, uint64_t seed, float scale) {
+  const TableOptions options{row_count, dimension, data_type, unwritten_rows, seed, scale};
+  return get_value(run_interruptibly([=](const CancelFlag&) { return client.create_table(name, options); }));
+}
+
+Table open_table(const Client& client, const std::string& name) {
+  return get_value(run_interruptibly([=](const CancelFlag&) { return client.open_table(name); }));
+}
+
+nb::list list_tables(const Client& client) {
+  const auto infos = get_value(run_interruptibly([=](const CancelFlag&) { return client.list_tables(); }));
+  nb::list tuples;
+  for (const TableInfo& info : infos) tuples.append(convert_info(info));
+  return tuples;
+}
+
+void drop_table(const Client& client, const std::string& name) {
+  check_status(run_interruptibly([=](const CancelFlag&) { return client.drop_table(name); }));
+}
+
+Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
+                   const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
+                   std::optional<uint64_t> expected_row_count) {
+  return get_value(run_interruptibly([=](const CancelFlag& cancel_flag) {
+    return import_files(
+        client, name, paths,
+        {{tensor_name, data_type, raw_dimension}, expected_row_count, make_cancel_check(cancel_flag)});
+  }));
+}
+
+void export_file(const Table& table, const Path& path, const std::string& tensor_name) {
+  check_status(run_interruptibly([=](const CancelFlag& cancel_flag) {
+    return export_table(table, path,
+                        {.tensor_name = tensor_name, .on_progress = make_cancel_check(cancel_flag)});
+  }));
+}
+
+void bind_classes(nb::module_& module) {
+  const nb::arg required;
+  const auto nullable = nb::arg().none();
+  nb::class_<Table>(module, "Table")
+      .def("get_info", [](const Table& table) { return convert_info(table.get_info()); })
+      .def("export_file", &export_file);
+  nb::class_<BufferedOperation>(module, "Operation")
+      .def(nb::init<Table, CallKind, nb::handle, nb::handle, nb::handle, std::optional<double>, uint64_t>(),
+           required, required, required, required, nullable, nullable, required)
+      .def("wait", &BufferedOperation::wait, nullable)
+      .def("is_complete", &BufferedOperation::is_complete)
+      .def("cancel", &BufferedOperation::cancel);
+  nb::class_<Client>(module, "Client")
+      .def_static("connect", &connect_client)
+      .def("create_table", &create_table)
+      .def("open_table", &open_table)
+      .def("list_tables", &list_tables)
+      .def("drop_table", &drop_table)
+      .def("import_table", &import_table, required, required, required, nullable, required, nullable)
+      .def("get_statistics", &get_statistics);
+}
+
+}  // namespace
+}  // namespace batchstore::python
+
+NB_MODULE(_native, module) {
+  // Daemon threads and forked children legitimately hold instances at exit.
+  nanobind::set_leak_warnings(false);
+  batchstore::python::bind_enums(module);
+  batchstore::python::bind_classes(module);
+}

@@ -1,0 +1,43 @@
+#include "waiting.h"
+
+#include <unistd.h>
+
+namespace batchstore::python {
+
+namespace nb = nanobind;
+
+void check_status(const Status& status) {
+  if (status.ok()) return;
+  // A message may quote a path, which need not be UTF-8.
+  const nb::object message =
+      nb::bytes(status.message.data(), status.message.size()).attr("decode")("utf-8", "backslashreplace");
+  const nb::object error_types = nb::module_::import_("batchstore.errors").attr("ERROR_TYPES");
+  const nb::object error_type = error_types[nb::cast(status.code).attr("name")];
+  PyErr_SetObject(error_type.ptr(), message.ptr());
+  throw nb::python_error();
+}
+
+void run_without_gil(absl::FunctionRef<void()> function) {
+  PyThreadState* const thread_state = PyEval_SaveThread();
+  function();
+  try {
+    PyEval_RestoreThread(thread_state);
+  } catch (...) {
+    // During finalization, Python before 3.14 ends a daemon thread here with pthread_exit. Unwinding through
+    // noexcept frames would abort the process, so the thread blocks until the exit, as in later versions.
+    while (true) pause();
+  }
+}
+
+bool wait_interruptibly(absl::FunctionRef<bool(std::chrono::nanoseconds)> wait_for, Seconds timeout) {
+  constexpr Seconds kSignalCheckInterval = std::chrono::milliseconds(50);
+  for (Seconds remaining = timeout;; remaining -= kSignalCheckInterval) {
+    const auto slice = std::chrono::ceil<std::chrono::nanoseconds>(std::min(remaining, kSignalCheckInterval));
+    bool is_complete = false;
+    run_without_gil([&] { is_complete = wait_for(slice); });
+    if (is_complete || remaining <= kSignalCheckInterval) return is_complete;
+    if (PyErr_CheckSignals() != 0) throw nb::python_error();
+  }
+}
+
+}  // namespace batchstore::python

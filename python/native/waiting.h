@@ -1,0 +1,54 @@
+// Waits without the GIL, and interruptibly by Python's signal handlers. Every function requires the GIL.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <nanobind/nanobind.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "batchstore/client.h"
+
+namespace batchstore::python {
+
+using Seconds = std::chrono::duration<double>;
+using CancelFlag = std::atomic<bool>;
+
+// Raises the class from batchstore.errors that corresponds to `status`, unless it is ok.
+void check_status(const Status& status);
+
+template <typename T>
+T get_value(Result<T> result) {
+  check_status(result.get_status());
+  return std::move(*result);
+}
+
+// `function` must not throw.
+void run_without_gil(absl::FunctionRef<void()> function);
+
+// Calls `wait_for` without the GIL until it returns true, or returns false after `timeout`. Raises what a
+// signal handler raises, such as KeyboardInterrupt.
+bool wait_interruptibly(absl::FunctionRef<bool(std::chrono::nanoseconds)> wait_for,
+                        Seconds timeout = Seconds::max());
+
+// Returns function(cancel_flag), which runs on a thread of its own and so must own what it captures. If a
+// signal handler raises, this sets the flag and gives the function a short time to clean up.
+template <typename Function>
+auto run_interruptibly(Function function) {
+  constexpr auto kCleanupTimeout = std::chrono::milliseconds(300);
+  const auto cancel_flag = std::make_shared<CancelFlag>(false);
+  std::packaged_task task([function = std::move(function), cancel_flag] { return function(*cancel_flag); });
+  auto future = task.get_future();
+  std::thread(std::move(task)).detach();
+  try {
+    wait_interruptibly([&](auto timeout) { return future.wait_for(timeout) == std::future_status::ready; });
+  } catch (const nanobind::python_error&) {
+    *cancel_flag = true;
+    run_without_gil([&] { future.wait_for(kCleanupTimeout); });
+    throw;
+  }
+  return future.get();
+}
+
+}  // namespace batchstore::python
