@@ -54,6 +54,7 @@ struct Limits {
   uint32_t unstable_commits = 65536;         // Per group; writes pause above it.
   uint32_t remembered_changes = 65536;       // Cache invalidations per group.
   uint64_t checkpoint_log_bytes = 16 << 20;
+  uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
 };
 
 struct ClusterConfig {

@@ -60,6 +60,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
   visitor.visit_number("unstable_commits", limits.unstable_commits, kCountRange);
   visitor.visit_number("remembered_changes", limits.remembered_changes, kCountRange);
   visitor.visit_number("checkpoint_log_bytes", limits.checkpoint_log_bytes, kByteRange);
+  visitor.visit_number("symbol_cache_bytes", limits.symbol_cache_bytes, kByteRange);
 }
 
 void visit_node_keys(auto& visitor, auto& node, NodeRole role) {

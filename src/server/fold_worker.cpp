@@ -16,12 +16,13 @@ void FoldWorker::start_folds() {
     if (!next) return;
     ++active_count_;
     context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
-      load_symbol(context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
-        if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
-        context_.state.get_ledger().finish_fold(stripe, context_.get_time());
-        --active_count_;
-        start_folds();
-      });
+      load_symbol<ReadMode::kBeforeWrite>(
+          context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
+            if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
+            context_.state.get_ledger().finish_fold(stripe, context_.get_time());
+            --active_count_;
+            start_folds();
+          });
     });
   }
 }

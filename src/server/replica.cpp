@@ -36,7 +36,8 @@ absl::Status Replica::open() {
 absl::Status Replica::open_store() {
   state_ = std::make_unique<ReplicaState>(environment_);
   auto store = SymbolStore::open(environment_.files, environment_.runtime, *this,
-                                 {.checkpoint_log_bytes = environment_.config.limits.checkpoint_log_bytes});
+                                 {.checkpoint_log_bytes = environment_.config.limits.checkpoint_log_bytes,
+                                  .cache_bytes = environment_.config.limits.symbol_cache_bytes});
   if (!store.ok()) return store.status();
   store_ = *std::move(store);
   return absl::OkStatus();

@@ -43,11 +43,13 @@ void Scrubber::scrub_next_symbol() {
   cursor_ = next ? StripeKey{next->table, next->stripe + 1} : StripeKey{};
   if (!next) return schedule_next_symbol();
   context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
-    load_symbol(context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
-      ++context_.status.symbols_scrubbed;
-      if (table != nullptr && !stored.empty()) compare_tag(*table, stripe, get_symbol_tag(*table, stored));
-      schedule_next_symbol();
-    });
+    load_symbol<ReadMode::kFromDevice>(context_, repairer_, stripe,
+                                       [this, stripe](const TableEntry* table, Bytes stored) {
+                                         ++context_.status.symbols_scrubbed;
+                                         if (table != nullptr && !stored.empty())
+                                           compare_tag(*table, stripe, get_symbol_tag(*table, stored));
+                                         schedule_next_symbol();
+                                       });
   });
 }
 

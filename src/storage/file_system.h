@@ -23,6 +23,8 @@ class File {
 
   // Fills `output`, with zeros past the end of the file.
   virtual absl::Status read(uint64_t offset, MutableBytes output) = 0;
+  // Like read, but bypasses the page cache if the file system supports direct I/O.
+  virtual absl::Status read_directly(uint64_t offset, MutableBytes output) = 0;
   // Fills `output` from the page cache, or returns false and possibly starts the device read.
   virtual bool try_read(uint64_t offset, MutableBytes output) = 0;
   virtual absl::StatusOr<uint64_t> get_size() = 0;

@@ -7,12 +7,14 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
+#include <cstring>
+#include <mutex>
 
 #include "common/check.h"
 #include "common/errors.h"
 #include "io/file_descriptor.h"
+#include "storage/aligned_buffer.h"
 
 namespace batchstore::storage {
 namespace {
@@ -31,6 +33,19 @@ class PosixFile final : public File {
       offset += count;
     }
     std::ranges::fill(output, std::byte{0});
+    return absl::OkStatus();
+  }
+
+  absl::Status read_directly(uint64_t offset, MutableBytes output) override {
+    const int descriptor = get_direct_descriptor();
+    if (descriptor < 0) return read(offset, output);
+    const BlockRange range(offset, output.size(), kBlockBytes);
+    const AlignedBuffer blocks(range.size);
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        ::pread(descriptor, blocks.get_bytes().data(), range.size, static_cast<off_t>(range.offset)));
+    if (count < 0) return make_errno_status("read", path_);
+    std::ranges::fill(blocks.get_bytes().subspan(count), std::byte{0});
+    std::memcpy(output.data(), &blocks.get_bytes()[offset - range.offset], output.size());
     return absl::OkStatus();
   }
 
@@ -57,12 +72,8 @@ class PosixFile final : public File {
   // Bypasses the page cache, which saves a third of the CPU time; see journal/symbol-store.md.
   absl::Status write_durably(uint64_t offset, Bytes data) override {
     if (!durable_descriptor_.is_open()) BATCHSTORE_RETURN_IF_ERROR(open_durable_descriptor());
-    struct alignas(kBlockBytes) Block {
-      std::array<std::byte, kBlockBytes> bytes;
-    };
-    const auto blocks = std::make_unique_for_overwrite<Block[]>(data.size() / kBlockBytes);
-    const MutableBytes aligned_data =
-        std::as_writable_bytes(std::span(blocks.get(), data.size() / kBlockBytes));
+    const AlignedBuffer blocks(data.size());
+    const MutableBytes aligned_data = blocks.get_bytes();
     BATCHSTORE_CHECK(aligned_data.size() == data.size());
     std::ranges::copy(data, aligned_data.begin());
     return write_fully(durable_descriptor_, offset, aligned_data);
@@ -100,7 +111,17 @@ class PosixFile final : public File {
     return absl::OkStatus();
   }
 
+  // Returns -1 if the file cannot be opened for direct I/O.
+  int get_direct_descriptor() {
+    std::call_once(direct_open_flag_, [&] {
+      direct_descriptor_ = FileDescriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
+    });
+    return direct_descriptor_.get();
+  }
+
   const FileDescriptor descriptor_;
+  std::once_flag direct_open_flag_;
+  FileDescriptor direct_descriptor_;
   FileDescriptor durable_descriptor_;
   const std::filesystem::path path_;
   std::atomic<bool> supports_nowait_ = true;

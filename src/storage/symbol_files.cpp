@@ -19,9 +19,12 @@ bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
   return file != nullptr && file->try_read(location.offset, output);
 }
 
-absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output) {
+absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output, PageCache page_cache) {
   const absl::StatusOr<std::shared_ptr<File>> file = open_file(location.segment, OpenMode::kExisting);
-  if (file.ok()) return (*file)->read(location.offset, output);
+  if (file.ok()) {
+    return page_cache == PageCache::kUse ? (*file)->read(location.offset, output)
+                                         : (*file)->read_directly(location.offset, output);
+  }
   std::ranges::fill(output, std::byte{0});
   return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
 }

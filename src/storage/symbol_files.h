@@ -11,6 +11,8 @@
 
 namespace batchstore::storage {
 
+enum class PageCache : uint8_t { kUse, kBypass };
+
 class SymbolFiles {
  public:
   SymbolFiles(FileSystem& files, size_t max_open_files) : files_(files), max_open_files_(max_open_files) {}
@@ -18,7 +20,7 @@ class SymbolFiles {
   // Thread-safe. Returns false unless the file is open and the range is in the page cache.
   bool try_read(const FileLocation& location, MutableBytes output);
   // Thread-safe and blocking. A missing file reads as zeros.
-  absl::Status read(const FileLocation& location, MutableBytes output);
+  absl::Status read(const FileLocation& location, MutableBytes output, PageCache page_cache);
 
   // These block, and only one of them may run at a time.
   absl::Status write_runs(const SlotRuns& runs);

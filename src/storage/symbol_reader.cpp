@@ -21,26 +21,40 @@ void zero_on_error(const absl::Status& status, MutableBytes output) {
 
 }  // namespace
 
-void SymbolReader::read_symbol(TableId table_id, StripeId stripe, SymbolCallback on_symbol) {
+Bytes SymbolReader::find_cached_symbol(TableId table_id, StripeId stripe, ReadMode mode) {
+  if (mode == ReadMode::kFromDevice) return {};
+  const std::optional<CachedSymbol> cached = cache_.find_symbol(table_id, stripe, mode == ReadMode::kCached);
+  if (!cached) return {};
+  last_slot_ = {table_id, stripe, cached->tag};
+  return cached->symbol;
+}
+
+void SymbolReader::read_symbol(TableId table_id, StripeId stripe, ReadMode mode, SymbolCallback on_symbol) {
+  if (const Bytes symbol = find_cached_symbol(table_id, stripe, mode); !symbol.empty()) {
+    return on_symbol(SymbolState::kPresent, symbol);
+  }
   const TableIndex* table = index_.find_table(table_id);
   if (table == nullptr) return on_symbol(SymbolState::kCorrupt, {});
   if (!table->is_present(stripe)) return on_symbol(SymbolState::kAbsent, {});
   if (const SlotRun* run = buffer_.find_run(table->get_instance(), stripe)) {
-    return deliver_slot(*table, stripe, run->get_slot(stripe), on_symbol);
+    return deliver_slot(*table, stripe, mode, run->get_slot(stripe), on_symbol);
   }
   const FileLocation location = locate_slot(table->get_definition(), stripe);
   const size_t slot_bytes = get_slot_bytes(table->get_shape());
   if (slot_.size() < slot_bytes) slot_.resize(slot_bytes);
   const MutableBytes slot = MutableBytes(slot_).first(slot_bytes);
-  if (symbol_files_.try_read(location, slot)) return deliver_slot(*table, stripe, slot, on_symbol);
-  read_from_device(
-      *table, table->get_bucket(stripe), location, slot_bytes,
-      [this, table, table_id, stripe, on_symbol = std::move(on_symbol)](std::optional<Bytes> bytes) mutable {
-        if (!bytes || buffer_.find_run(table->get_instance(), stripe) != nullptr) {
-          return read_symbol(table_id, stripe, std::move(on_symbol));
-        }
-        deliver_slot(*table, stripe, *bytes, on_symbol);
-      });
+  const PageCache page_cache = mode == ReadMode::kFromDevice ? PageCache::kBypass : PageCache::kUse;
+  if (page_cache == PageCache::kUse && symbol_files_.try_read(location, slot)) {
+    return deliver_slot(*table, stripe, mode, slot, on_symbol);
+  }
+  read_from_device(*table, table->get_bucket(stripe), location, slot_bytes, page_cache,
+                   [this, table, table_id, stripe, mode,
+                    on_symbol = std::move(on_symbol)](std::optional<Bytes> bytes) mutable {
+                     if (!bytes || buffer_.find_run(table->get_instance(), stripe) != nullptr) {
+                       return read_symbol(table_id, stripe, mode, std::move(on_symbol));
+                     }
+                     deliver_slot(*table, stripe, mode, *bytes, on_symbol);
+                   });
 }
 
 void SymbolReader::read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallback on_tags) {
@@ -56,7 +70,7 @@ void SymbolReader::read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallb
     deliver_tags(*table, bucket, on_tags);
   };
   read_from_device(*table, bucket, locate_bucket_tags(*table, bucket), tags_.size() * sizeof(uint64_t),
-                   std::move(on_read));
+                   PageCache::kUse, std::move(on_read));
 }
 
 uint64_t SymbolReader::take_old_tag(TableIndex& table, StripeId stripe) {
@@ -68,20 +82,25 @@ uint64_t SymbolReader::take_old_tag(TableIndex& table, StripeId stripe) {
   // The bucket's tags come first, because the slot may be an older image. A miss also prefetches the page
   // that the flush will modify.
   if (!try_load_tags(table, bucket)) {
-    if (last_slot && last_slot->stripe == InstanceKey(table.get_instance(), stripe)) return last_slot->tag;
+    if (last_slot && last_slot->table == table.get_shape().id && last_slot->stripe == stripe) {
+      return last_slot->tag;
+    }
     BATCHSTORE_PROBE("storage.blocking_tag_read");
     const MutableBytes output = std::as_writable_bytes(std::span(tags_));
-    zero_on_error(symbol_files_.read(locate_bucket_tags(table, bucket), output), output);
+    zero_on_error(symbol_files_.read(locate_bucket_tags(table, bucket), output, PageCache::kUse), output);
     verify_loaded_tags(table, bucket);
   }
   return tags_[table.get_index_in_bucket(stripe)];
 }
 
 void SymbolReader::read_from_device(const TableIndex& table, uint64_t bucket, const FileLocation& location,
-                                    size_t size, absl::AnyInvocable<void(std::optional<Bytes>)> on_read) {
+                                    size_t size, PageCache page_cache,
+                                    absl::AnyInvocable<void(std::optional<Bytes>)> on_read) {
   const InstanceKey key(table.get_instance(), bucket);
   Buffer bytes(size);
-  Job job = [this, location, output = MutableBytes(bytes)] { return symbol_files_.read(location, output); };
+  Job job = [this, location, page_cache, output = MutableBytes(bytes)] {
+    return symbol_files_.read(location, output, page_cache);
+  };
   files_.submit_job(
       JobQueue::kRead, std::move(job),
       [this, key, table_id = table.get_shape().id, version = buffer_.begin_read(key),
@@ -96,13 +115,17 @@ void SymbolReader::read_from_device(const TableIndex& table, uint64_t bucket, co
       });
 }
 
-void SymbolReader::deliver_slot(const TableIndex& table, StripeId stripe, Bytes slot,
+void SymbolReader::deliver_slot(const TableIndex& table, StripeId stripe, ReadMode mode, Bytes slot,
                                 SymbolCallback& on_symbol) {
+  const TableId table_id = table.get_shape().id;
   if (const std::optional<uint64_t> tag = verify_slot(table.get_instance(), stripe, slot)) {
-    last_slot_ = {{table.get_instance(), stripe}, *tag};
-    return on_symbol(SymbolState::kPresent, slot.subspan(sizeof(SlotHeader)));
+    last_slot_ = {table_id, stripe, *tag};
+    const Bytes symbol = slot.subspan(sizeof(SlotHeader));
+    if (mode == ReadMode::kCached) cache_.insert_symbol(table_id, stripe, *tag, symbol);
+    return on_symbol(SymbolState::kPresent, symbol);
   }
   BATCHSTORE_PROBE("storage.corrupt_symbol");
+  cache_.erase_symbol(table_id, stripe);
   std::byte ignored{};  // Prefetches the old tag, which the repair will need.
   symbol_files_.try_read(locate_tag(table.get_definition(), stripe), {&ignored, 1});
   on_symbol(SymbolState::kCorrupt, {});

@@ -1,6 +1,7 @@
-// Reads and verifies symbols and tags from the write buffer, the page cache or the device.
+// Reads and verifies symbols and tags from the symbol cache, the write buffer, the page cache or the device.
 #pragma once
 
+#include "storage/symbol_cache.h"
 #include "storage/symbol_index.h"
 #include "storage/write_buffer.h"
 
@@ -12,27 +13,37 @@ using TagsCallback = absl::AnyInvocable<void(std::span<const uint64_t>)>;
 class SymbolReader {
  public:
   SymbolReader(FileSystem& files, SymbolFiles& symbol_files, StoreIndex& index, WriteAheadLog& log,
-               WriteBuffer& buffer)
-      : files_(files), symbol_files_(symbol_files), index_(index), log_(log), buffer_(buffer) {}
+               WriteBuffer& buffer, SymbolCache& cache)
+      : files_(files),
+        symbol_files_(symbol_files),
+        index_(index),
+        log_(log),
+        buffer_(buffer),
+        cache_(cache) {}
 
   // These implement the SymbolStore methods of the same names.
-  void read_symbol(TableId table_id, StripeId stripe, SymbolCallback on_symbol);
+  void read_symbol(TableId table_id, StripeId stripe, ReadMode mode, SymbolCallback on_symbol);
+  Bytes find_cached_symbol(TableId table_id, StripeId stripe, ReadMode mode);
   void read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallback on_tags);
 
   // Returns the tag of a symbol that the caller then replaces, or 0 if it has none. Blocks if the symbol
   // is not the one read last and its tag is not cached.
   uint64_t take_old_tag(TableIndex& table, StripeId stripe);
+  // Must follow dropping a table, whose id may be used again.
+  void forget_last_slot() { last_slot_.reset(); }
 
  private:
   struct VerifiedSlot {
-    InstanceKey stripe;
+    TableId table = 0;
+    StripeId stripe = 0;
     uint64_t tag = 0;
   };
 
   // Yields the bytes, which are zeros after a read error, or nullopt if the caller must start over.
   void read_from_device(const TableIndex& table, uint64_t bucket, const FileLocation& location, size_t size,
-                        absl::AnyInvocable<void(std::optional<Bytes>)> on_read);
-  void deliver_slot(const TableIndex& table, StripeId stripe, Bytes slot, SymbolCallback& on_symbol);
+                        PageCache page_cache, absl::AnyInvocable<void(std::optional<Bytes>)> on_read);
+  void deliver_slot(const TableIndex& table, StripeId stripe, ReadMode mode, Bytes slot,
+                    SymbolCallback& on_symbol);
 
   // Returns false if loading tags_ needs a device read.
   bool try_load_tags(TableIndex& table, uint64_t bucket);
@@ -45,6 +56,7 @@ class SymbolReader {
   StoreIndex& index_;
   WriteAheadLog& log_;
   WriteBuffer& buffer_;
+  SymbolCache& cache_;
 
   Buffer slot_;
   std::vector<uint64_t> tags_;

@@ -16,16 +16,17 @@ constexpr uint64_t kMaxFlushBytes = uint64_t{1} << 20U;
 class FileSymbolStore final : public SymbolStore {
  public:
   FileSymbolStore(FileSystem& files, Runtime& runtime, StoreObserver& observer, const StoreOptions& options,
-                  std::unique_ptr<SymbolFiles> symbol_files, RecoveredStore recovered)
+                  std::unique_ptr<SymbolFiles> symbol_files, SymbolCache cache, RecoveredStore recovered)
       : files_(files),
         runtime_(runtime),
         observer_(observer),
         symbol_files_(std::move(symbol_files)),
+        cache_(std::move(cache)),
         index_(std::move(recovered.index)),
         log_(files, runtime, std::move(recovered.log_files), recovered.log_salt, get_failure_handler()),
         buffer_(files, runtime, *symbol_files_, log_,
                 std::min(options.checkpoint_log_bytes / 4, kMaxFlushBytes), get_failure_handler()),
-        reader_(files, *symbol_files_, index_, log_, buffer_),
+        reader_(files, *symbol_files_, index_, log_, buffer_, cache_),
         checkpointer_({files, runtime, observer, index_, *symbol_files_, log_, buffer_},
                       options.checkpoint_log_bytes, recovered.record_bytes) {
     for (std::string& name : recovered.orphan_files) remove_files_later(std::move(name));
@@ -42,6 +43,8 @@ class FileSymbolStore final : public SymbolStore {
     if (index_.find_table(table) == nullptr) return;
     std::string name_prefix = get_table_prefix(get_table(table).get_instance());
     commit_entry(DropTableEntry{table});
+    reader_.forget_last_slot();
+    cache_.erase_table(table);
     remove_files_later(std::move(name_prefix));
   }
 
@@ -55,8 +58,12 @@ class FileSymbolStore final : public SymbolStore {
 
   void sync(Callback on_durable) override { log_.sync(std::move(on_durable)); }
 
-  void read_symbol(TableId table, StripeId stripe, SymbolCallback on_symbol) override {
-    reader_.read_symbol(table, stripe, std::move(on_symbol));
+  void read_symbol(TableId table, StripeId stripe, ReadMode mode, SymbolCallback on_symbol) override {
+    reader_.read_symbol(table, stripe, mode, std::move(on_symbol));
+  }
+
+  Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) override {
+    return reader_.find_cached_symbol(table, stripe, mode);
   }
 
   void write_symbol(TableId table_id, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) override {
@@ -64,6 +71,7 @@ class FileSymbolStore final : public SymbolStore {
     commit_entry(
         WriteSymbolEntry{table_id, stripe, reader_.take_old_tag(table, stripe), tag, symbol, record});
     buffer_.add_logged_slot(make_slot_run(table.get_definition(), stripe, tag, symbol));
+    cache_.update_symbol(table_id, stripe, tag, symbol);
   }
 
   void import_symbols(TableId table_id, StripeId first_stripe, std::span<const uint64_t> tags, Bytes symbols,
@@ -166,6 +174,7 @@ class FileSymbolStore final : public SymbolStore {
   Runtime& runtime_;
   StoreObserver& observer_;
   std::unique_ptr<SymbolFiles> symbol_files_;
+  SymbolCache cache_;
   StoreIndex index_;
   WriteAheadLog log_;
   WriteBuffer buffer_;
@@ -181,12 +190,13 @@ absl::StatusOr<std::unique_ptr<SymbolStore>> SymbolStore::open(FileSystem& files
                                                                StoreObserver& observer,
                                                                const StoreOptions& options) {
   if (options.max_open_files == 0) return absl::InvalidArgumentError("max_open_files must be at least 1");
+  BATCHSTORE_ASSIGN_OR_RETURN(storage::SymbolCache cache, storage::SymbolCache::create(options.cache_bytes));
   auto symbol_files = std::make_unique<storage::SymbolFiles>(files, options.max_open_files);
   absl::StatusOr<storage::RecoveredStore> recovered =
       storage::recover_store(files, *symbol_files, observer, runtime.generate_random());
   BATCHSTORE_RETURN_IF_ERROR(recovered.status());
-  return std::make_unique<storage::FileSymbolStore>(files, runtime, observer, options,
-                                                    std::move(symbol_files), *std::move(recovered));
+  return std::make_unique<storage::FileSymbolStore>(
+      files, runtime, observer, options, std::move(symbol_files), std::move(cache), *std::move(recovered));
 }
 
 absl::Status SymbolStore::erase(FileSystem& files) { return storage::erase_store(files); }

@@ -29,6 +29,12 @@ enum class SymbolState : uint8_t {
   kCorrupt,  // Until write_symbol replaces it.
 };
 
+enum class ReadMode : uint8_t {
+  kCached,       // Uses the symbol cache and adds the symbol to it.
+  kBeforeWrite,  // Uses the symbol cache, but does not affect what it evicts.
+  kFromDevice,   // Bypasses the symbol cache and the page cache, unless the symbol is not yet written out.
+};
+
 // The store calls these on the runtime's thread.
 class StoreObserver {
  public:
@@ -47,6 +53,7 @@ struct StoreOptions {
   // and up to 16-fold while checkpoints would be less than 2 s apart.
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
+  uint64_t cache_bytes = uint64_t{32} << 20U;  // For verified symbols; allocated as it is used.
 };
 
 // Single-threaded. Changes are visible at once. After a crash the store holds a prefix of the changes that
@@ -76,8 +83,13 @@ class SymbolStore {
 
   // Yields the symbol as it is when `on_symbol` runs, checksum verified. That is inline unless the device
   // must be read. The bytes are empty unless kPresent, and valid until the next call to the store.
-  virtual void read_symbol(TableId table, StripeId stripe,
+  virtual void read_symbol(TableId table, StripeId stripe, ReadMode mode,
                            absl::AnyInvocable<void(SymbolState, Bytes)> on_symbol) = 0;
+  void read_symbol(TableId table, StripeId stripe, absl::AnyInvocable<void(SymbolState, Bytes)> on_symbol) {
+    read_symbol(table, stripe, ReadMode::kCached, std::move(on_symbol));
+  }
+  // Returns what read_symbol would yield from the symbol cache, or else no bytes. Saves building a callback.
+  virtual Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) = 0;
 
   // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the
   // symbol. This needs the old tag: unless the symbol is absent, call it soon after reading the symbol or

@@ -17,6 +17,8 @@ class SimulatedFile final : public File {
     return absl::OkStatus();
   }
 
+  absl::Status read_directly(uint64_t offset, MutableBytes output) override { return read(offset, output); }
+
   bool try_read(uint64_t offset, MutableBytes output) override {
     return offset + output.size() <= inode_->get_size() &&
            !disk_.random.draw_boolean(disk_.behavior.cache_miss_probability) && read(offset, output).ok();

@@ -38,6 +38,7 @@ Limits draw_limits(Random& random) {
   reduce_limit(limits.unstable_commits, {2, 32});
   reduce_limit(limits.remembered_changes, {1, 16});
   if (random.draw_boolean(0.7)) limits.checkpoint_log_bytes = random.draw_element({4096, 32768, 262144});
+  if (random.draw_boolean(0.7)) limits.symbol_cache_bytes = random.draw_element({0, 1024, 16384});
   return limits;
 }
 
@@ -76,13 +77,13 @@ std::string describe_options(const ClusterOptions& options) {
       "{}; "
       "token_burst {}, queued_reads {}, queued_write_bytes {}, retained_delta_bytes {}, remembered_writes "
       "{}, "
-      "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}",
+      "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}",
       options.code, config.group_count, config.servers.size(), config.coordinators.size(),
       options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms,
       timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
       timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
       limits.retained_delta_bytes, limits.remembered_writes, limits.unstable_commits,
-      limits.remembered_changes, limits.checkpoint_log_bytes);
+      limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes);
 }
 
 void draw_environment(SimulatedCluster& cluster) {

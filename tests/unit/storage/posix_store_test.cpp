@@ -100,6 +100,14 @@ TEST_F(PosixStoreTest, ReadsSeeTheNewestSymbolDuringFlushesAndCheckpoints) {
     EXPECT_EQ(read_symbol(kShape, stripe), expected_tags[stripe]);
 }
 
+TEST_F(PosixStoreTest, DeviceReadsSeeUnsyncedWritesUpToTheEndOfTheFile) {
+  store->create_table(kShape);
+  ASSERT_TRUE(import_symbols(kShape, 0, {1, 2, 3}));
+  for (StripeId stripe = 0; stripe < 3; ++stripe) {
+    EXPECT_EQ(read_symbol(kShape, stripe, ReadMode::kFromDevice), stripe + 1);
+  }
+}
+
 TEST_F(PosixStoreTest, ADeletedSymbolFileIsCorruptUntilRewritten) {
   store->create_table(kShape);
   ASSERT_TRUE(import_symbols(kShape, 0, {1, 2}) && sync_imports(kShape));

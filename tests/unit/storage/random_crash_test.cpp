@@ -19,7 +19,8 @@ class CrashScenario : public StoreHarness {
  public:
   CrashScenario(uint64_t seed, Faults faults) : StoreHarness(seed), faults_(faults), random_(~seed) {
     options = {.checkpoint_log_bytes = random_.draw_element<uint64_t>({1, 8192, 1 << 20}),
-               .max_open_files = random_.draw_element<size_t>({1, 512})};
+               .max_open_files = random_.draw_element<size_t>({1, 512}),
+               .cache_bytes = random_.draw_element<uint64_t>({0, 1024, 6000, 20'000, 1 << 20})};
     observer.max_record_bytes = random_.draw_element({8, 700});
     disk.get_behavior().cache_miss_probability = random_.draw_element({0.0, 0.3, 1.0});
   }
@@ -99,7 +100,9 @@ class CrashScenario : public StoreHarness {
   }
 
   void start_symbol_read(const TableShape& shape, StripeId stripe) {
-    store->read_symbol(shape.id, stripe, [=, this](SymbolState state, Bytes symbol) {
+    const ReadMode mode = random_.draw_element(
+        {ReadMode::kCached, ReadMode::kCached, ReadMode::kBeforeWrite, ReadMode::kFromDevice});
+    store->read_symbol(shape.id, stripe, mode, [=, this](SymbolState state, Bytes symbol) {
       if (!model_.get_content().contains(shape.id)) {
         EXPECT_EQ(state, SymbolState::kCorrupt);
         return;

@@ -100,9 +100,9 @@ class StoreDriver {
   }
 
   // Returns the result of decode_symbol.
-  uint64_t read_symbol(const TableShape& shape, StripeId stripe) {
+  uint64_t read_symbol(const TableShape& shape, StripeId stripe, ReadMode mode = ReadMode::kCached) {
     std::optional<uint64_t> tag;
-    store->read_symbol(shape.id, stripe,
+    store->read_symbol(shape.id, stripe, mode,
                        [&](SymbolState state, Bytes symbol) { tag = decode_symbol(state, symbol); });
     BATCHSTORE_CHECK(wait_until([&] { return tag.has_value(); }));
     return *tag;

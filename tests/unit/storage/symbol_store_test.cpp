@@ -127,6 +127,28 @@ TEST_F(SymbolStoreTest, AReadErrorYieldsCorrupt) {
   EXPECT_EQ(read_symbol(kShape, 1), 1U);
 }
 
+TEST_F(SymbolStoreTest, OnlyCachedReadsFillTheSymbolCache) {
+  write_synced_symbols(1, 3);
+  wait_until_idle();
+  EXPECT_EQ(read_symbol(kShape, 1, ReadMode::kCached), 1U);
+  EXPECT_EQ(read_symbol(kShape, 2, ReadMode::kBeforeWrite), 2U);
+  EXPECT_EQ(read_symbol(kShape, 3, ReadMode::kFromDevice), 3U);
+  disk.get_behavior().read_error_probability = 1;
+  EXPECT_EQ(read_symbol(kShape, 1, ReadMode::kBeforeWrite), 1U);
+  EXPECT_EQ(read_symbol(kShape, 2), kCorruptTag);
+  EXPECT_EQ(read_symbol(kShape, 3), kCorruptTag);
+}
+
+TEST_F(SymbolStoreTest, ADeviceReadFindsDamageBehindTheSymbolCache) {
+  write_synced_symbols(1, 1);
+  wait_until_idle();
+  EXPECT_EQ(read_symbol(kShape, 1), 1U);
+  write_file(disk.list_files("symbols-").at(0), 0, Buffer(kBlockBytes));
+  EXPECT_EQ(read_symbol(kShape, 1), 1U);
+  EXPECT_EQ(read_symbol(kShape, 1, ReadMode::kFromDevice), kCorruptTag);
+  EXPECT_EQ(read_symbol(kShape, 1), kCorruptTag);
+}
+
 TEST_F(SymbolStoreTest, TheTagsExposeALostSlotWriteAndSurviveItsRepair) {
   constexpr uint64_t kSlotsOffset = kShape.bucket_stripes * sizeof(uint64_t);
   disk.get_behavior().cache_miss_probability = 0;
