@@ -127,12 +127,18 @@ bool Workload::check_writes_succeed() {
   for (Target& target : targets_) {
     if (target.table->may_be_dropped) continue;
     ClientNode& client = cluster_.clients[random_.draw_index(cluster_.clients.size())];
-    const auto status = cluster_.run_call<Status>(
-        [&](auto on_complete) {
-          client.start_write(*target.table, WriteKind::kPut, {random_.draw_element(target.hot_rows)},
-                             kRecoveryTimeout, std::move(on_complete));
-        },
-        2 * kRecoveryTimeout);
+    const int64_t id = random_.draw_element(target.hot_rows);
+    const auto start_put = [&](StatusCallback on_complete) {
+      client.start_write(*target.table, WriteKind::kPut, {id}, kRecoveryTimeout, std::move(on_complete));
+    };
+    const uint64_t retry_count = client.get_core().get_statistics().write_retries;
+    auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    // The first attempt can be lost on a connection that a power loss left half open. If the primary has just
+    // rejoined, it cannot tell that the attempt was lost.
+    if (status.code == ErrorCode::kOutcomeUnknown &&
+        client.get_core().get_statistics().write_retries > retry_count) {
+      status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    }
     if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);
   }
   return !cluster_.monitor.get_violation();
