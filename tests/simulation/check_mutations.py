@@ -8,8 +8,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import tomllib
 from pathlib import Path
+
+import tomllib
 
 SOURCE_ROOT = Path(__file__).resolve().parents[2]
 
@@ -26,7 +27,13 @@ def load_mutations() -> list[dict[str, str]]:
 
 def find_failed_seed(root: Path, seed_count: int, job_count: int) -> str | None:
     """Returns the first failure of the simulator that is built in `root`, or None if all seeds pass."""
-    options = [f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1", "--cpu-seconds=30", "--quiet"]
+    options = [
+        f"--count={seed_count}",
+        f"--jobs={job_count}",
+        "--max-failures=1",
+        "--cpu-seconds=30",
+        "--quiet",
+    ]
     result = subprocess.run(
         [root / "build/release/simulate", *options], capture_output=True, text=True, check=False
     )
@@ -42,7 +49,10 @@ def find_failed_seed(root: Path, seed_count: int, job_count: int) -> str | None:
 def find_failed_scenario(root: Path) -> str | None:
     """Returns the first scripted test that fails or aborts, or None if all pass."""
     result = subprocess.run(
-        [root / "build/release/scenarios_test", "--gtest_fail_fast"], capture_output=True, text=True, check=False
+        [root / "build/release/scenarios_test", "--gtest_fail_fast"],
+        capture_output=True,
+        text=True,
+        check=False,
     )
     if result.returncode == 0:
         return None
