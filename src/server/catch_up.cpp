@@ -18,7 +18,20 @@ CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Rep
       imports_(imports),
       timer_(context.environment.runtime.create_timer([this] { advance(); })),
       durable_epoch_(context.state.get_caught_up_epoch()) {
-  repairer_.on_progress = [this] { timer_->set_deadline({}); };
+  repairer_.on_progress = [this] { handle_repair_progress(); };
+}
+
+void CatchUp::handle_repair_progress() {
+  timer_->set_deadline({});
+  if (scan_ || context_.state.get_member().state != MemberState::kCatchingUp) return;
+  ++unsynced_repair_count_;
+  context_.replica.sync([this] { --unsynced_repair_count_; });
+}
+
+Epoch CatchUp::get_durable_epoch() const {
+  const bool is_intact =
+      context_.session.is_resolved && repairer_.get_pending_count() == 0 && unsynced_repair_count_ == 0;
+  return is_intact ? durable_epoch_ : 0;
 }
 
 void CatchUp::start_epoch() {

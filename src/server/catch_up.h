@@ -21,8 +21,9 @@ class CatchUp {
   // Keeps the progress so far, unless the server has been out since the scan began.
   void start_epoch();
 
-  // Returns the joined epoch of the last catch-up whose completion is durable.
-  Epoch get_durable_epoch() const { return durable_epoch_; }
+  // Returns the joined epoch of the last catch-up whose completion is durable, or 0 while the server may lack
+  // a commit: a view change discards its pending deltas, and it must then repair those that committed.
+  Epoch get_durable_epoch() const;
   uint64_t count_unscanned_buckets() const;
 
  private:
@@ -38,6 +39,7 @@ class CatchUp {
   void begin_scan();
   void compare_buckets(const TableEntry& table);
   void compare_stripes(const TableEntry& table);
+  void handle_repair_progress();
   void retry_later();
   void finish_scan();
 
@@ -48,6 +50,7 @@ class CatchUp {
   std::unique_ptr<Timer> timer_;
   std::optional<Scan> scan_;
   Epoch durable_epoch_ = 0;
+  size_t unsynced_repair_count_ = 0;  // Batches after the scan.
 };
 
 }  // namespace batchstore
