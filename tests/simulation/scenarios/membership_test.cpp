@@ -73,5 +73,25 @@ TEST_F(UnreachableHolder, DelaysThePromotionOfAMemberThatCouldLackAPendingDelta)
   EXPECT_GT(get_probe_count("membership.promotion_awaits_holder"), 0);
 }
 
+TEST_F(UnreachableHolder, IsNotEvictedInFavorOfAMemberThatLacksACommit) {
+  start_with_layout({.code = "replica3"});
+  get_holder(2).crash();
+  wait_for_state(2, MemberState::kOut);
+  get_holder(2).start();
+  wait_for_state(2, MemberState::kCatchingUp);
+  cluster_->world.metadata.is_available = false;  // Delays the promotion.
+  wait_until([&] { return get_probe_count("catch_up.finished") == 1; });
+  // Holders 0 and 1 hear of the commit. Holder 2 discards its pending delta in the next view.
+  write_row(WriteKind::kPut, kRow);
+  intercept_frames(MessageType::kHeartbeat, FrameAction::kReset, get_holder(2).get_name());
+  run_for(60ms);
+  cluster_->find_leader(0)->crash();
+  intercept_frames(MessageType::kReadRequest, FrameAction::kReset);  // Keeps it from repairing the symbol.
+  cluster_->world.metadata.is_available = true;
+  run_for(5s);
+  EXPECT_GT(get_holder(2).get_status().pending_repairs, 0);
+  EXPECT_EQ(cluster_->get_view(0).members[holders_[2]].state, MemberState::kCatchingUp);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

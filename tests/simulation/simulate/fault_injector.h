@@ -25,8 +25,7 @@ class FaultInjector {
   // The cluster must be in sync with no damaged symbol. Faults begin at once.
   FaultInjector(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive, FaultMode mode);
 
-  // Whether some write may have to wait for the end of a fault.
-  bool can_block_writes() const { return mode_ != FaultMode::kSurvivable || can_fail_metadata_; }
+  bool can_fail_metadata() const { return can_fail_metadata_; }
   // Ends every fault and starts every node. Returns false after a violation. Call it before destruction.
   bool end_faults();
 

@@ -36,7 +36,8 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   Random& random = cluster.world.events.get_random();
   FaultInjector faults(cluster, workload, archive, mode);
   if (mode == FaultMode::kSurvivable) {
-    workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, true, !faults.can_block_writes()});
+    workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, true, faults.can_fail_metadata(),
+                            !faults.can_fail_metadata()});
     run_faults(cluster, random.draw_duration(1s, 3s));
     workload.stop_workers();  // Before the faults end.
   } else {
@@ -53,6 +54,12 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   ClientNode& client = cluster.clients[random.draw_index(cluster.clients.size())];
   return cluster.wait_until_in_sync(kRecoveryTimeout) && check_all_rows(cluster, client) &&
          workload.check_writes_succeed() && check_stored_symbols(cluster, client);
+}
+
+// Waits for the view changes that announce the first table.
+bool wait_for_first_table(SimulatedCluster& cluster) {
+  cluster.world.events.run_for(8 * cluster.config.timing.heartbeat_interval);
+  return cluster.wait_until_in_sync(kRecoveryTimeout);
 }
 
 uint64_t count_successful_operations(const SimulatedCluster& cluster) {
@@ -76,7 +83,8 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   Workload workload(cluster);
   DiskArchive archive;
   bool is_passing = cluster.wait_until_in_sync(kRecoveryTimeout) &&
-                    workload.add_initial_table(/*is_imported=*/random.draw_boolean(0.5));
+                    workload.add_initial_table(/*is_imported=*/random.draw_boolean(0.5)) &&
+                    wait_for_first_table(cluster);
   for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
     using enum FaultMode;
     const FaultMode mode = random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable});

@@ -47,6 +47,7 @@ void Workload::add_target(const TableSpec& spec) {
 void Workload::start_workers(const WorkloadOptions& options) {
   options_ = options;
   is_running_ = true;
+  for (Target& target : targets_) target.is_new = false;
   for (Worker& worker : workers_) schedule_call(worker);
 }
 
@@ -79,7 +80,9 @@ void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   worker.call = worker.client->start_read(
       *target.table, draw_ids(target, count), timeout, [this, &worker, &target](const Status& status) {
         const bool is_permitted =
-            status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
+            status.code == ErrorCode::kNotFound
+                ? target.table->may_be_dropped
+                : !options_.must_reads_succeed || (target.is_new && options_.may_new_tables_fail);
         if (!status.ok() && !is_permitted)
           cluster_.monitor.report_violation("a read failed: " + status.message);
         schedule_call(worker);
