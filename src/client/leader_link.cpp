@@ -68,7 +68,10 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 
 Status LeaderLink::check_leader() const {
   if (!is_leader_doubted()) return {};
-  std::string message = fmt::format("group {} has no leader that answers; its coordinators are", group_);
+  std::string message = fmt::format(
+      "group {} has no leader that answers, so its coordinators or half of its servers may be down; its "
+      "coordinators are",
+      group_);
   for (const Coordinator& coordinator : coordinators_) {
     message += (coordinator.peer.get_index() == 0 ? " " : ", ") + coordinator.peer.describe_peer();
   }
