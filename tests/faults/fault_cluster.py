@@ -1,0 +1,102 @@
+"""A local cluster with fault injection. Only the processes of its own directory are signalled."""
+
+import json
+import os
+import re
+import select
+import shutil
+import signal
+from collections.abc import Iterable
+from pathlib import Path
+
+from fault_scale import READ_BUDGET, SCALE
+from support.local_cluster import COMMAND_TIMEOUT_SECONDS, Cluster, Json, run_batchstore, wait_until
+
+CRASH_PATTERN = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
+
+
+class FaultCluster(Cluster):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.paused_pids: set[int] = set()
+        self.parameters: Json = {}
+
+    def start(self, server_count: int, code: str, *options: object) -> None:
+        options = ("--code", code, "--read-budget", READ_BUDGET, *SCALE.timing_options, *options)
+        self.run_command("up", "--servers", server_count, "--audit-log", *options)
+        self.parameters = json.loads(run_batchstore("code", "info", code, "--json").stdout)
+
+    def destroy(self) -> None:
+        self.resume_nodes()
+        super().destroy()
+
+    def list_members(self, group: int = 0) -> list[Json]:
+        """Returns the group's in-sync servers, by position."""
+        members = self.list_nodes(role="server", group=group, state="in_sync")
+        return sorted(members, key=lambda node: node["position"])
+
+    def kill_nodes(self, nodes: Iterable[Json]) -> None:
+        """Sends SIGKILL to all nodes at once, and waits until they have exited."""
+        descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        for descriptor in descriptors:
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            assert poller.poll(COMMAND_TIMEOUT_SECONDS * 1000), "a killed node did not exit"
+            os.close(descriptor)
+
+    def pause_nodes(self, nodes: Iterable[Json]) -> None:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+            self.paused_pids.add(node["pid"])
+
+    def resume_nodes(self) -> None:
+        while self.paused_pids:
+            os.kill(self.paused_pids.pop(), signal.SIGCONT)
+
+    def start_nodes(self, nodes: Iterable[Json]) -> None:
+        self.run_command("start-node", *(node["name"] for node in nodes))
+
+    def fail_nodes(self, fault: str, nodes: list[Json]) -> None:
+        """`fault` is "kill", "pause" or "erase", which kills the nodes and deletes their data."""
+        if fault == "pause":
+            self.pause_nodes(nodes)
+            return
+        self.kill_nodes(nodes)
+        if fault == "erase":
+            self.erase_disks(nodes)
+
+    def erase_disks(self, nodes: Iterable[Json]) -> None:
+        for node in nodes:
+            shutil.rmtree(node["data_dir"])
+
+    def restore_nodes(self, fault: str, nodes: list[Json]) -> None:
+        if fault == "pause":
+            self.resume_nodes()
+        else:
+            self.start_nodes(nodes)
+
+    def wait_for_in_sync_count(self, group: int, count: int) -> None:
+        wait_until(lambda: self.get_status()["groups"][group]["in_sync"] == count, f"{count} are in sync")
+
+    def sum_counter(self, name: str) -> int:
+        """Returns the total of a status counter over the servers that reply."""
+        return sum(node.get(name, 0) for node in self.list_nodes(role="server"))
+
+    def sum_group_counters(self, *names: str) -> int:
+        return sum(group[name] for group in self.get_status()["groups"] for name in names)
+
+    def check_nodes(self) -> None:
+        """Asserts that every node runs, and that none has ever crashed or had a sanitizer report."""
+        for log_file in (self.directory / "logs").glob("*.log"):
+            crash = CRASH_PATTERN.search(log_file.read_text(errors="replace"))
+            assert crash is None, f"{log_file}: {crash[0]}"
+        assert [node["name"] for node in self.get_status()["nodes"] if node["pid"] is None] == []
+
+    def check_audit_logs(self) -> Json:
+        """Asserts that no server used a round twice or exceeded its budget."""
+        audit = json.loads(self.run_command("audit", "--json").stdout)
+        assert audit["read_symbols"] > 0
+        assert audit["unbudgeted_symbols"] == audit["repeated_rounds"] == audit["over_budget_symbols"] == 0
+        return audit
