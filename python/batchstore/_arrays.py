@@ -33,9 +33,10 @@ def get_numpy_dtype(dtype: str) -> np.dtype[Any]:
         import ml_dtypes
     except ImportError:
         raise ArgumentTypeError(
-            "NumPy needs the ml_dtypes package for bfloat16 rows: pip install ml_dtypes, or pass torch tensors"
+            "NumPy needs ml_dtypes for bfloat16 rows: pip install ml_dtypes, or pass torch tensors"
         ) from None
-    return np.dtype(ml_dtypes.bfloat16)
+    bfloat16: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
+    return bfloat16
 
 
 def get_torch_dtype(dtype: str) -> Any:

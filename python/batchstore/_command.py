@@ -9,8 +9,8 @@ from pathlib import Path
 EXECUTABLE = Path(__file__).parent / "bin" / "batchstore"
 INSTALL_HINT = (
     "On Debian 12, install the system libraries with:\n"
-    "  apt-get install etcd-server libabsl20220623 libcurl4 libfmt9 libprometheus-cpp-core1.0 "
-    "libprometheus-cpp-pull1.0 libsodium23 libspdlog1.10 libssl3 libtomlplusplus3 libxxhash0"
+    "  apt-get install etcd-server libabsl20220623 libcurl4 libfmt9 libprometheus-cpp-pull1.0 "
+    "libsodium23 libspdlog1.10 libssl3 libtomlplusplus3 libxxhash0"
 )
 _LOADER_FAILURE_STATUS = 127
 

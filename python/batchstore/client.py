@@ -165,8 +165,8 @@ def connect(
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
-    `cache_bytes` limits the coherent row cache of each process; 0 turns it off. With `deduplicate`, a repeated
-    id is read once per lookup. `timeout` is in seconds, for calls that give none.
+    `cache_bytes` limits the coherent row cache of each process; 0 turns it off. With `deduplicate`, a
+    repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
     """
     client = Client(
         convert_path("cluster_file", cluster_file),

@@ -44,7 +44,7 @@ def _complete_operation(operation: _native.Operation) -> None:
     try:
         operation.wait(None)
     except BaseException:
-        operation.cancel()  # The traceback keeps the operation alive, and it must not touch its buffers again.
+        operation.cancel()  # The traceback keeps the operation alive, and with it the access to the buffers.
         raise
 
 
@@ -82,7 +82,7 @@ class Table:
         return f"Table({self.name!r}, rows={self.rows}, dim={self.dim}, dtype={self.dtype!r})"
 
     def get(self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None) -> Array:
-        """Returns the rows in order: in `out` if given, else in a tensor if `ids` is one, else in an array."""
+        """Returns the rows in order: in `out` if given, else as a tensor if `ids` is one, else an array."""
         operation, rows = self._start_lookup(convert_ids(ids), is_tensor(ids), out, None, timeout)
         _complete_operation(operation)
         return rows

@@ -146,7 +146,7 @@ class SparseSGD:
             raise InvalidArgumentError("model contains no batchstore.torch module with freeze=False")
 
     def step(self) -> None:
-        """Adds -lr * gradient to each row used since the last step, exactly once, and clears the gradients."""
+        """Adds -lr * gradient to each row used since the last step, exactly once. Clears the gradients."""
         for module in self._find_modules():
             module._apply_gradient(self.lr)
 

@@ -1,0 +1,2 @@
+add_executable(python_baseline baseline.cpp)
+target_link_libraries(python_baseline PRIVATE batchstore_client)

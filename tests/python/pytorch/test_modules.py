@@ -1,0 +1,110 @@
+"""batchstore.torch against torch.nn."""
+
+import pickle
+import re
+import subprocess
+import sys
+
+import batchstore
+import pytest
+import torch
+from batchstore.torch import Embedding, EmbeddingBag, SparseSGD
+from support.local_cluster import REPOSITORY
+from torch.testing import assert_close
+
+ALL_IDS = torch.arange(100)
+IDS = torch.tensor([[3, 99, 3], [7, 0, 99], [99, 99, 99]])
+OFFSETS = torch.tensor([0, 2, 2, 9])
+
+
+@pytest.fixture
+def table(create_table):
+    return create_table(unwritten_rows="random", initial_scale=1)
+
+
+def check_training(table, module, reference, *arguments):
+    """Each step accumulates two backward passes, one of them on prefetched rows."""
+    optimizers = (SparseSGD(module, lr=0.01), torch.optim.SGD(reference.parameters(), lr=0.01))
+    for _ in range(3):
+        for ids in (arguments[0], module.prefetch(arguments[0])):
+            output, expected = module(ids, *arguments[1:]), reference(*arguments)
+            assert_close(output, expected)
+            (output.square().sum() + expected.square().sum()).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+        assert_close(table.get(ALL_IDS), reference.weight.detach())
+
+
+@pytest.mark.parametrize("padding_idx", [None, 0, -1, 50])
+def test_embedding_matches_torch(table, padding_idx):
+    options = {"padding_idx": padding_idx, "freeze": False}
+    reference = torch.nn.Embedding.from_pretrained(table.get(ALL_IDS), **options)
+    check_training(table, Embedding(table, **options), reference, IDS)
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+@pytest.mark.parametrize("padding_idx", [None, 99])
+@pytest.mark.parametrize("arguments", [(IDS,), (IDS.flatten().int(), OFFSETS.int())], ids=["2d", "offsets"])
+def test_embedding_bag_matches_torch(table, mode, padding_idx, arguments):
+    options = {"mode": mode, "padding_idx": padding_idx, "freeze": False}
+    reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), **options)
+    check_training(table, EmbeddingBag(table, **options), reference, *arguments)
+
+
+def test_per_sample_weights_and_last_offset_match_torch(table):
+    options = {"mode": "sum", "include_last_offset": True, "freeze": False}
+    module = EmbeddingBag(table, **options)
+    reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), **options)
+    weights = torch.linspace(0.5, 2, 9, requires_grad=True)
+    check_training(table, module, reference, IDS.flatten(), OFFSETS, weights)
+    outputs = [bag(IDS.flatten(), OFFSETS, weights).sum() for bag in (module, reference)]
+    assert_close(*(torch.autograd.grad(output, weights) for output in outputs))
+
+
+@pytest.mark.parametrize("dtype", ["float16", "bfloat16"])
+def test_half_precision_tables_train(create_table, dtype):
+    module = Embedding(create_table(dtype=dtype), freeze=False)
+    module(torch.tensor([1, 1, 2])).float().sum().backward()
+    SparseSGD(module, lr=0.5).step()
+    assert_close(module(torch.tensor([1, 2]))[:, 0], torch.tensor([-1, -0.5], dtype=getattr(torch, dtype)))
+
+
+def test_gradients_are_applied_once_or_discarded(create_table):
+    table = create_table()
+    module = Embedding(table, freeze=False)
+    optimizer = SparseSGD(module, lr=1)
+    module(torch.tensor([1])).sum().backward()
+    optimizer.zero_grad()
+    module(torch.tensor([2])).sum().backward()
+    optimizer.step()
+    optimizer.step()
+    assert table.get([1, 2])[:, 0].tolist() == [0, -1]
+
+
+def test_frozen_module_pickles_and_has_no_gradient(table):
+    module = pickle.loads(pickle.dumps(Embedding(table)))
+    assert_close(module(IDS), table.get(IDS))
+    assert not module(IDS).requires_grad
+    assert module(IDS[:0]).shape == (0, 3, 4)
+    with pytest.raises(batchstore.InvalidArgumentError, match="freeze=False"):
+        SparseSGD(module, lr=1)
+
+
+def test_invalid_input_is_refused(table, create_table):
+    for ids in (torch.tensor([100]), torch.tensor([1.5]), Embedding(create_table()).prefetch(IDS)):
+        with pytest.raises(batchstore.InvalidArgumentError):
+            Embedding(table)(ids)
+
+
+def test_recommendation_example_reaches_the_loss_of_a_local_table(local_cluster):
+    command = [
+        sys.executable,
+        REPOSITORY / "examples/recommendation.py",
+        "--cluster",
+        local_cluster.cluster_file,
+    ]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=600).stdout
+    initial_loss, loss, local_loss = map(float, re.findall(r"loss: (\S+)", output))
+    assert loss == pytest.approx(local_loss, rel=1e-3)
+    assert loss < initial_loss / 10
