@@ -40,6 +40,8 @@ class EpollLoop final : public EventLoop {
 
   uint64_t generate_random() override { return mix_bits(random_state_ += 0x9e3779b97f4a7c15ULL); }
 
+  void defer_input_until(Duration deadline) override { input_deadline_ = deadline; }
+
   std::unique_ptr<Timer> create_timer(Callback callback) override {
     return timers_.create_timer(std::move(callback));
   }
@@ -101,10 +103,14 @@ class EpollLoop final : public EventLoop {
     const Duration deadline = std::min(timers_.find_next_deadline(), flush_timers_.find_next_deadline());
     const Duration now = get_time();
     if (deadline <= now || is_stopping_.load()) return 0;
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline);
+    const itimerspec setting{.it_value = {seconds.count(), (deadline - seconds).count()}};
+    if (deadline <= input_deadline_) {
+      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &setting.it_value, nullptr);
+      return 0;
+    }
     if (alarm_time_ <= now) alarm_time_ = TimerQueue::kNever;
     if (deadline < alarm_time_) {
-      const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline);
-      const itimerspec setting{.it_value = {seconds.count(), (deadline - seconds).count()}};
       BATCHSTORE_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
       alarm_time_ = deadline;
     }
@@ -140,6 +146,7 @@ class EpollLoop final : public EventLoop {
   FileDescriptor wakeup_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   FileDescriptor alarm_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)};
   Duration alarm_time_ = TimerQueue::kNever;
+  Duration input_deadline_{};
   uint64_t random_state_ = 0;
   TimerQueue timers_;
   TimerQueue flush_timers_;
