@@ -8,6 +8,7 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxInputDelay = std::chrono::milliseconds(4);
+constexpr int64_t kMaxReportedLag = 128;
 constexpr size_t kClockSampleCount = 16;
 constexpr Round kMaxRoundsAhead = 65536;
 constexpr size_t kRoundWordCount = 2 * kMaxRoundsAhead / 64;
@@ -116,7 +117,20 @@ uint32_t RoundGate::get_idle_round_demand() const {
 
 uint32_t RoundGate::get_reserved_round_demand(size_t overdue_count) const {
   const size_t replenishment = spare_rounds_.size() < kUrgentRoundReserve / 2 ? 2 : 0;
-  return static_cast<uint32_t>(overdue_count + urgent_waiters_.size() + replenishment);
+  const size_t demand = overdue_count + urgent_waiters_.size() + replenishment + count_lag_rounds();
+  return static_cast<uint32_t>(demand - std::min(demand, queue_.size() - queued_read_count_));
+}
+
+size_t RoundGate::count_lag_rounds() const {
+  if (round_duration_ == Duration{}) return 0;
+  const Duration now = environment_.runtime.get_time();
+  int64_t lag = (std::max(bucket_full_time_, now) - now) / round_duration_ -
+                (environment_.config.limits.token_burst * 3 + 3) / 4;
+  for (const auto& [round, read] : queue_) {
+    if (lag >= kMaxReportedLag || get_round_start(round) > now) break;
+    if (read.on_token) ++lag;
+  }
+  return static_cast<size_t>(std::max<int64_t>(lag, 0));
 }
 
 void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
@@ -132,7 +146,7 @@ void RoundGate::run_queue_head(Duration now) {
     --queued_read_count_;
     spend_token(head.key(), head.mapped().stripe, false, now);
     head.mapped().on_token(true);
-  } else if (!urgent_waiters_.empty() || !background_waiters_.empty()) {
+  } else if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds() == 0) {
     BATCHSTORE_PROBE("gate.reserved_round_used");
     run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, head.key(), now);
   } else if (spare_rounds_.size() < kSpareRoundTarget) {
@@ -185,7 +199,8 @@ void RoundGate::wake_at(Duration time) {
   timer_deadline_ = time;
   timer_->set_deadline(time);
   // New grants are for later rounds than the queued one, so they lose nothing by waiting for it.
-  if (!queue_.empty() && time - environment_.runtime.get_time() <= std::min(round_duration_, kMaxInputDelay)) {
+  if (!queue_.empty() &&
+      time - environment_.runtime.get_time() <= std::min(round_duration_, kMaxInputDelay)) {
     environment_.runtime.defer_input_until(time);
   }
 }

@@ -50,6 +50,10 @@ class RoundGate {
     uint64_t used_bits = 0;
   };
 
+  // Returns how many tokens the bucket lacks to serve the reads that are due and stay a quarter full. A
+  // server whose every round is granted never recovers from a pause or from urgent maintenance by itself,
+  // so it asks for that many reserved rounds and leaves them unused.
+  size_t count_lag_rounds() const;
   bool claim_round(Round round);
   Duration get_round_start(Round round) const;
   // Returns when the bucket will hold `token_count` tokens.

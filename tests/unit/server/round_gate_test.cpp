@@ -78,6 +78,16 @@ TEST_F(RoundGateTest, LateGrantsExceedOneSymbolPerRoundOnlyByTheBurst) {
   EXPECT_GE(tokens_.back().time - tokens_.front().time, 46 * kRound);
 }
 
+TEST_F(RoundGateTest, AsksForRoundsWhenItLagsBehindItsGrants) {
+  start_gate(16);
+  run_rounds(100);
+  const uint32_t idle_demand = gate_->get_reserved_round_demand(0);
+  for (Round round = kStart; round < kStart + 50; ++round) read_symbol(round);
+  EXPECT_GE(gate_->get_reserved_round_demand(0), idle_demand + 50 - 16);
+  run_rounds(100);
+  EXPECT_EQ(gate_->get_reserved_round_demand(0), idle_demand);
+}
+
 TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
   config_.limits.queued_reads = 2;
   start_gate(16);
