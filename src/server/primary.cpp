@@ -8,6 +8,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxActiveRows = 64;
+constexpr size_t kMaxRecentRecords = 64;
 constexpr size_t kMaxBatchWrites = 1024;
 constexpr uint64_t kWriteOverheadBytes = 256;
 
@@ -38,7 +39,10 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   Write& write = row->second.queue.emplace_back(
       Write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()});
   write.request.content = {};
-  if (is_new) waiting_rows_.push_back(id);
+  if (is_new) {
+    row->second.record = take_recent_record(id);
+    waiting_rows_.push_back(id);
+  }
   start_batches();
 }
 
@@ -61,6 +65,7 @@ ReplyCode Primary::check_row(RowId id) const {
 void Primary::start_epoch() {
   version_counter_ = 0;
   waiting_rows_.clear();
+  recent_records_.clear();
   for (auto entry = rows_.begin(); entry != rows_.end();) {
     auto& [id, row] = *entry++;
     for (; !row.batch.empty(); row.batch.pop_back()) {
@@ -108,10 +113,7 @@ void Primary::start_batch(RowId id, Row& row) {
     if (answer_from_history(row.queue.front())) continue;
     apply_write(table, row.batch.emplace_back(std::move(row.queue.front())), row.record, prepare.writes);
   }
-  if (row.batch.empty()) {
-    rows_.erase(id);
-    return;
-  }
+  if (row.batch.empty()) return retire_row(id);
   Callback on_committed = [this, id] { finish_batch(id); };
   // A refusal reveals the row's state too, so a deposed primary must not give one.
   if (prepare.writes.empty()) return replicator_.confirm_epoch(prepare.row, std::move(on_committed));
@@ -169,12 +171,21 @@ void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
 void Primary::finish_batch(RowId id) {
   Row& row = rows_.at(id);
   for (const Write& write : std::exchange(row.batch, {})) finish_write(write, write.code, write.version);
-  if (row.queue.empty()) {
-    rows_.erase(id);
-  } else {
-    waiting_rows_.push_back(id);
-  }
+  row.queue.empty() ? retire_row(id) : waiting_rows_.push_back(id);
   start_batches();
+}
+
+void Primary::retire_row(RowId id) {
+  if (recent_records_.size() == kMaxRecentRecords) recent_records_.pop_front();
+  recent_records_.emplace_back(id, std::move(rows_.extract(id).mapped().record));
+}
+
+Buffer Primary::take_recent_record(RowId id) {
+  const auto entry = std::ranges::find(recent_records_, id, &std::pair<RowId, Buffer>::first);
+  if (entry == recent_records_.end()) return {};
+  Buffer record = std::move(entry->second);
+  recent_records_.erase(entry);
+  return record;
 }
 
 void Primary::fail_row(RowId id, ReplyCode code) {

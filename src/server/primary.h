@@ -49,6 +49,9 @@ class Primary {
   bool answer_from_history(const Write& write);
   void apply_write(const TableEntry& table, Write& write, Buffer& record, std::vector<AppliedWrite>& applied);
   void finish_batch(RowId id);
+  void retire_row(RowId id);
+  // Returns an empty buffer unless the row was written recently.
+  Buffer take_recent_record(RowId id);
   void fail_row(RowId id, ReplyCode code);
   void finish_write(const Write& write, ReplyCode code, Version version);
   void send_reply(ConnectionId connection, WriteReply reply);
@@ -58,6 +61,8 @@ class Primary {
   Repairer& repairer_;
   std::map<RowId, Row> rows_;
   std::deque<RowId> waiting_rows_;  // The rows with no load or batch in progress.
+  // Nobody else writes these rows in this epoch. Keeping them spares the token of a hot row's busiest server.
+  std::deque<std::pair<RowId, Buffer>> recent_records_;
   uint64_t queued_bytes_ = 0;
   uint32_t version_counter_ = 0;
 };
