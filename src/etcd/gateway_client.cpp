@@ -121,7 +121,10 @@ void GatewayClient::start_attempt(Transfer& transfer) {
   set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
   set_option(handle, CURLOPT_PROXY, "");  // Overrides http_proxy and its relatives.
   set_option(handle, CURLOPT_NOSIGNAL, 1L);
-  set_option(handle, CURLOPT_TIMEOUT_MS, kAttemptTimeout / std::chrono::milliseconds(1));
+  const bool can_skip_endpoint =
+      transfer.request.is_idempotent && transfer.failures.empty() && config_.endpoints.size() >= 3;
+  const Duration timeout = can_skip_endpoint ? kFirstAttemptTimeout : kAttemptTimeout;
+  set_option(handle, CURLOPT_TIMEOUT_MS, timeout / std::chrono::milliseconds(1));
   set_option(handle, CURLOPT_ERRORBUFFER, transfer.error_text.data());
   set_option(handle, CURLOPT_WRITEFUNCTION, append_to_response);
   set_option(handle, CURLOPT_WRITEDATA, &transfer.response);

@@ -27,6 +27,10 @@ struct GatewayRequest {
 class GatewayClient {
  public:
   static constexpr Duration kAttemptTimeout = std::chrono::seconds(1);
+  // For the first attempt of an idempotent request with three or more endpoints. A takeover starts with a
+  // read, and the preferred endpoint may have failed with the old leader's machine. A quorum always includes
+  // one of the other endpoints, which get kAttemptTimeout. See journal/promise-check.md.
+  static constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(200);
 
   explicit GatewayClient(EtcdConfig config);
   // Abandons the requests in progress without running their callbacks.
