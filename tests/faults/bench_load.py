@@ -18,7 +18,7 @@ REPORT_FIELDS = ("rows_per_second", "batch_p99_ms", "batch_max_ms", "busy_replie
 
 
 def get_bench_arguments(cluster: FaultCluster) -> tuple[object, ...]:
-    return ("bench", "--cluster", cluster.cluster_file, "--rows", SCALE.bench_rows, "--cache-bytes", 0)
+    return ("bench", "--cluster", cluster.cluster_file, "--rows", cluster.bench_row_count, "--cache-bytes", 0)
 
 
 def load_bench_table(cluster: FaultCluster) -> None:
@@ -27,7 +27,7 @@ def load_bench_table(cluster: FaultCluster) -> None:
 
 def list_hot_row_holders(cluster: FaultCluster) -> list[Json]:
     """Returns the servers that hold row 0 of the bench table, starting with the plain copy."""
-    options = ("--cluster", cluster.cluster_file, "--table-id", BENCH_TABLE_ID, "--rows", SCALE.bench_rows)
+    options = ("--cluster", cluster.cluster_file, "--table-id", BENCH_TABLE_ID, "--rows", cluster.bench_row_count)
     row = json.loads(run_recorder("holders", *options).stdout)
     members = {node["position"]: node for node in cluster.list_members(row["group"])}
     return [members[position] for position in row["positions"]]
@@ -43,8 +43,8 @@ def run_lookups(cluster: FaultCluster, lookups: list[list[int]], *options: objec
 
 
 def check_all_bench_rows(cluster: FaultCluster) -> None:
-    report = run_lookups(cluster, [list(range(SCALE.bench_rows))], "--timeout", 120)
-    assert report["verified_rows"] == SCALE.bench_rows, report
+    report = run_lookups(cluster, [list(range(cluster.bench_row_count))], "--timeout", 120)
+    assert report["verified_rows"] == cluster.bench_row_count, report
 
 
 def summarize_intervals(intervals: list[Json]) -> Json:
@@ -84,7 +84,7 @@ class BenchLoad:
 
 
 def wait_for_load(cluster: FaultCluster, process: subprocess.Popen[str], rows_per_second: float) -> None:
-    """Waits until the leaders plan a fair part of the offered rate, which means that the workers have begun."""
+    """Waits until the leaders plan an eighth of `rows_per_second`, so the workers have begun."""
 
     def has_begun() -> bool:
         first_count = cluster.sum_group_counters("direct_reads", "coded_reads")

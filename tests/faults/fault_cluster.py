@@ -20,6 +20,7 @@ class FaultCluster(Cluster):
         super().__init__(directory)
         self.paused_pids: set[int] = set()
         self.parameters: Json = {}
+        self.bench_row_count = SCALE.bench_rows
 
     def start(self, server_count: int, code: str, *options: object) -> None:
         options = ("--code", code, "--read-budget", READ_BUDGET, *SCALE.timing_options, *options)

@@ -66,7 +66,7 @@ class Recorder:
         wait_until(has_progressed, "every client has made progress")
 
     def check_history(self) -> Json:
-        """Stops the load, reads every row back, and asserts that the history is right and that no call failed."""
+        """Stops the load, reads all rows back, and asserts a correct history with no failed call."""
         self.process.terminate()
         _, errors = self.process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
         result = run_recorder("check", self.history_file)

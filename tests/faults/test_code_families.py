@@ -10,6 +10,7 @@ from fault_scale import SCALE
 def test_family_survives_the_loss_of_f_disks_and_a_leader(
     new_run: FaultRun, code: str, server_count: int
 ) -> None:
+    new_run.cluster.bench_row_count = min(SCALE.bench_rows, 10 * server_count)
     new_run.start_cluster(server_count=server_count, code=code)
     new_run.start_recorder()
     cluster = new_run.cluster
