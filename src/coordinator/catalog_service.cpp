@@ -70,7 +70,7 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       return make_reply(ReplyCode::kOk);
   }
   return make_reply(ReplyCode::kInvalidArgument,
-                    fmt::format("unknown catalog action {}", int(request.action)));
+                    fmt::format("unknown catalog action {}", static_cast<int>(request.action)));
 }
 
 void CatalogService::refresh_if_idle() {

@@ -10,9 +10,9 @@ bool dispatch_guarded(Network& network, ConnectionId connection, Role peer_role,
   const bool is_permitted = peer_role == Role::kNode || !requires_node_role(type);
   if (is_permitted && dispatch()) return true;
   const ProtocolError error{
-      is_permitted
-          ? fmt::format("malformed or unexpected frame of type {} and {} bytes", int(type), frame.size())
-          : fmt::format("message type {} requires the node secret", int(type))};
+      is_permitted ? fmt::format("malformed or unexpected frame of type {} and {} bytes",
+                                 static_cast<int>(type), frame.size())
+                   : fmt::format("message type {} requires the node secret", static_cast<int>(type))};
   spdlog::warn("closing a connection: {}", error.cause);
   send_message(network, connection, error);
   network.close(connection);

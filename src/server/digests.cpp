@@ -82,9 +82,8 @@ bool handle_digest_request(const ServerContext& context, ConnectionId connection
     return false;
   }
   compute_digests(context, request, [&context, connection, request, refusal](std::vector<uint64_t> digests) {
-    context.send(connection, can_answer(context, request)
-                                 ? DigestReply{request.request_id, ReplyCode::kOk, std::move(digests)}
-                                 : refusal);
+    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(digests)};
+    context.send(connection, can_answer(context, request) ? reply : refusal);
   });
   return true;
 }

@@ -21,9 +21,7 @@ class RoundGateTest : public testing::Test {
     start_time_ = process_.get_runtime().get_time();
     gate_->observe_heartbeat(1, kRound * kStart);
   }
-  void run_rounds(int count) {
-    world_.events.run_for(kRound * count);
-  }
+  void run_rounds(int count) { world_.events.run_for(kRound * count); }
   Admission read_symbol(Round round, Epoch term = 1) {
     const Admission admission = gate_->admit_read(term, round, {});
     if (admission == Admission::kMustQueue) {
