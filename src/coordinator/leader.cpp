@@ -176,6 +176,7 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   follower.promise_time = Duration(reply.leader_nanoseconds);
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
+  follower.lacks_table = reply.lacks_table;
   if (reply.is_serving && follower.serving_connection != follower.fenced_connection) {
     follower.serving_connection = follower.fenced_connection;
     update_readable_positions();

@@ -29,6 +29,9 @@ bool MembershipPolicy::remove_members(GroupView& view) const {
   }
   PositionSet outdated = view.get_positions(MemberState::kOut) | view.get_positions(MemberState::kCatchingUp);
   for (Position position = 0; position < view.members.size(); ++position) {
+    if (group_.followers[position].lacks_table) outdated.insert(position);
+  }
+  for (Position position = 0; position < view.members.size(); ++position) {
     Member& member = view.members[position];
     const bool has_failed = member.state == MemberState::kUnreachable
                                 ? !group_.is_responsive(member.server) || !detector_.may_return(position)

@@ -36,6 +36,7 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
     }
     Follower& follower = group_.followers[position];
     follower = {.serving_connection = member.state == MemberState::kInSync ? follower.serving_connection : 0,
+                .lacks_table = follower.lacks_table,
                 .promise_time = follower.promise_time};
     const ConnectionId connection = proposal.connections[position];
     // A member that has just been removed is told too, so that it redirects its writers.
@@ -136,6 +137,7 @@ Duration ViewChanger::get_blocked_duration() const {
 void ViewChanger::handle_fence_reply(Position position, FenceReply reply) {
   if (reply.epoch != group_.view.epoch || group_.is_resolved) return;
   group_.commits.advance_stable_index(reply.stable_index);
+  group_.followers[position].lacks_table = reply.lacks_table;
   group_.followers[position].fence_reply = std::move(reply);
   const auto reply_count =
       static_cast<size_t>(std::count_if(group_.followers.begin(), group_.followers.end(),

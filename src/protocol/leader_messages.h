@@ -54,7 +54,8 @@ struct FenceReply {
   CommitIndex stable_index = 0;
   Epoch caught_up_epoch = 0;        // The Member::joined_epoch of its last completed catch-up.
   std::vector<DeltaReport> deltas;  // All that are not stable.
-  BATCHSTORE_FIELDS(epoch, applied_index, stable_index, caught_up_epoch, deltas)
+  bool lacks_table = false;         // See HeartbeatReply::lacks_table.
+  BATCHSTORE_FIELDS(epoch, applied_index, stable_index, caught_up_epoch, deltas, lacks_table)
 };
 
 struct Heartbeat {
@@ -94,9 +95,10 @@ struct HeartbeatReply {
   PositionSet stalled_holders;         // Peers that have not answered its Prepare in time.
   uint32_t idle_round_demand = 0;
   uint32_t reserved_round_demand = 0;
+  bool lacks_table = false;  // An import left it out, and it has not rebuilt that table yet.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, is_serving, is_stopping, needs_new_epoch, is_full,
                     durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand)
+                    idle_round_demand, reserved_round_demand, lacks_table)
 };
 
 // The low half of a version or commit index must stay below 2^32; a new epoch resets it.

@@ -23,7 +23,7 @@ CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Rep
 
 void CatchUp::handle_repair_progress() {
   timer_->set_deadline({});
-  if (scan_ || context_.state.get_member().state != MemberState::kCatchingUp) return;
+  if (scan_) return;  // Its end is synced.
   ++unsynced_repair_count_;
   context_.replica.sync([this] { --unsynced_repair_count_; });
 }
@@ -126,7 +126,7 @@ void CatchUp::finish_scan() {
     }
   }
   spdlog::info("caught up on {} tables", scan.tables.size());
-  if (!scan.covers_all_tables) return;
+  if (!scan.covers_all_tables) return context_.replica.sync([] {});
   BATCHSTORE_PROBE("catch_up.finished");
   context_.replica.log_record(CaughtUpRecord{scan.joined_epoch});
   context_.replica.sync([this, epoch = scan.joined_epoch] { durable_epoch_ = epoch; });

@@ -50,7 +50,7 @@ class CatchUp {
   std::unique_ptr<Timer> timer_;
   std::optional<Scan> scan_;
   Epoch durable_epoch_ = 0;
-  size_t unsynced_repair_count_ = 0;  // Batches after the scan.
+  size_t unsynced_repair_count_ = 0;  // Batches outside a scan.
 };
 
 }  // namespace batchstore

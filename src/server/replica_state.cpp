@@ -32,6 +32,12 @@ std::optional<Position> ReplicaState::find_own_position(const GroupView& view) c
   return std::nullopt;
 }
 
+bool ReplicaState::lacks_table() const {
+  return std::any_of(tables_.get_entries().begin(), tables_.get_entries().end(), [&](const auto& entry) {
+    return entry.second.spec.state == TableState::kImported && !is_table_complete(entry.second);
+  });
+}
+
 void ReplicaState::apply_record(const ViewRecord& record) {
   const Position position = find_own_position(record.view).value();
   const Member& member = record.view.members[position];

@@ -53,6 +53,8 @@ class ReplicaState {
     return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.id);
   }
 
+  bool lacks_table() const;
+
  private:
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;
