@@ -112,7 +112,9 @@ std::optional<std::string> SimulatedCluster::find_obstacle(bool requires_quiesce
           member.server, static_cast<int>(member.state), view.epoch, status.epoch, status.is_serving,
           status.retained_delta_bytes, status.pending_repairs, status.unscanned_buckets);
     }
-    if (!group_status.accepts_writes) return fmt::format("{} accepts no writes", leader->get_name());
+    // Under load, backpressure pauses writes for much of the time.
+    if (requires_quiescence && !group_status.accepts_writes)
+      return fmt::format("{} accepts no writes", leader->get_name());
   }
   return std::nullopt;
 }

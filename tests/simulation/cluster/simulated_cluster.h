@@ -31,9 +31,9 @@ class SimulatedCluster {
   // Runs until `find_obstacle`, which is polled, returns nullopt. After `timeout`, reports the obstacle as a
   // violation. Returns false, at once, after any violation.
   bool wait_until_clear(absl::FunctionRef<std::optional<std::string>()> find_obstacle, Duration timeout);
-  // Waits for a leader that accepts writes and has all members in sync and serving, in every group.
+  // Waits for a leader that has all members in sync and serving, in every group.
   bool wait_until_in_sync(Duration timeout);
-  // Also waits until no member has a retained delta or a pending repair.
+  // Also waits until writes are accepted and no member has a retained delta or a pending repair.
   bool wait_until_quiescent(Duration timeout);
 
   // Starts a call and returns its result. A call that exceeds `timeout` is a violation.

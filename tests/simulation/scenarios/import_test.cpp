@@ -68,5 +68,18 @@ TEST_F(PartialImport, IsRebuiltByAServerThatMissedIt) {
   wait_until([&] { return get_probe_count("catch_up.missed_import") == 1; });
 }
 
+TEST_F(PartialImport, CountsAgainstEvictionsUntilItIsRebuilt) {
+  start_cluster({.code = "replica3"});
+  intercept_frames(MessageType::kImportRequest, FrameAction::kReset, "server2");
+  start_import();
+  finish_import();
+  intercept_frames(MessageType::kDigestRequest, FrameAction::kReset);
+  run_for(1s);
+  cluster_->servers[1].crash();
+  run_for(1s);
+  // An eviction would leave server 0 as the only in-sync copy of the table.
+  EXPECT_EQ(cluster_->get_view(0).members[1].state, MemberState::kUnreachable);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

@@ -36,8 +36,10 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   Random& random = cluster.world.events.get_random();
   FaultInjector faults(cluster, workload, archive, mode);
   if (mode == FaultMode::kSurvivable) {
+    // With unstable_commits = 2, a group commits about five writes a second, which is less than the demand.
+    const bool has_write_capacity = cluster.config.limits.unstable_commits > 2;
     workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, true, faults.can_fail_metadata(),
-                            !faults.can_fail_metadata()});
+                            has_write_capacity && !faults.can_fail_metadata()});
     run_faults(cluster, random.draw_duration(1s, 3s));
     workload.stop_workers();  // Before the faults end.
   } else {
