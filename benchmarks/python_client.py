@@ -22,7 +22,7 @@ from reporting.systems import find_free_ports, wait_for_log_line
 
 ROW_COUNT, DIMENSION, SERVER_COUNT = 32_768, 1024, 7
 ID_COUNT = 2**20  # A multiple of each batch size.
-WARM_UP_SECONDS = 0.3
+WARM_UP_SECONDS = 0.1
 BASELINE = Path(__file__).resolve().parents[1] / "build/release/python_baseline"
 
 Lookup = Callable[[np.ndarray], np.ndarray]
@@ -84,7 +84,7 @@ def compare_clients(
 ) -> None:
     batches = np.random.default_rng().integers(ROW_COUNT, size=ID_COUNT).reshape(-1, batch_size)
     batches.tofile(ids_file := cluster_file.with_name("ids"))
-    warm_up_seconds = WARM_UP_SECONDS * (10 if options.cache_bytes else 1)
+    warm_up_seconds = WARM_UP_SECONDS * (30 if options.cache_bytes else 1)
 
     def run_cpp() -> float:
         arguments = (
@@ -129,8 +129,8 @@ def compare_clients(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=7)
-    parser.add_argument("--seconds", type=float, default=1, help="duration of each run")
+    parser.add_argument("--rounds", type=int, default=60, help="many short runs average out other load")
+    parser.add_argument("--seconds", type=float, default=0.15, help="duration of each run")
     parser.add_argument("--cache-bytes", type=int, default=0, help="a nonzero value omits redis-py")
     options = parser.parse_args()
     rows = np.random.default_rng().random((ROW_COUNT, DIMENSION), np.float32)

@@ -91,6 +91,11 @@ def convert_ids(ids: Any) -> NDArray[np.int64]:
     return array if array.flags.aligned else array.copy()
 
 
+def check_overflow(parameter: str, dtype: str, infinity_count: int, converted_infinity_count: int) -> None:
+    if converted_infinity_count != infinity_count:
+        raise InvalidArgumentError(f"{parameter} contains a finite value that overflows {dtype}")
+
+
 def cast_floats(parameter: str, array: NDArray[Any], dtype: str) -> NDArray[Any]:
     # Other libraries store bfloat16 bit patterns in 16-bit integers, so such input is ambiguous.
     is_ambiguous = dtype == "bfloat16" and array.dtype.name in ("int16", "uint16")
@@ -98,8 +103,7 @@ def cast_floats(parameter: str, array: NDArray[Any], dtype: str) -> NDArray[Any]
         raise ArgumentTypeError(f"{parameter} has dtype {array.dtype}, which is not converted to {dtype}")
     with np.errstate(over="ignore"):
         result = array.astype(get_numpy_dtype(dtype), order="C")
-    if np.count_nonzero(np.isinf(result)) != np.count_nonzero(np.isinf(array)):
-        raise InvalidArgumentError(f"{parameter} contains a finite value that overflows {dtype}")
+    check_overflow(parameter, dtype, int(np.isinf(array).sum()), int(np.isinf(result).sum()))
     return result
 
 
@@ -111,7 +115,10 @@ def check_shape(parameter: str, shape: Shape, ids: NDArray[np.int64], dim: int) 
 def convert_rows(parameter: str, rows: Any, ids: NDArray[np.int64], dim: int, dtype: str) -> NDArray[Any]:
     """Rounds real numbers to a floating-point dtype. Integer dtypes take only integers that fit."""
     if dtype == "bfloat16" and is_tensor(rows) and rows.is_floating_point() and not rows.is_sparse:
-        array = view_tensor(rows.detach().to("cpu", get_torch_dtype(dtype)))
+        tensor = rows.detach().to("cpu", get_torch_dtype(dtype))
+        if tensor.dtype != rows.dtype:
+            check_overflow(parameter, dtype, int(rows.isinf().sum()), int(tensor.isinf().sum()))
+        array = view_tensor(tensor)
     else:
         array = convert_to_array(parameter, rows)
         if array.dtype != (expected_dtype := get_numpy_dtype(dtype)):

@@ -43,6 +43,8 @@ def test_invalid_tensors_are_refused(create_table):
     for ids in (torch.ones(2), torch.ones(2, dtype=torch.bool), torch.tensor([-1])):
         with pytest.raises(batchstore.InvalidArgumentError, match=r"^id"):
             table.get(ids)
+    with pytest.raises(batchstore.InvalidArgumentError, match="overflows bfloat16"):
+        create_table(dtype="bfloat16").put([1], torch.full((1, 4), 1e300, dtype=torch.float64))
     meta = torch.zeros(2, 4, device="meta")
     for out in (torch.zeros(2, 4).half(), torch.zeros(4, 2).t(), torch.zeros(2, 4).requires_grad_(), meta):
         with pytest.raises(batchstore.InvalidArgumentError, match=r"^out "):
