@@ -67,5 +67,5 @@ hit, and the build takes 53 CPU seconds. The test that installs from a git URL u
 
 Five rounds of 0.7 s at a load average of 100 on 32 cores gave medians from 74% to 104% of C++, and `out=` appeared
 slower than allocating, which the CPU times above contradict. Sixty rounds of 0.15 s, compared round by round, gave
-91% to 96% at a load average of up to 350; single rounds ranged from 37% to 176%. With all rows cached, three rounds
-gave medians from 52% to 120%, which supports no conclusion.
+91% to 96% at a load average of up to 350; single rounds ranged from 37% to 176%. Forty more rounds gave 93% to
+103%. With all rows cached, three rounds gave medians from 52% to 120%, which supports no conclusion.
