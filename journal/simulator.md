@@ -1,0 +1,99 @@
+# The simulator, and the bugs that it found
+
+## Problem
+
+The protocol's dangerous states need three or four faults in the right order, within milliseconds. Tests on real
+processes reach them by luck and cannot repeat them. The servers, coordinators and client core are state machines
+behind `Runtime`, `Network`, `FileSystem` and `MetadataStore`, so the same code can run under a seed.
+[docs/simulation.md](../docs/simulation.md) describes the result.
+
+## Choices
+
+**Checking linearizability.** A general checker searches over orders, and writes with unknown outcomes make that
+exponential. Every result here carries a version, which fixes the order. The hard part that remains is `add`: which
+unknown adds does a value contain? With opaque values that is subset sum. So the rows describe themselves: one element
+names the last put, and each add increments its own base-4 counter. A read then shows each add 0, 1, 2 or 3 times,
+and the check is one pass. The cost is ten adds per element of a row, after which the workload turns to puts.
+
+**Staying within the fault limits.** "At most f servers with lost state until they are rebuilt" needs a notion of
+rebuilt, and bit rot can stay hidden for long. Tracking that per server would have copied the protocol into its own
+test. Instead a run has phases. Each fixes its f victims, and ends by reading and verifying every symbol.
+
+**A process per seed.** A failed invariant aborts, and probe counters are global. A fork isolates both, and inherits
+the layout's tables.
+
+**Aimed faults.** Half the faults follow a chosen message within 2 ms, and many choose among one hot row's holders.
+The gain of each was not measured separately.
+
+## Bugs
+
+Seeds are those of the build that found the bug. Any change to the code or the simulator gives a seed another run, so
+the bugs that a script can force have a scenario.
+
+| # | seed | symptom | cause | fix |
+|---|---|---|---|---|
+| 1 | 30 | A read of a table with `UnwrittenRows::kError` failed although it asked for zeros. | The client core cached a table's options by id. A primary relies on the same override, so after a repair it could have built a delta on a random initial value. | The cache compares that option too. |
+| 2 | 8 | **Stale read.** | A commit became stable while one holder was unreachable, and the leader forgot it. That holder returned as the only one in sync and reported the delta as pending. The leader took a pending delta of its own term as certainly not committed. | The leader keeps such commits until no holder is unreachable. |
+| 3 | 68 | 5 queued reads with a limit of 4; 22 in another seed. | Reserved maintenance rounds share the queue and were counted as reads. | Count reads only. |
+| 4 | 2808 | A replica stayed in catch-up forever. | It had become a spare and got another position, with repairs pending for symbols that the new position does not store. | Drop those repairs. |
+| 5 | 255 | etcd held a view that was never fenced, forever. | A failed swap was applied after the leader had reread the old view, and the reason for the change had passed. No harm to data was found. | A failed write forces another view change. |
+| 6 | 1290 | No write for 5 s with survivable faults. | A server in a crash loop is never silent for an eviction timeout. See also 10. | Three reconnects in quick succession evict it, with backoff. |
+| 7 | 1318 | **Acknowledged write lost.** | After a takeover the write was pending on one reachable holder, and could not be rolled forward because another was unreachable. Other holders caught up without it and were promoted. That made the two that had it evictable. | The roll-forward reaches the active holders even if it cannot commit, and promotion waits for it. |
+| 8 | review of 7 | **Stale read.** | If all in-sync holders are unreachable, a new leader hears of no pending delta, and promoted a caught-up holder that had discarded its own. | Promotion also requires that in-sync members can decode the position's symbols. |
+| 9 | review | **A rejected add took effect.** | `kUnwrittenRow` settled all attempts, but a delayed attempt can arrive after the row's first write. | With an attempt in doubt, the outcome is unknown. |
+| 10 | 9 of `parity4,parity8,simplex15` | A new leader did not recover for 2.7 s, with survivable faults. | Recovery needs every active member's fence reply, and a restarted server waits out a lease first. Among 12 servers that restart in turn, one is always waiting. | Once a majority is fenced no older lease exists, so the fence says so and the wait is skipped. |
+| 11 | 17041 | **A row was undecodable forever**, after one corrupt disk. | A member that is catching up discards its pending deltas at each view change, and repairs those that turn out committed. It was promoted before that repair, which let an intact holder be evicted; the third copy then rotted. | A member reports itself caught up only with no repair left, and after a sync. |
+| 12 | 14512, 19400 | **An imported table could not be rebuilt**, after one lost disk. | An import left out a server that stayed in sync. Before it had rebuilt the table, the leader counted it as a copy and evicted another. | Servers report a missing table, and count as out for the eviction limit. |
+| 13 | 499 | Rows were undecodable after one lost disk. | The remaining copy had been corrupt in the previous phase and was repaired. The repair was not synced, and a power loss followed. This cause is inferred from the fault sequence. | Repairs outside a catch-up are synced at once. |
+
+Bugs 2, 7 and 8 all need an unreachable member, which takes more than f failures at once, but no disk is lost in any
+of them.
+
+For 7, committing the delta without the unreachable holder was simpler, but a reader could then see a value that has
+fewer than f + 1 copies. Refusing the promotion until the holder returns was simpler still, but one dead server would
+have blocked the row forever.
+
+## Not fixed
+
+**A new table needs etcd once more.** Creation returns when the catalog is written, but each group serves the table
+only after a view change, up to about 250 ms later. If etcd fails in between, the table is unreadable until it returns
+(seeds 16300 and 18714). Making creation wait for every group would fix that, and make it fail whenever one group has
+no leader. The survivable mode exempts tables that were added during a phase with etcd faults.
+
+**A takeover while etcd flaps can stop reads.** In seed 16300 a standby replaced a leader whose view change had been
+blocked, and then could not write the eviction that its own recovery needed. The old leader had been serving reads.
+
+**The fix for 12 has a window.** A leader learns of a missing table from the first fence after its publication, and a
+new leader only from members that answer. An eviction before that can still leave one copy fewer than f + 1 in sync. The
+evicted server keeps its data, but nothing decodes from it.
+
+## Changes to the checks
+
+These checks asked for more than the system promises.
+
+- The exemption for new tables, above.
+- The survivable mode first let the leader fail every few hundred milliseconds, which is less than a takeover. No
+  system makes progress then, so that mode now fails a coordinator at most once in 2 s. The other modes have no such
+  limit.
+- The write after the faults had to succeed. In seeds 10736 and 16974 it had an unknown outcome. In the first, its
+  first attempt was lost on a connection that a power loss had left half open, and the primary had rejoined too
+  recently to know. That outcome is now allowed once, only if the client retried, and a second write must succeed.
+- With `unstable_commits = 2` a group commits a few writes a second, so writes timed out from overload (seed 19872, and
+  61 of `simplex31`). With that setting the survivable mode no longer requires writes to finish in 5 s.
+- Convergence under load required every group to accept writes at the same instant. With a 4 KiB limit on retained deltas,
+  three groups rarely did (seed 14640). Writes are now required to be open only once the load has stopped.
+
+## Planted bugs
+
+Removing the leader's epoch check of a `CommitRequest` was not detected in 600 seeds, and appears to be harmless: a
+server's requests of the old epoch reach the leader before its fence reply, so recovery inherits them. That mutation was
+replaced by one that accepts old fences.
+
+## Wrong guesses
+
+- The first fix for 6 counted reconnects per position. A position that alternated between a server and a spare looked
+  like a crash loop, and 62 of 1,423 seeds never converged. The count now restarts when the position is out.
+- 6 was taken to be the whole cause of slow takeovers. With f = 1 to 3 it is; a code with f = 12 showed 10.
+- Two scenarios at first passed their reads without entering the state that they name: a symbol file that was
+  never written was "removed", and a write ran before the eviction that it was meant to follow. Assertions on probes
+  and on the expected error exposed them.
