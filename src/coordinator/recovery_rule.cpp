@@ -11,6 +11,13 @@ void RecoveryRule::add_report(Position source, const DeltaReport& report) {
   candidate.report.prepare_epoch = std::max(candidate.report.prepare_epoch, report.prepare_epoch);
 }
 
+void RecoveryRule::add_confirmation(const DeltaReport& report) {
+  const auto row = rows_.find(report.row);
+  if (row == rows_.end()) return;
+  const auto candidate = row->second.find(report.version);
+  if (candidate != row->second.end()) candidate->second.report.is_committed |= report.is_committed;
+}
+
 Recovery RecoveryRule::decide() const {
   Recovery recovery;
   for (const auto& [row, candidates] : rows_) {

@@ -29,6 +29,10 @@ class RecoveryRule {
     add_report(0, {entry.row, entry.base_version, entry.version, 0, true});
   }
 
+  // For a member that is catching up, after all other reports. Its deltas may be outdated, so it can only
+  // confirm that a reported delta is committed.
+  void add_confirmation(const DeltaReport& report);
+
   Recovery decide() const;
 
  private:

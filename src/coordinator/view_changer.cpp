@@ -175,6 +175,12 @@ void ViewChanger::apply_recovery_rule() {
       rule.add_report(position, report);
     }
   }
+  // Otherwise a repair could take such a member back to before a commit that its symbol already contains.
+  for (const Position position : group_.view.get_positions(MemberState::kCatchingUp)) {
+    for (const DeltaReport& report : group_.followers[position].fence_reply.value().deltas) {
+      rule.add_confirmation(report);
+    }
+  }
   Recovery recovery = rule.decide();
   group_.tables.set_catalog(fenced_catalog_);
   group_.commits.start_epoch(group_.view.epoch, recovery.commits, group_.tables);

@@ -37,6 +37,15 @@ TEST(RecoveryRule, CommitsADeltaThatOneHolderKnowsIsCommitted) {
   EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
 }
 
+TEST(RecoveryRule, TakesOnlyConfirmationsFromAMemberThatIsCatchingUp) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kFirst, 5, false});
+  rule.add_confirmation({kRow, 0, kFirst, 5, true});
+  rule.add_confirmation({kRow, kFirst, kSecond, 5, true});
+  EXPECT_THAT(list_versions(rule.decide()), ElementsAre(kFirst));
+  EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
+}
+
 TEST(RecoveryRule, InfersTheCommitOfABaseVersion) {
   RecoveryRule rule;
   rule.add_report(1, {kRow, 0, kFirst, 5, false});
