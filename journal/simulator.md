@@ -45,9 +45,10 @@ the bugs that a script can force have a scenario.
 | 11 | 17041 | **A row was undecodable forever**, after one corrupt disk. | A member that is catching up discards its pending deltas at each view change, and repairs those that turn out committed. It was promoted before that repair, which let an intact holder be evicted; the third copy then rotted. | A member reports itself caught up only with no repair left, and after a sync. |
 | 12 | 14512, 19400 | **An imported table could not be rebuilt**, after one lost disk. | An import left out a server that stayed in sync. Before it had rebuilt the table, the leader counted it as a copy and evicted another. | Servers report a missing table, and count as out for the eviction limit. |
 | 13 | 499 | Rows were undecodable after one lost disk. | The remaining copy had been corrupt in the previous phase and was repaired. The repair was not synced, and a power loss followed. This cause is inferred from the fault sequence. | Repairs outside a catch-up are synced at once. |
+| 14 | 13915 | **Stale read.** | After a power loss, only a member that was catching up knew of a commit, and the leader ignored its report. It then repaired the symbol back to the older version, and still took the delta as contained in it. | Such a member's report can confirm a commit. |
 
-Bugs 2, 7 and 8 all need an unreachable member, which takes more than f failures at once, but no disk is lost in any
-of them.
+Bugs 2, 7, 8 and 14 need an unreachable member, which takes more than f failures at once. Bugs 11 to 14 each appeared
+in one or two seeds of 10,000, and each new run of 10,000 found another, so longer runs are likely to find more.
 
 For 7, committing the delta without the unreachable holder was simpler, but a reader could then see a value that has
 fewer than f + 1 copies. Refusing the promotion until the holder returns was simpler still, but one dead server would
