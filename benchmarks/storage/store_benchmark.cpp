@@ -66,25 +66,57 @@ void run_import(const Workload& workload, uint32_t run_symbols) {
   meter.print_report("import", open.store->get_symbol_count(), workload.symbol_bytes);
 }
 
-void run_reads(const Workload& workload) {
+// Closed loop: as in fio, each completion starts the next read at once.
+class RandomReader {
+ public:
+  RandomReader(const Workload& workload, OpenStore& open) : workload_(workload), open_(open) {}
+
+  void run_phase(std::string_view name) {
+    const uint64_t initial_count = finished_count_;
+    const UsageMeter meter(workload_.directory);
+    const std::unique_ptr<Timer> stop_timer = open_.loop->create_timer([&] { open_.loop->stop(); });
+    stop_timer->set_deadline(open_.loop->get_time() + convert_seconds(workload_.seconds));
+    resume_timer_->set_deadline(Duration::zero());
+    open_.loop->run();
+    meter.print_report(name, finished_count_ - initial_count, workload_.symbol_bytes);
+  }
+
+ private:
+  static constexpr size_t kMaxReadsPerCall = 1024;  // Cached reads complete inline.
+
+  void start_reads() {
+    if (std::exchange(is_starting_, true)) return;
+    for (size_t count = 0; started_count_ - finished_count_ < workload_.queue_depth; ++count) {
+      if (count == kMaxReadsPerCall) {
+        resume_timer_->set_deadline(open_.loop->get_time());
+        break;
+      }
+      const uint64_t index = mix_bits(seed_ + ++started_count_) % workload_.symbol_count;
+      open_.store->read_symbol(kTable, get_stripe(index), [this, index](SymbolState, Bytes symbol) {
+        verify_symbol(symbol, index);
+        ++finished_count_;
+        start_reads();
+      });
+    }
+    is_starting_ = false;
+  }
+
+  const Workload& workload_;
+  OpenStore& open_;
+  const uint64_t seed_ = open_.loop->generate_random();
+  const std::unique_ptr<Timer> resume_timer_ = open_.loop->create_timer([this] { start_reads(); });
+  uint64_t started_count_ = 0;
+  uint64_t finished_count_ = 0;
+  bool is_starting_ = false;
+};
+
+void run_reads(const Workload& workload, size_t phase_count) {
   const UsageMeter open_meter(workload.directory);
   OpenStore open(workload.directory, workload.symbol_bytes);
   fmt::print("open: {} symbols in {:.2f} s\n", open.store->get_symbol_count(), open_meter.get_seconds());
-  uint64_t started_count = 0;
-  uint64_t finished_count = 0;
-  bool is_waiting = false;
-  const UsageMeter meter(workload.directory);
-  while (started_count % 256 != 0 || meter.get_seconds() < workload.seconds) {
-    is_waiting = started_count - finished_count == workload.queue_depth;
-    if (is_waiting) open.loop->run();
-    const uint64_t index = mix_bits(++started_count) % workload.symbol_count;
-    open.store->read_symbol(kTable, get_stripe(index), [&, index](SymbolState, Bytes symbol) {
-      verify_symbol(symbol, index);
-      ++finished_count;
-      if (std::exchange(is_waiting, false)) open.loop->stop();
-    });
-  }
-  meter.print_report("read", finished_count, workload.symbol_bytes);
+  RandomReader reader(workload, open);
+  for (size_t phase = 1; phase <= phase_count; ++phase)
+    reader.run_phase(fmt::format("read, phase {}", phase));
 }
 
 // Each update is a synced record and an unsynced symbol write. Arrivals are Poisson and open loop, and a
@@ -145,13 +177,15 @@ int run_benchmark(int argc, char** argv) {
   uint32_t run_symbols = kBucketStripes;
   size_t server_count = 450;
   double rate = 29;
+  size_t phase_count = 2;
+  app.add_option("--phases", phase_count, "Consecutive read measurements; the first warms the caches");
   app.add_option("--run-symbols", run_symbols, "Symbols per import call")
       ->check(CLI::IsMember({1, 4, 16, 64, 256}));
   app.add_option("--servers", server_count, "Processes that update")->check(CLI::PositiveNumber);
   app.add_option("--rate", rate, "Updates per second and server")->check(CLI::PositiveNumber);
   app.add_subcommand("import", "Fills an empty store")->callback([&] { run_import(workload, run_symbols); });
   app.add_subcommand("read", "Opens a filled store and reads at random")->callback([&] {
-    run_reads(workload);
+    run_reads(workload, phase_count);
   });
   app.add_subcommand("update", "Runs many stores on one disk")->callback([&] {
     run_updates(workload, server_count, rate);

@@ -7,11 +7,12 @@
 
 namespace batchstore::storage {
 
-// The smallest range of whole blocks that contains a byte range.
+// The smallest range of whole blocks that contains a byte range. Sector alignment would transfer less, but
+// measured slower; see journal/symbol-store.md.
 struct BlockRange {
-  BlockRange(uint64_t byte_offset, size_t byte_count, size_t block_bytes)
-      : offset(byte_offset / block_bytes * block_bytes),
-        size((byte_offset + byte_count - offset + block_bytes - 1) / block_bytes * block_bytes) {}
+  BlockRange(uint64_t byte_offset, size_t byte_count)
+      : offset(byte_offset / kBlockBytes * kBlockBytes),
+        size((byte_offset + byte_count - offset + kBlockBytes - 1) / kBlockBytes * kBlockBytes) {}
 
   uint64_t offset;
   size_t size;

@@ -15,6 +15,9 @@ namespace batchstore {
 // The alignment of the offset and size in File::write_durably.
 inline constexpr size_t kBlockBytes = 4096;
 
+// The bytes are valid during the call. They are empty if the read failed, or would have had to block.
+using DirectReadCallback = absl::AnyInvocable<void(Bytes)>;
+
 // Thread-safe. Every call but try_read may block. Holes read as zeros. A power loss keeps or loses each
 // unsynced 512-byte sector as a whole.
 class File {
@@ -71,7 +74,13 @@ class FileSystem {
   // Runs `job` off the runtime's thread, and then `on_done` on it, never inline. The caller bounds the
   // number of jobs.
   virtual void submit_job(JobQueue queue, Job job, JobCallback on_done) = 0;
-  // Waits for the running jobs, and discards all other jobs and all outstanding callbacks.
+  // Returns whether submit_direct_read may be called for `file`, which is from open_file.
+  virtual bool supports_direct_reads(File& file) = 0;
+  // Reads like File::read_directly without blocking, and calls `on_read` like a job's callback. `size` is
+  // positive. The caller bounds the number of reads.
+  virtual void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                                  DirectReadCallback on_read) = 0;
+  // Waits for the running jobs and reads, and discards all others and all outstanding callbacks.
   virtual void cancel_jobs() = 0;
 };
 

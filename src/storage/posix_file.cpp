@@ -39,7 +39,7 @@ class PosixFile final : public File {
   absl::Status read_directly(uint64_t offset, MutableBytes output) override {
     const int descriptor = get_direct_descriptor();
     if (descriptor < 0) return read(offset, output);
-    const BlockRange range(offset, output.size(), kBlockBytes);
+    const BlockRange range(offset, output.size());
     const AlignedBuffer blocks(range.size);
     const ssize_t count = TEMP_FAILURE_RETRY(
         ::pread(descriptor, blocks.get_bytes().data(), range.size, static_cast<off_t>(range.offset)));
@@ -92,6 +92,10 @@ class PosixFile final : public File {
     return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", path_);
   }
 
+  int get_nowait_descriptor() {
+    return supports_nowait_.load(std::memory_order_relaxed) ? get_direct_descriptor() : -1;
+  }
+
  private:
   absl::Status write_fully(const FileDescriptor& descriptor, uint64_t offset, Bytes data) const {
     while (!data.empty()) {
@@ -133,6 +137,8 @@ absl::Status make_errno_status(const char* operation, const std::filesystem::pat
   const int error_number = errno;
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.string()));
 }
+
+int get_direct_descriptor(File& file) { return static_cast<PosixFile&>(file).get_nowait_descriptor(); }
 
 absl::StatusOr<std::shared_ptr<File>> open_posix_file(const std::filesystem::path& path, OpenMode mode) {
   const int descriptor =

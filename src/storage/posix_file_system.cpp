@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 
 #include "common/errors.h"
 #include "io/file_descriptor.h"
+#include "storage/direct_read_queue.h"
 #include "storage/job_thread.h"
 #include "storage/posix_file.h"
 
@@ -81,7 +83,25 @@ class PosixFileSystem final : public FileSystem {
     threads_[index]->submit_job(std::move(job), std::move(on_done));
   }
 
+  bool supports_direct_reads(File& file) override {
+    if (storage::get_direct_descriptor(file) < 0) return false;
+    if (!direct_reads_) {  // Created on first use, because all processes share fs.aio-max-nr.
+      direct_reads_ = storage::DirectReadQueue::create(loop_);
+      if (!direct_reads_->ok())
+        spdlog::warn("reading only through the page cache: {}", direct_reads_->status().ToString());
+    }
+    return direct_reads_->ok();
+  }
+
+  void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                          DirectReadCallback on_read) override {
+    const int descriptor = storage::get_direct_descriptor(*file);
+    direct_reads_.value().value()->submit_read(
+        {std::move(file), descriptor, offset, size, std::move(on_read)});
+  }
+
   void cancel_jobs() override {
+    direct_reads_.reset();
     for (auto& thread : threads_) thread.reset();
   }
 
@@ -92,6 +112,7 @@ class PosixFileSystem final : public FileSystem {
   // Indexed by JobQueue. One thread suffices for kRead, because it only waits for device reads that
   // File::try_read has started; more threads are slower (journal/symbol-store.md).
   std::array<std::optional<storage::JobThread>, 3> threads_;
+  std::optional<absl::StatusOr<std::unique_ptr<storage::DirectReadQueue>>> direct_reads_;
 };
 
 }  // namespace

@@ -19,6 +19,11 @@ bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
   return file != nullptr && file->try_read(location.offset, output);
 }
 
+bool SymbolFiles::prefetch_page(const FileLocation& location) {
+  std::byte ignored{};
+  return try_read(location, {&ignored, 1});
+}
+
 absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output, PageCache page_cache) {
   const absl::StatusOr<std::shared_ptr<File>> file = open_file(location.segment, OpenMode::kExisting);
   if (file.ok()) {

@@ -19,6 +19,10 @@ class SymbolFiles {
 
   // Thread-safe. Returns false unless the file is open and the range is in the page cache.
   bool try_read(const FileLocation& location, MutableBytes output);
+  // Thread-safe. Returns whether the byte at `location` was in the page cache already.
+  bool prefetch_page(const FileLocation& location);
+  // Thread-safe. Returns nullptr unless the file is open.
+  std::shared_ptr<File> find_open_file(const InstanceKey& segment);
   // Thread-safe and blocking. A missing file reads as zeros.
   absl::Status read(const FileLocation& location, MutableBytes output, PageCache page_cache);
 
@@ -30,7 +34,6 @@ class SymbolFiles {
   absl::Status remove_files(const std::string& name_prefix);
 
  private:
-  std::shared_ptr<File> find_open_file(const InstanceKey& segment);
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
   absl::Status write_run(const SlotRun& run);
 

@@ -30,31 +30,62 @@ Bytes SymbolReader::find_cached_symbol(TableId table_id, StripeId stripe, ReadMo
 }
 
 void SymbolReader::read_symbol(TableId table_id, StripeId stripe, ReadMode mode, SymbolCallback on_symbol) {
-  if (const Bytes symbol = find_cached_symbol(table_id, stripe, mode); !symbol.empty()) {
-    return on_symbol(SymbolState::kPresent, symbol);
+  start_read({table_id, stripe, mode, std::move(on_symbol)}, mode == ReadMode::kCached);
+}
+
+void SymbolReader::start_read(SymbolRead read, bool is_routed) {
+  if (const Bytes symbol = find_cached_symbol(read.table, read.stripe, read.mode); !symbol.empty()) {
+    return read.on_symbol(SymbolState::kPresent, symbol);
   }
-  const TableIndex* table = index_.find_table(table_id);
-  if (table == nullptr) return on_symbol(SymbolState::kCorrupt, {});
-  if (!table->is_present(stripe)) return on_symbol(SymbolState::kAbsent, {});
-  if (const SlotRun* run = buffer_.find_run(table->get_instance(), stripe)) {
-    return deliver_slot(*table, stripe, mode, run->get_slot(stripe), on_symbol);
+  const TableIndex* table = index_.find_table(read.table);
+  if (table == nullptr) return read.on_symbol(SymbolState::kCorrupt, {});
+  if (!table->is_present(read.stripe)) return read.on_symbol(SymbolState::kAbsent, {});
+  if (const SlotRun* run = buffer_.find_run(table->get_instance(), read.stripe)) {
+    return deliver_slot(*table, read, run->get_slot(read.stripe));
   }
-  const FileLocation location = locate_slot(table->get_definition(), stripe);
+  const FileLocation location = locate_slot(table->get_definition(), read.stripe);
+  if (read.mode == ReadMode::kFromDevice)
+    return read_slot_on_thread(*table, location, PageCache::kBypass, std::move(read));
+  std::shared_ptr<File> file = symbol_files_.find_open_file(location.segment);
+  if (file == nullptr) return read_slot_on_thread(*table, location, PageCache::kUse, std::move(read));
+  if (is_routed && !router_.choose_page_cache() && files_.supports_direct_reads(*file)) {
+    return read_slot_directly(*table, std::move(file), location.offset, std::move(read));
+  }
   const size_t slot_bytes = get_slot_bytes(table->get_shape());
   if (slot_.size() < slot_bytes) slot_.resize(slot_bytes);
   const MutableBytes slot = MutableBytes(slot_).first(slot_bytes);
-  const PageCache page_cache = mode == ReadMode::kFromDevice ? PageCache::kBypass : PageCache::kUse;
-  if (page_cache == PageCache::kUse && symbol_files_.try_read(location, slot)) {
-    return deliver_slot(*table, stripe, mode, slot, on_symbol);
-  }
-  read_from_device(*table, table->get_bucket(stripe), location, slot_bytes, page_cache,
-                   [this, table, table_id, stripe, mode,
-                    on_symbol = std::move(on_symbol)](std::optional<Bytes> bytes) mutable {
-                     if (!bytes || buffer_.find_run(table->get_instance(), stripe) != nullptr) {
-                       return read_symbol(table_id, stripe, mode, std::move(on_symbol));
-                     }
-                     deliver_slot(*table, stripe, mode, *bytes, on_symbol);
-                   });
+  const bool is_hit = file->try_read(location.offset, slot);
+  if (is_routed) router_.record_page_cache_read(location, is_hit);
+  is_hit ? deliver_slot(*table, read, slot)
+         : read_slot_on_thread(*table, location, PageCache::kUse, std::move(read));
+}
+
+void SymbolReader::read_slot_directly(const TableIndex& table, std::shared_ptr<File> file, uint64_t offset,
+                                      SymbolRead read) {
+  BATCHSTORE_PROBE("storage.direct_read");
+  const BucketVersion version = begin_read(table, table.get_bucket(read.stripe));
+  files_.submit_direct_read(std::move(file), offset, get_slot_bytes(table.get_shape()),
+                            [this, version, read = std::move(read)](Bytes slot) mutable {
+                              finish_slot_read(std::move(read), end_read(version) && !slot.empty()
+                                                                    ? std::optional(slot)
+                                                                    : std::nullopt);
+                            });
+}
+
+void SymbolReader::read_slot_on_thread(const TableIndex& table, const FileLocation& location,
+                                       PageCache page_cache, SymbolRead read) {
+  const uint64_t bucket = table.get_bucket(read.stripe);
+  read_on_thread(table, bucket, location, get_slot_bytes(table.get_shape()), page_cache,
+                 [this, read = std::move(read)](std::optional<Bytes> slot) mutable {
+                   finish_slot_read(std::move(read), slot);
+                 });
+}
+
+void SymbolReader::finish_slot_read(SymbolRead read, std::optional<Bytes> slot) {
+  const TableIndex* table = index_.find_table(read.table);
+  if (!slot || buffer_.find_run(table->get_instance(), read.stripe) != nullptr)
+    return start_read(std::move(read), false);
+  deliver_slot(*table, read, *slot);
 }
 
 void SymbolReader::read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallback on_tags) {
@@ -69,8 +100,8 @@ void SymbolReader::read_bucket_tags(TableId table_id, uint64_t bucket, TagsCallb
     verify_loaded_tags(*table, bucket);
     deliver_tags(*table, bucket, on_tags);
   };
-  read_from_device(*table, bucket, locate_bucket_tags(*table, bucket), tags_.size() * sizeof(uint64_t),
-                   PageCache::kUse, std::move(on_read));
+  read_on_thread(*table, bucket, locate_bucket_tags(*table, bucket), tags_.size() * sizeof(uint64_t),
+                 PageCache::kUse, std::move(on_read));
 }
 
 uint64_t SymbolReader::take_old_tag(TableIndex& table, StripeId stripe) {
@@ -93,42 +124,48 @@ uint64_t SymbolReader::take_old_tag(TableIndex& table, StripeId stripe) {
   return tags_[table.get_index_in_bucket(stripe)];
 }
 
-void SymbolReader::read_from_device(const TableIndex& table, uint64_t bucket, const FileLocation& location,
-                                    size_t size, PageCache page_cache,
-                                    absl::AnyInvocable<void(std::optional<Bytes>)> on_read) {
+SymbolReader::BucketVersion SymbolReader::begin_read(const TableIndex& table, uint64_t bucket) {
   const InstanceKey key(table.get_instance(), bucket);
+  return {table.get_shape().id, key, buffer_.begin_read(key)};
+}
+
+bool SymbolReader::end_read(const BucketVersion& begin) {
+  const TableIndex* table = index_.find_table(begin.table);
+  if (buffer_.end_read(begin.bucket, begin.version) && table != nullptr &&
+      table->get_instance() == begin.bucket.first) {
+    return true;
+  }
+  BATCHSTORE_PROBE("storage.read_raced_with_write");
+  return false;
+}
+
+void SymbolReader::read_on_thread(const TableIndex& table, uint64_t bucket, const FileLocation& location,
+                                  size_t size, PageCache page_cache,
+                                  absl::AnyInvocable<void(std::optional<Bytes>)> on_read) {
   Buffer bytes(size);
   Job job = [this, location, page_cache, output = MutableBytes(bytes)] {
     return symbol_files_.read(location, output, page_cache);
   };
-  files_.submit_job(
-      JobQueue::kRead, std::move(job),
-      [this, key, table_id = table.get_shape().id, version = buffer_.begin_read(key),
-       bytes = std::move(bytes), on_read = std::move(on_read)](const absl::Status& status) mutable {
-        const TableIndex* current = index_.find_table(table_id);
-        if (!buffer_.end_read(key, version) || current == nullptr || current->get_instance() != key.first) {
-          BATCHSTORE_PROBE("storage.read_raced_with_write");
-          return on_read(std::nullopt);
-        }
-        zero_on_error(status, bytes);
-        on_read(bytes);
-      });
+  files_.submit_job(JobQueue::kRead, std::move(job),
+                    [this, version = begin_read(table, bucket), bytes = std::move(bytes),
+                     on_read = std::move(on_read)](const absl::Status& status) mutable {
+                      if (!end_read(version)) return on_read(std::nullopt);
+                      zero_on_error(status, bytes);
+                      on_read(bytes);
+                    });
 }
 
-void SymbolReader::deliver_slot(const TableIndex& table, StripeId stripe, ReadMode mode, Bytes slot,
-                                SymbolCallback& on_symbol) {
-  const TableId table_id = table.get_shape().id;
-  if (const std::optional<uint64_t> tag = verify_slot(table.get_instance(), stripe, slot)) {
-    last_slot_ = {table_id, stripe, *tag};
+void SymbolReader::deliver_slot(const TableIndex& table, SymbolRead& read, Bytes slot) {
+  if (const std::optional<uint64_t> tag = verify_slot(table.get_instance(), read.stripe, slot)) {
+    last_slot_ = {read.table, read.stripe, *tag};
     const Bytes symbol = slot.subspan(sizeof(SlotHeader));
-    if (mode == ReadMode::kCached) cache_.insert_symbol(table_id, stripe, *tag, symbol);
-    return on_symbol(SymbolState::kPresent, symbol);
+    if (read.mode == ReadMode::kCached) cache_.insert_symbol(read.table, read.stripe, *tag, symbol);
+    return read.on_symbol(SymbolState::kPresent, symbol);
   }
   BATCHSTORE_PROBE("storage.corrupt_symbol");
-  cache_.erase_symbol(table_id, stripe);
-  std::byte ignored{};  // Prefetches the old tag, which the repair will need.
-  symbol_files_.try_read(locate_tag(table.get_definition(), stripe), {&ignored, 1});
-  on_symbol(SymbolState::kCorrupt, {});
+  cache_.erase_symbol(read.table, read.stripe);
+  symbol_files_.prefetch_page(locate_tag(table.get_definition(), read.stripe));  // The repair needs the tag.
+  read.on_symbol(SymbolState::kCorrupt, {});
 }
 
 void SymbolReader::deliver_tags(const TableIndex& table, uint64_t bucket, TagsCallback& on_tags) const {

@@ -26,7 +26,7 @@ class FileSymbolStore final : public SymbolStore {
         log_(files, runtime, std::move(recovered.log_files), recovered.log_salt, get_failure_handler()),
         buffer_(files, runtime, *symbol_files_, log_,
                 std::min(options.checkpoint_log_bytes / 4, kMaxFlushBytes), get_failure_handler()),
-        reader_(files, *symbol_files_, index_, log_, buffer_, cache_),
+        reader_(files, *symbol_files_, index_, log_, buffer_, cache_, options.hit_rate_window_reads),
         checkpointer_({files, runtime, observer, index_, *symbol_files_, log_, buffer_},
                       options.checkpoint_log_bytes, recovered.record_bytes) {
     for (std::string& name : recovered.orphan_files) remove_files_later(std::move(name));
@@ -190,6 +190,8 @@ absl::StatusOr<std::unique_ptr<SymbolStore>> SymbolStore::open(FileSystem& files
                                                                StoreObserver& observer,
                                                                const StoreOptions& options) {
   if (options.max_open_files == 0) return absl::InvalidArgumentError("max_open_files must be at least 1");
+  if (options.hit_rate_window_reads == 0)
+    return absl::InvalidArgumentError("hit_rate_window_reads must be at least 1");
   BATCHSTORE_ASSIGN_OR_RETURN(storage::SymbolCache cache, storage::SymbolCache::create(options.cache_bytes));
   auto symbol_files = std::make_unique<storage::SymbolFiles>(files, options.max_open_files);
   absl::StatusOr<storage::RecoveredStore> recovered =

@@ -54,6 +54,8 @@ struct StoreOptions {
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
   uint64_t cache_bytes = uint64_t{32} << 20U;  // For verified symbols; allocated as it is used.
+  // The number of reads over which the page cache hit rate is averaged; see storage/read_router.h.
+  uint32_t hit_rate_window_reads = 512;
 };
 
 // Single-threaded. Changes are visible at once. After a crash the store holds a prefix of the changes that

@@ -107,6 +107,20 @@ void SimulatedFileSystem::submit_job(JobQueue queue, Job job, JobCallback on_don
   if (disk_->open_files == this) schedule_task({queue, std::move(job), std::move(on_done)}, draw_delay());
 }
 
+void SimulatedFileSystem::submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                                             DirectReadCallback on_read) {
+  constexpr double kWouldBlockProbability = 0.1;
+  Buffer bytes(size);
+  Job job = [file = std::move(file), offset, output = MutableBytes(bytes)] {
+    return file->read_directly(offset, output);
+  };
+  submit_job(JobQueue::kRead, std::move(job),
+             [would_block = disk_->random.draw_boolean(kWouldBlockProbability), bytes = std::move(bytes),
+              on_read = std::move(on_read)](const absl::Status& status) mutable {
+               on_read(status.ok() && !would_block ? Bytes(bytes) : Bytes());
+             });
+}
+
 void SimulatedFileSystem::cancel_jobs() {
   timer_->cancel();
   const uint64_t remaining_operations = remaining_operations_;

@@ -29,6 +29,9 @@ class SimulatedFileSystem final : public FileSystem {
   absl::Status remove_file(const std::string& name) override;
   absl::Status sync_directory() override;
   void submit_job(JobQueue queue, Job job, JobCallback on_done) override;
+  bool supports_direct_reads(File& /*file*/) override { return true; }
+  void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                          DirectReadCallback on_read) override;
   // Stops the running jobs at a random operation, because destroying a store also stands for a crash.
   void cancel_jobs() override;
 

@@ -1,10 +1,12 @@
 // The store on real files and threads.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <numeric>
 
+#include "io/file_descriptor.h"
 #include "storage/posix_file_system.h"
 #include "unit/io/loop_fixture.h"
 #include "unit/storage/store_harness.h"
@@ -105,6 +107,32 @@ TEST_F(PosixStoreTest, DeviceReadsSeeUnsyncedWritesUpToTheEndOfTheFile) {
   ASSERT_TRUE(import_symbols(kShape, 0, {1, 2, 3}));
   for (StripeId stripe = 0; stripe < 3; ++stripe) {
     EXPECT_EQ(read_symbol(kShape, stripe, ReadMode::kFromDevice), stripe + 1);
+  }
+}
+
+TEST_F(PosixStoreTest, DirectReadsSeeTheNewestSymbolWhileItsPagesAreDirty) {
+  options = {.checkpoint_log_bytes = 16U << 10U, .cache_bytes = 0, .hit_rate_window_reads = 1};
+  reopen_store();
+  store->create_table(kShape);
+  std::vector<uint64_t> tags(kShape.bucket_stripes);
+  std::iota(tags.begin(), tags.end(), 1);
+  ASSERT_TRUE(import_symbols(kShape, 0, tags) && sync_imports(kShape));
+  const std::string name = files->list_files().value().back();
+  const FileDescriptor symbol_file(::open((directory_ / name).c_str(), O_RDONLY));
+  for (StripeId stripe = 0; stripe < tags.size(); stripe += 4) {  // Makes the store detect evictions.
+    ASSERT_EQ(::posix_fadvise(symbol_file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    ASSERT_EQ(read_symbol(kShape, stripe), tags[stripe]);
+  }
+  const uint64_t initial_direct_count = get_probe_counter("storage.direct_read");
+  for (StripeId stripe = 1; stripe < tags.size(); ++stripe) {
+    ASSERT_EQ(read_symbol(kShape, stripe), tags[stripe]);
+    write_symbol(kShape, stripe, tags[stripe] += 1000);
+    ASSERT_TRUE(sync_store());
+    ASSERT_EQ(read_symbol(kShape, stripe - 1), tags[stripe - 1]);
+  }
+  if (get_probe_counter("storage.direct_read") == initial_direct_count) {
+    ASSERT_FALSE(files->supports_direct_reads(*files->open_file(name, OpenMode::kExisting).value()));
+    GTEST_SKIP() << "the scratch directory's file system lacks direct I/O or RWF_NOWAIT";
   }
 }
 

@@ -20,7 +20,8 @@ class CrashScenario : public StoreHarness {
   CrashScenario(uint64_t seed, Faults faults) : StoreHarness(seed), faults_(faults), random_(~seed) {
     options = {.checkpoint_log_bytes = random_.draw_element<uint64_t>({1, 8192, 1 << 20}),
                .max_open_files = random_.draw_element<size_t>({1, 512}),
-               .cache_bytes = random_.draw_element<uint64_t>({0, 1024, 6000, 20'000, 1 << 20})};
+               .cache_bytes = random_.draw_element<uint64_t>({0, 1024, 6000, 20'000, 1 << 20}),
+               .hit_rate_window_reads = random_.draw_element<uint32_t>({1, 4, 512})};
     observer.max_record_bytes = random_.draw_element({8, 700});
     disk.get_behavior().cache_miss_probability = random_.draw_element({0.0, 0.3, 1.0});
   }
@@ -206,9 +207,9 @@ void run_seeds(Faults faults, std::initializer_list<const char*> required_probes
 }
 
 TEST(RandomCrashTest, RecoversAPrefixWithAllSyncedChanges) {
-  run_seeds(Faults::kCrashes,
-            {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
-             "storage.read_raced_with_write", "storage.blocking_tag_read", "storage.store_failure"});
+  run_seeds(Faults::kCrashes, {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
+                               "storage.read_raced_with_write", "storage.blocking_tag_read",
+                               "storage.store_failure", "storage.direct_read"});
 }
 
 TEST(RandomCrashTest, DamageNeverYieldsWrongBytesOrAbsence) {
