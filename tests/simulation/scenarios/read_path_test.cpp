@@ -1,5 +1,5 @@
 // Disjoint recovery sets, reads under constant updates, and reads that reach a deposed leader.
-#include "protocol/read_messages.h"
+#include "protocol/leader_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -120,6 +120,16 @@ class DeposedLeader : public Scenario {
 TEST_F(DeposedLeader, CausesNoStaleReadWhenPartitioned) {
   write_row(WriteKind::kPut, kRow, 1);
   expect_no_stale_read();
+}
+
+TEST_F(DeposedLeader, CannotFenceAServerAgain) {
+  const Fence old_fence{cluster_->config.cluster_id, 0, cluster_->get_view(0), cluster_->get_catalog(), true};
+  write_row(WriteKind::kPut, kRow, 1);
+  cluster_->message_client.send(cluster_->config.servers[0].address, old_fence);
+  intercept_frames(MessageType::kFenceReply, FrameAction::kDeliver, "operator");
+  run_for(1s);
+  EXPECT_EQ(intercepted_count_, 0);
+  EXPECT_GT(get_probe_count("server.old_fence_refused"), 0);
 }
 
 TEST_F(DeposedLeader, CausesNoStaleReadAfterAPause) {
