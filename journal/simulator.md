@@ -46,6 +46,7 @@ the bugs that a script can force have a scenario.
 | 12 | 14512, 19400 | **An imported table could not be rebuilt**, after one lost disk. | An import left out a server that stayed in sync. Before it had rebuilt the table, the leader counted it as a copy and evicted another. | Servers report a missing table, and count as out for the eviction limit. |
 | 13 | 499 | Rows were undecodable after one lost disk. | The remaining copy had been corrupt in the previous phase and was repaired. The repair was not synced, and a power loss followed. This cause is inferred from the fault sequence. | Repairs outside a catch-up are synced at once. |
 | 14 | 13915 | **Stale read.** | After a power loss, only a member that was catching up knew of a commit, and the leader ignored its report. It then repaired the symbol back to the older version, and still took the delta as contained in it. | Such a member's report can confirm a commit. |
+| 15 | 16727 | A read of a dropped table timed out instead of failing with `kNotFound`. | The servers had the new catalog, but the leader planned from the last resolved view, and etcd was down. | The leader also consults the newest catalog that it has read. |
 
 Bugs 2, 7, 8 and 14 need an unreachable member, which takes more than f failures at once. Bugs 11 to 14 each appeared
 in one or two seeds of 10,000, and each new run of 10,000 found another, so longer runs are likely to find more.
@@ -88,7 +89,7 @@ These checks asked for more than the system promises.
 
 Removing the leader's epoch check of a `CommitRequest` was not detected in 600 seeds, and appears to be harmless: a
 server's requests of the old epoch reach the leader before its fence reply, so recovery inherits them. That mutation was
-replaced by one that accepts old fences.
+replaced by one that accepts old fences. No seed of 400 detected that either, so it has a scenario.
 
 ## Wrong guesses
 

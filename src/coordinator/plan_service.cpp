@@ -39,6 +39,12 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
 
 ReplyCode PlanService::check_table(TableId table) {
   if (!group_.has_recovered) return ReplyCode::kRetry;
+  // Servers refuse a dropped table from the Fence on, and the view change may not finish while etcd is down.
+  const Catalog& newest = context_.catalog.get_catalog();
+  if (newest.generation != group_.tables.get_catalog().generation && table < newest.next_table_id &&
+      std::ranges::find(newest.tables, table, &TableSpec::id) == newest.tables.end()) {
+    return ReplyCode::kUnknownTable;
+  }
   if (group_.tables.find_visible_table(table) != nullptr) return ReplyCode::kOk;
   const ReplyCode code = group_.tables.explain_missing_table(table);
   if (code == ReplyCode::kRetry) context_.catalog.refresh_if_idle();
