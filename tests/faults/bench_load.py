@@ -14,7 +14,14 @@ from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, run
 LATENCY_BOUND_MS = 50 * 1000 / READ_BUDGET
 INTERVAL_SECONDS = 0.1
 BENCH_TABLE_ID = 1  # It is the first table of every cluster.
-REPORT_FIELDS = ("rows_per_second", "batch_p99_ms", "batch_max_ms", "busy_replies", "failed_batches")
+REPORT_FIELDS = (
+    "rows_per_second",
+    "batch_p99_ms",
+    "batch_max_ms",
+    "busy_replies",
+    "failed_batches",
+    "failed_writes",
+)
 
 
 def get_bench_arguments(cluster: FaultCluster) -> tuple[object, ...]:
@@ -27,7 +34,14 @@ def load_bench_table(cluster: FaultCluster) -> None:
 
 def list_hot_row_holders(cluster: FaultCluster) -> list[Json]:
     """Returns the servers that hold row 0 of the bench table, starting with the plain copy."""
-    options = ("--cluster", cluster.cluster_file, "--table-id", BENCH_TABLE_ID, "--rows", cluster.bench_row_count)
+    options = (
+        "--cluster",
+        cluster.cluster_file,
+        "--table-id",
+        BENCH_TABLE_ID,
+        "--rows",
+        cluster.bench_row_count,
+    )
     row = json.loads(run_recorder("holders", *options).stdout)
     members = {node["position"]: node for node in cluster.list_members(row["group"])}
     return [members[position] for position in row["positions"]]

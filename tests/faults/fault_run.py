@@ -9,7 +9,7 @@ from pathlib import Path
 from bench_load import BenchLoad, check_all_bench_rows, load_bench_table, run_load
 from fault_cluster import FaultCluster
 from fault_scale import SCALE
-from recorder import Recorder
+from recorder import FORGOTTEN_WRITE_ERROR, Recorder
 
 
 def print_figures(name: str, figures: object) -> None:
@@ -35,11 +35,12 @@ class FaultRun:
 
     @contextmanager
     def measure_load(self, name: str, seconds: float = SCALE.load_seconds) -> Iterator[BenchLoad]:
-        """Runs bench around the block, prints its figures, and asserts that none of its calls failed."""
+        """Runs bench around the block, prints its figures, and asserts that no lookup failed."""
         with run_load(self.cluster, seconds) as load:
             yield load
         print_figures(name, load.summarize_periods())
-        assert load.report["failed_batches"] == 0, load.report["first_error"]
+        assert load.report["failed_batches"] == load.report["failed_writes"], load.report["first_error"]
+        assert load.report["failed_writes"] == 0 or FORGOTTEN_WRITE_ERROR in load.report["first_error"]
 
     def wait_for_recovery(self) -> None:
         self.cluster.wait_until_healthy()

@@ -11,6 +11,8 @@ from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, wai
 
 RECORDER = EXECUTABLE.with_name("fault_recorder")
 PROGRESS_CALL_COUNT = 10
+# The one failure that docs/promises.md allows: the row's primary rejoined while a write was in doubt.
+FORGOTTEN_WRITE_ERROR = "no longer remembers the request"
 
 
 def make_command(*arguments: object) -> list[str]:
@@ -77,8 +79,7 @@ class Recorder:
             for call in self.calls
             if call["code"] not in ("ok", "version_mismatch") and not call["has_short_timeout"]
         ]
-        # The documented exception: the primary rejoined while the write was in doubt.
-        other_calls = [call for call in failed_calls if "no longer remembers" not in call["message"]]
+        other_calls = [call for call in failed_calls if FORGOTTEN_WRITE_ERROR not in call["message"]]
         assert not other_calls, f"{len(other_calls)} calls failed, first {other_calls[0]}"
         codes = Counter(call["code"] for call in self.calls)
         return {"row_operations": int(result.stdout), "forgotten_writes": len(failed_calls), **codes}
