@@ -32,8 +32,8 @@ class FaultCluster(Cluster):
         super().destroy()
 
     def list_members(self, group: int = 0) -> list[Json]:
-        """Returns the group's in-sync servers, by position."""
-        members = self.list_nodes(role="server", group=group, state="in_sync")
+        """Returns the group's servers other than spares, by position."""
+        members = [node for node in self.list_nodes(role="server", group=group) if node["position"] is not None]
         return sorted(members, key=lambda node: node["position"])
 
     def kill_nodes(self, nodes: Iterable[Json]) -> None:
