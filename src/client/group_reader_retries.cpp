@@ -167,17 +167,24 @@ PositionSet GroupReader::find_late_positions(const ReadBatch& batch, Duration no
   return late_positions;
 }
 
-// The late attempts continue, and the first attempt to finish delivers the target.
+// The late attempts continue, and the first attempt to finish delivers the target. At the limit of
+// attempts, a hedge that has outlasted the eviction timeout gives way to a new one: otherwise a target whose
+// attempts all have a stalled server would wait until a connection is closed.
 void GroupReader::hedge_late_reads(ReadBatch& batch, const PositionSet& late_positions, Duration now) {
   if (late_positions.empty()) return;
   const uint8_t max_attempt_count = batch.is_hedge ? kMaxConcurrentAttempts - 1 : 1;
+  const bool is_replaceable =
+      batch.is_hedge && now - batch.last_round_time > context_.config.timing.eviction_timeout;
+  std::vector<ReadAttempt*> replaced_attempts;
   ReadBatch* hedge = nullptr;
   const ReadAttempt* last_attempt = nullptr;
   for (const SymbolRead& read : batch.reads) {
-    const ReadAttempt& attempt = batch.attempts[read.attempt];
+    ReadAttempt& attempt = batch.attempts[read.attempt];
     if (read.is_answered || !attempt.is_open || !late_positions.contains(read.grant.position)) continue;
     if (&attempt != last_attempt) {
-      if (attempt.target->attempt_count > max_attempt_count || !hedging_.spend_hedge(now)) continue;
+      const bool is_at_limit = attempt.target->attempt_count > max_attempt_count;
+      if ((is_at_limit && !is_replaceable) || !hedging_.spend_hedge(now)) continue;
+      if (is_at_limit) replaced_attempts.push_back(&attempt);
       if (hedge == nullptr) {
         hedge = &create_batch(*batch.part);
         hedge->is_hedge = true;
@@ -188,6 +195,10 @@ void GroupReader::hedge_late_reads(ReadBatch& batch, const PositionSet& late_pos
     }
     hedge->retry.excluded.insert(read.grant.position);
     hedging_.add_suspect(read.grant.position, now + kSuspicionDuration);
+  }
+  for (ReadAttempt* attempt : replaced_attempts) {
+    BATCHSTORE_PROBE("client.replaced_stalled_hedge");
+    close_attempt(batch, *attempt);
   }
   if (hedge == nullptr) return;
   BATCHSTORE_PROBE("client.hedged_read");

@@ -51,6 +51,14 @@ TEST_F(Hedge, OriginalReadStillCompletesIfTheHedgeIsRefused) {
   expect_rows(call);
 }
 
+TEST_F(Hedge, IsReplacedIfEveryAllowedAttemptIsStalled) {
+  start_client();
+  const PendingCall& call = start_lookup({kRow});
+  for (int attempt = 0; attempt < 3; ++attempt) answer_plan(take_message<PlanRequest>(400ms));
+  answer_reads(answer_plan(take_message<PlanRequest>(400ms)));
+  expect_rows(call);
+}
+
 TEST_F(Hedge, WaitsForTheGrantedRound) {
   start_client({.cache_bytes = 0}, 100);
   start_lookup({kRow});
