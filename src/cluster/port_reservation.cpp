@@ -5,13 +5,24 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
+#include <fstream>
 #include <random>
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kFirstPort = 10240;
-constexpr size_t kPortCount = 32768 - kFirstPort;
+constexpr size_t kEndPort = 32768;
+constexpr size_t kMinPortCount = 6144;
+
+// Returns how many ports from kFirstPort on lie below the ephemeral range, from which any outgoing connection
+// may take a port before its node listens. If too few do, that risk must be taken.
+size_t count_usable_ports() {
+  size_t first_ephemeral_port = kEndPort;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port;
+  return std::clamp(first_ephemeral_port, kFirstPort + kMinPortCount, kEndPort) - kFirstPort;
+}
 
 template <typename Address>
 bool bind_socket(const FileDescriptor& descriptor, const Address& address) {
@@ -43,16 +54,17 @@ bool PortReservation::reserve_port(uint16_t port) {
 
 absl::StatusOr<uint16_t> PortReservation::reserve_port_range(size_t count) {
   const size_t previous_lock_count = locks_.size();
+  const size_t port_count = count_usable_ports();
   const size_t start_offset = std::random_device()();
-  for (size_t step = 0; step < kPortCount + count; ++step) {
-    const auto port = static_cast<uint16_t>(kFirstPort + (start_offset + step) % kPortCount);
+  for (size_t step = 0; step < port_count + count; ++step) {
+    const auto port = static_cast<uint16_t>(kFirstPort + (start_offset + step) % port_count);
     if (port == kFirstPort) locks_.resize(previous_lock_count);
     if (!reserve_port(port)) locks_.resize(previous_lock_count);
     if (locks_.size() - previous_lock_count == count) return static_cast<uint16_t>(port + 1 - count);
   }
   return absl::ResourceExhaustedError(
       fmt::format("cannot reserve {} consecutive free ports from {} to {}; check the limit on open files too",
-                  count, kFirstPort, kFirstPort + kPortCount - 1));
+                  count, kFirstPort, kFirstPort + port_count - 1));
 }
 
 }  // namespace batchstore
