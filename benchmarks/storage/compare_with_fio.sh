@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Alternates fio and the given benchmark programs on 2 GB of data. Reads run with a 256 MB memory limit.
-# Needs root and a memory cgroup (version 1) in which it may create a child.
+# Needs the packages in packages/benchmarks.txt, root, and a memory cgroup (version 1) in which it may
+# create a child.
 # Usage: compare_with_fio.sh DIRECTORY PROGRAM...
 set -euo pipefail
 directory=$(mktemp -d "$1/compare.XXXXXX")
@@ -26,7 +27,11 @@ for _ in $(seq "${REPEATS:-3}"); do
     sync -f "$directory"
     "$program" --directory "$directory/store" import
     for file in "$directory"/store/*; do dd if="$file" iflag=nocache count=0 status=none; done
-    (echo $BASHPID >"$cgroup/cgroup.procs" && exec "$program" --directory "$directory/store" --seconds 3 read)
+    (
+      echo $BASHPID >"$cgroup/cgroup.procs"
+      # Like fio's jobs, in a session of its own, which gives it a scheduler autogroup.
+      exec setsid --wait "$program" --directory "$directory/store" --seconds 3 read
+    )
     rm -r "$directory/store"
     sync -f "$directory"
   done

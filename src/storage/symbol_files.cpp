@@ -9,8 +9,9 @@
 namespace batchstore::storage {
 namespace {
 
-// Keeps the device busy during an import, and the final sync short.
-constexpr uint64_t kWritebackBytes = uint64_t{8} << 20U;
+// Keeps the device busy during an import, and the final sync short. Small, because hundreds of servers may
+// share the device, and each receives only a few megabytes of a small table.
+constexpr uint64_t kWritebackBytes = uint64_t{512} << 10U;
 
 }  // namespace
 
