@@ -96,6 +96,9 @@ replaced by one that accepts old fences. No seed of 400 detected that either, so
 - The first fix for 6 counted reconnects per position. A position that alternated between a server and a spare looked
   like a crash loop, and 62 of 1,423 seeds never converged. The count now restarts when the position is out.
 - 6 was taken to be the whole cause of slow takeovers. With f = 1 to 3 it is; a code with f = 12 showed 10.
+- Reading every symbol was taken to leave a clean disk for the next phase. A symbol in the server's memory hides its
+  corrupt copy on disk, so seed 379 had two damaged disks with f = 1. Corrupted servers now restart before that check.
+  This may also have been the real cause in seed 499 (bug 13).
 - Two scenarios at first passed their reads without entering the state that they name: a symbol file that was
   never written was "removed", and a write ran before the eviction that it was meant to follow. Assertions on probes
   and on the expected error exposed them.

@@ -50,9 +50,17 @@ void FaultInjector::fail_disk_operations() {
 void FaultInjector::corrupt_symbols() {
   for (const ServerId id : draw_servers(damaged_servers_)) {
     spdlog::info("corrupt symbols of server{}", id);
+    corrupted_servers_.insert(id);
     for (uint64_t count = random_.draw_integer(1, 4); count > 0; --count) {
       damage_file(cluster_.servers[id].get_disk(), random_, "symbols-");
     }
+  }
+}
+
+void FaultInjector::restart_corrupted_servers() {
+  for (const ServerId id : corrupted_servers_) {
+    cluster_.servers[id].crash();
+    cluster_.servers[id].start();
   }
 }
 

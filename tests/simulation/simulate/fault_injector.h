@@ -28,6 +28,9 @@ class FaultInjector {
   bool can_fail_metadata() const { return can_fail_metadata_; }
   // Ends every fault and starts every node. Returns false after a violation. Call it before destruction.
   bool end_faults();
+  // Restarts the servers whose symbol files were corrupted. Their memory can hide a corrupt symbol from the
+  // check that has it repaired, and the next phase would then exceed the fault limit.
+  void restart_corrupted_servers();
 
  private:
   using Fault = void (FaultInjector::*)();
@@ -95,6 +98,7 @@ class FaultInjector {
   std::set<ServerId> hot_holders_;         // Of one hot row. Faults prefer them.
   std::vector<ServerId> faulty_servers_;   // May become unavailable.
   std::vector<ServerId> damaged_servers_;  // May lose stored data. A subset of faulty_servers_.
+  std::set<ServerId> corrupted_servers_;
   std::vector<size_t> faulty_coordinators_;
   Duration next_coordinator_fault_time_{};
   std::vector<Fault> faults_;

@@ -54,8 +54,12 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   }
   spdlog::info("checking rows and symbols");
   ClientNode& client = cluster.clients[random.draw_index(cluster.clients.size())];
-  return cluster.wait_until_in_sync(kRecoveryTimeout) && check_all_rows(cluster, client) &&
-         workload.check_writes_succeed() && check_stored_symbols(cluster, client);
+  if (!cluster.wait_until_in_sync(kRecoveryTimeout) || !check_all_rows(cluster, client) ||
+      !workload.check_writes_succeed()) {
+    return false;
+  }
+  faults.restart_corrupted_servers();
+  return check_stored_symbols(cluster, client);
 }
 
 // Waits for the view changes that announce the first table.
