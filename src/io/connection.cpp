@@ -1,5 +1,6 @@
 #include "io/connection.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
@@ -11,6 +12,9 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kWarningInterval = std::chrono::seconds(1);
+constexpr size_t kMaxFramesPerSend = 64;
+
+iovec make_iovec(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 Nonce generate_nonce() { return generate_node_secret().bytes; }
 
@@ -99,7 +103,9 @@ void Connection::dispatch_frames(Bytes input) {
     if (frame->empty()) break;
     if (state_ == State::kOpen) {
       is_known_to_handler_ = true;
+      has_more_input_ = !input.empty();
       handler_.on_frame(id_, peer_role_, *frame);
+      has_more_input_ = false;
     } else {
       advance_handshake(*frame);
     }
@@ -139,6 +145,35 @@ std::byte* Connection::append_frame(size_t size) {
   const auto header = static_cast<FrameHeader>(size);
   std::memcpy(frame, &header, sizeof header);
   return frame + sizeof header;
+}
+
+size_t Connection::try_send_frames(std::span<const SplitFrame> frames) {
+  // Merging with the replies to the remaining input saves more than avoiding the copy.
+  if (state_ != State::kOpen || !output_.empty() || has_more_input_) return 0;
+  absl::InlinedVector<FrameHeader, kMaxFramesPerSend> headers;
+  absl::InlinedVector<iovec, 3 * kMaxFramesPerSend> pieces;
+  for (const SplitFrame& frame : frames.first(std::min(frames.size(), kMaxFramesPerSend))) {
+    if (!check_output_limits(frame.size(), 0, context_.options).ok()) break;
+    headers.push_back(static_cast<FrameHeader>(frame.size()));
+    pieces.push_back({&headers.back(), sizeof(FrameHeader)});
+    pieces.push_back(make_iovec(frame.head));
+    pieces.push_back(make_iovec(frame.body));
+  }
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  // After an error the frames are queued, and flush_output handles it.
+  auto sent_size = static_cast<size_t>(std::max<ssize_t>(sendmsg(socket_.get(), &message, MSG_NOSIGNAL), 0));
+  size_t frame_count = 0;
+  while (sent_size > 0) {
+    const SplitFrame& frame = frames[frame_count++];
+    const size_t framed_size = sizeof(FrameHeader) + frame.size();
+    if (sent_size < framed_size) {
+      frame.copy_to(append_frame(frame.size()));
+      discard_output(sent_size);
+      break;
+    }
+    sent_size -= framed_size;
+  }
+  return frame_count;
 }
 
 void Connection::schedule_flush() {

@@ -51,6 +51,9 @@ class Connection final : private DescriptorHandler {
 
   // Returns null if the frame is to be discarded.
   std::byte* append_frame(size_t size);
+  // If no output is queued, offers a prefix of `frames` to the socket, without a copy. Returns the number of
+  // frames that it has taken; the unsent end of the last one is queued. Requires no SentByteCounter.
+  size_t try_send_frames(std::span<const SplitFrame> frames);
   // Makes one attempt to send the queued output, if the connection is authenticated.
   void flush_output();
   // Also tries to tell the peer the cause.
@@ -89,6 +92,7 @@ class Connection final : private DescriptorHandler {
   bool is_known_to_handler_ = true;
   bool is_flush_scheduled_ = false;
   bool is_awaiting_writable_ = false;
+  bool has_more_input_ = false;  // Behind the frame that is being dispatched.
   FrameReader reader_;
   OutputQueue output_;
   std::unique_ptr<Setup> setup_;  // Null once authenticated.

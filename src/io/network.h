@@ -3,6 +3,8 @@
 
 #include <absl/status/status.h>
 
+#include <algorithm>
+#include <span>
 #include <string>
 
 #include "common/types.h"
@@ -15,6 +17,15 @@ inline constexpr size_t kMaxFrameBytes = size_t{16} << 20U;
 
 // Which secret the connecting side proved. On an outgoing connection, the peer is reported as kNode.
 enum class Role : uint8_t { kClient, kNode };
+
+// A frame whose content is `head` followed by `body`.
+struct SplitFrame {
+  Bytes head;
+  Bytes body;
+
+  size_t size() const { return head.size() + body.size(); }
+  void copy_to(std::byte* output) const { std::ranges::copy(body, std::ranges::copy(head, output).out); }
+};
 
 // Handlers run on the runtime's thread, never inside a call to Network.
 class NetworkHandler {
@@ -38,6 +49,11 @@ class Network {
   // All frames queued in one turn of the event loop leave in one write. On a closed connection the frame is
   // discarded. A connection whose queue exceeds the transport's limit is disconnected.
   virtual std::byte* append_frame(ConnectionId connection, size_t size) = 0;
+  // Like append_frame for each of `frames`, except that the transport may write them at once, which saves a
+  // copy but merges them with no later frame. Their memory need not outlive the call.
+  virtual void send_frames(ConnectionId connection, std::span<const SplitFrame> frames) {
+    for (const SplitFrame& frame : frames) frame.copy_to(append_frame(connection, frame.size()));
+  }
   // Returns the bytes queued and not yet accepted by the kernel.
   virtual size_t get_queued_bytes(ConnectionId connection) = 0;
   // Makes one attempt to send the queued frames, then closes. Unknown ids are ignored.

@@ -62,6 +62,16 @@ class TcpNetwork final : public Network {
     return discarded_frame_.data();
   }
 
+  void send_frames(ConnectionId id, std::span<const SplitFrame> frames) override {
+    Connection* connection = connections_.find_connection(id);
+    while (connection != nullptr && !frames.empty()) {
+      const size_t sent_count = connection->try_send_frames(frames);
+      if (sent_count == 0) break;
+      frames = frames.subspan(sent_count);
+    }
+    Network::send_frames(id, frames);
+  }
+
   size_t get_queued_bytes(ConnectionId id) override {
     if (const IoThread* thread = find_io_thread(id)) return thread->get_queued_bytes(id);
     const Connection* connection = connections_.find_connection(id);

@@ -10,6 +10,7 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   const ReplyCode access = check_access(request_.table, request_.position);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
   const Duration now = context_.get_time();
+  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
   auto pin = request_.pins.begin();
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
@@ -29,6 +30,36 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
     }
   }
   return pin == request_.pins.end();
+}
+
+// Answers the whole request from the symbol cache's memory, or else does nothing and returns false.
+bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEntry& table,
+                                          Duration arrival_time) {
+  Network& network = context_.environment.network;
+  const size_t reply_bytes = request_.items.size() * table.record_bytes;
+  if (!context_.gate.admits_all_reads(request_.term) || !request_.pins.empty() || request_.with_versions ||
+      network.get_queued_bytes(connection) + reply_bytes > kMaxQueuedReplyBytes) {
+    return false;
+  }
+  SymbolStore& store = context_.replica.get_store();
+  reply_heads_.resize(request_.items.size());
+  replies_.clear();
+  for (const ReadItem& item : request_.items) {
+    if (!context_.is_own_stripe(table, item.stripe)) return false;
+    const Bytes symbol = store.find_cached_symbol(request_.table, item.stripe, ReadMode::kCached);
+    if (symbol.empty() || context_.state.get_ledger().has_deltas({request_.table, item.stripe})) return false;
+    ReplyHead& head = reply_heads_[replies_.size()];
+    wire::encode_into(head.data(), SymbolReply::kType, item.tag, ReplyCode::kOk,
+                      static_cast<uint32_t>(table.record_bytes));
+    replies_.push_back({head, symbol.first(table.record_bytes)});
+  }
+  const Duration latency = context_.get_time() - arrival_time;
+  for (const ReadItem& item : request_.items) {
+    context_.gate.admit_read(request_.term, item.round, {request_.table, item.stripe});
+    context_.status.read_latency.add_sample(latency);
+  }
+  network.send_frames(connection, replies_);
+  return true;
 }
 
 ReplyCode ReadService::check_access(TableId table_id, Position position) const {

@@ -26,6 +26,11 @@ class ReadService {
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
   };
 
+  // The encoding of a SymbolReply up to the symbol's bytes.
+  using ReplyHead = std::array<std::byte, sizeof(MessageType) + sizeof(SymbolReply::tag) + sizeof(ReplyCode) +
+                                              sizeof(uint32_t)>;
+
+  bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
   ReplyCode check_access(TableId table_id, Position position) const;
   void admit_read(Read read, Round round);
   void load_and_reply(Read read);
@@ -35,6 +40,8 @@ class ReadService {
   const ServerContext& context_;
   Repairer& repairer_;
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
+  std::vector<ReplyHead> reply_heads_;
+  std::vector<SplitFrame> replies_;
   Buffer symbol_;
   size_t device_read_count_ = 0;
 };

@@ -25,6 +25,8 @@ class RoundGate {
 
   // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read.
   Admission admit_read(Epoch term, Round round, StripeKey stripe);
+  // Whether admit_read passes every read of `term`, as it does without a read budget.
+  bool admits_all_reads(Epoch term) const { return term == term_ && round_duration_ == Duration{}; }
   void queue_read(Round round, StripeKey stripe, GateCallback on_token);
   size_t get_queued_read_count() const { return queued_read_count_; }
 

@@ -91,6 +91,7 @@ class SymbolStore {
     read_symbol(table, stripe, ReadMode::kCached, std::move(on_symbol));
   }
   // Returns what read_symbol would yield from the symbol cache, or else no bytes. Saves building a callback.
+  // The bytes stay valid during further calls of this method.
   virtual Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) = 0;
 
   // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the

@@ -42,6 +42,30 @@ TEST_P(TcpNetworkTest, EchoesFramesOfAllSizesInOrder) {
   EXPECT_TRUE(run_until([&] { return node_->get_queued_bytes(node_handler_.frames[0].connection) == 0; }));
 }
 
+// The client does not read until all is sent, so the socket fills up in the middle of a frame.
+TEST_P(TcpNetworkTest, SplitFramesStayInOrderAndDoNotAliasTheCallersMemory) {
+  start_node();
+  const ConnectionId connection = introduce_connection(connect_client());
+  std::mt19937_64 random(1);
+  std::vector<std::string> expected;
+  for (const size_t frame_count : {1, 0, 150, 400, 3}) {
+    std::vector<std::string> texts(frame_count);
+    std::vector<SplitFrame> frames;
+    for (std::string& text : texts) {
+      text = expected.emplace_back(generate_text(random, 1 + random() % 50000));
+      const Bytes bytes = std::as_bytes(std::span(text));
+      const size_t head_size = std::min<size_t>(random() % 20, bytes.size());
+      frames.push_back({bytes.first(head_size), bytes.subspan(head_size)});
+    }
+    node_->send_frames(connection, frames);
+    for (std::string& text : texts) std::ranges::fill(text, '?');
+  }
+  send_text(*node_, connection, expected.emplace_back("last"));
+  ASSERT_TRUE(run_until([&] { return client_handler_.frames.size() == expected.size(); }));
+  EXPECT_TRUE(std::ranges::equal(client_handler_.frames, expected, {}, &ReceivedFrame::text));
+  EXPECT_TRUE(run_until([&] { return node_->get_queued_bytes(connection) == 0; }));
+}
+
 TEST_P(TcpNetworkTest, ReportsTheProvenRole) {
   start_node();
   send_text(*node_, introduce_connection(connect_client()), "reply");
