@@ -91,9 +91,11 @@ absl::Status NodeSupervisor::spawn_node(const Node& node) {
   }
   BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_lock_file(node).parent_path()));
   BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_log_file(node).parent_path()));
+  const DaemonSession session =
+      node.role == NodeRole::kServer ? DaemonSession::kInherited : DaemonSession::kNew;
   BATCHSTORE_RETURN_IF_ERROR(spawn_daemon({get_executable_path(), get_role_name(node.role), "--cluster",
                                            directory_ / kClusterFileName, "--name", node.get_name()},
-                                          get_lock_file(node), get_log_file(node)));
+                                          get_lock_file(node), get_log_file(node), session));
   if (is_first_spawn) spawned_nodes_.push_back(node);
   return absl::OkStatus();
 }

@@ -26,7 +26,7 @@ struct flock make_write_lock() {
 
 // Runs between fork and exec, so it makes async-signal-safe calls only. Writes errno to the pipe on failure.
 [[noreturn]] void execute_daemon(char* const* arguments, const char* lock_file, const char* log_file,
-                                 int pipe_descriptor) {
+                                 DaemonSession session, int pipe_descriptor) {
   constexpr int kErrorDescriptor = 3;
   dup2(pipe_descriptor, kErrorDescriptor);
   fcntl(kErrorDescriptor, F_SETFD, FD_CLOEXEC);
@@ -37,9 +37,11 @@ struct flock make_write_lock() {
   const int input = open("/dev/null", O_RDONLY | O_CLOEXEC);
   const int log = open(log_file, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   const int lock_descriptor = log < 0 ? -1 : open(lock_file, O_RDWR | O_CREAT, 0644);
-  if (lock_descriptor >= 0 && fcntl(lock_descriptor, F_SETLK, &lock) == 0 && setsid() >= 0 &&
-      dup2(input, STDIN_FILENO) >= 0 && dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0 &&
-      chdir("/") == 0 && sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+  if (lock_descriptor >= 0 && fcntl(lock_descriptor, F_SETLK, &lock) == 0 &&
+      (session == DaemonSession::kNew ? setsid() : setpgid(0, 0)) >= 0 &&
+      signal(SIGHUP, SIG_IGN) != SIG_ERR && dup2(input, STDIN_FILENO) >= 0 && dup2(log, STDOUT_FILENO) >= 0 &&
+      dup2(log, STDERR_FILENO) >= 0 && chdir("/") == 0 &&
+      sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
     execv(arguments[0], arguments);
   }
   const int error = errno;
@@ -72,7 +74,7 @@ absl::Status wait_for_exit(const absl::StatusOr<pid_t>& pid) {
 }  // namespace
 
 absl::Status spawn_daemon(const Command& command, const std::filesystem::path& lock_file,
-                          const std::filesystem::path& log_file) {
+                          const std::filesystem::path& log_file, DaemonSession session) {
   const std::vector<char*> arguments = make_argument_vector(command);
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "pipe");
@@ -81,7 +83,8 @@ absl::Status spawn_daemon(const Command& command, const std::filesystem::path& l
     const FileDescriptor write_end(descriptors[1]);
     const pid_t pid = fork();
     if (pid < 0) return absl::ErrnoToStatus(errno, "fork");
-    if (pid == 0) execute_daemon(arguments.data(), lock_file.c_str(), log_file.c_str(), write_end.get());
+    if (pid == 0)
+      execute_daemon(arguments.data(), lock_file.c_str(), log_file.c_str(), session, write_end.get());
   }
   int error = 0;
   if (read(read_end.get(), &error, sizeof error) == 0) return absl::OkStatus();

@@ -14,11 +14,15 @@ namespace batchstore {
 // The program and its arguments. No shell interprets them.
 using Command = std::vector<std::string>;
 
-// Starts `command` in a new session, with its output appended to `log_file` and no other inherited
-// descriptor. On return the process holds a POSIX lock on `lock_file`, which the kernel releases when it
-// exits. Fails if another process holds that lock. command[0] must be an absolute path.
+// Linux's autogroup scheduling makes each session a scheduling group with an equal share of the CPUs. That
+// protects a few processes, but hundreds of groups slow down every wake-up. See journal/lookup-cpu-cost.md.
+enum class DaemonSession : uint8_t { kNew, kInherited };
+
+// Starts `command` in a new process group, with SIGHUP ignored, its output appended to `log_file` and no
+// other inherited descriptor. On return the process holds a POSIX lock on `lock_file`, which the kernel
+// releases when it exits. Fails if another process holds that lock. command[0] must be an absolute path.
 absl::Status spawn_daemon(const Command& command, const std::filesystem::path& lock_file,
-                          const std::filesystem::path& log_file);
+                          const std::filesystem::path& log_file, DaemonSession session);
 
 // Returns the live process that holds the lock. Unlike a pid file, this never names a zombie or a reused pid.
 std::optional<pid_t> find_lock_owner(const std::filesystem::path& lock_file);
