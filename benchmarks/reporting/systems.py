@@ -127,6 +127,8 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
             command = [executable, "--bind", "127.0.0.1", "--port", port, "--dir", directory, "--save", ""]
             command += ["--cluster-enabled", "yes", "--cluster-port", bus_port, "--logfile", log_file]
             nodes[log_file] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
+            # As batchstore's servers do without a read budget.
+            os.sched_setscheduler(nodes[log_file].pid, os.SCHED_BATCH, os.sched_param(0))
         for log_file, process in nodes.items():
             wait_for_log_line(process, log_file, "Cluster state changed: ok")
         yield lambda points: list(map(measure_point, points))

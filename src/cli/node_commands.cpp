@@ -1,4 +1,5 @@
 // `server`, `coordinator` and `etcd`: one node in the foreground.
+#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -82,9 +83,17 @@ struct NodeProcess {
   std::unique_ptr<Network> network;
 };
 
+// A request then does not preempt a client that is still sending on the same machine. With a read budget,
+// punctual rounds matter more. A refusal costs only speed.
+void disable_wakeup_preemption() {
+  const sched_param parameters{};
+  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
+
 absl::Status run_server(const NodeOptions& options) {
   NodeProcess process;
   BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kServer));
+  if (process.config.read_budget == 0) disable_wakeup_preemption();
   const NodeConfig& node = *process.node.config;
   BATCHSTORE_ASSIGN_OR_RETURN(const auto files, open_posix_file_system(node.data_directory, *process.loop));
   std::optional<absl::Status> result;
