@@ -79,9 +79,80 @@ read, so a thread only waits. With 2.1 GB of symbols under a 256 MB limit and 64
 Waking the thread once per turn instead of once per read gave 48,000 to 65,000 against 47,000 to 55,000 in
 four alternated pairs, two won and two lost. It was dropped.
 
-The target was 80% of fio's direct rate, and it is missed. Even io_uring reaches only two thirds of that rate
+The target was 80% of fio's direct rate, and this design missed it. Even io_uring reaches only two thirds of that rate
 through the page cache. Closing the gap needs direct reads, and so either our own cache for hot symbols or a
-residency probe that starts no read. At 5,000 reads/s per server neither pays yet.
+residency probe that starts no read. The next two sections add the cache and direct reads.
+
+## The symbol cache
+
+With 480 servers on one machine, a quarter of their time went to three B-tree lookups, `preadv2` and the checksum,
+all on cold CPU caches. A hit in the symbol cache touches the hash map and the entry, whose header shares a cache
+line with the symbol. `load_symbol` asks for it before it builds a callback, which also saves an allocation.
+
+Entries of all sizes lie in one lazily touched mapping, swept by a CLOCK hand. One `malloc` per entry would not
+bound fragmentation, and slabs would need rebalancing between tables. Writes update a cached entry but add none.
+
+Server CPU time per symbol in µs, 480 servers, 50,000 rows, uniform ids, runs in alternation:
+
+| Variant | 4,096 ids, 32 workers | 64 ids, 300 workers |
+|---|---|---|
+| No cache | 9.5; 10.8; 11.0 | 62; 54 |
+| **Cache** | 8.0; 7.8; 7.5 | 47; 41 |
+| Cache with `MADV_HUGEPAGE` | 8.1; 5.9; 6.3 | 62; 42 |
+
+The cache alone saves 16% to 32%. Huge pages won two runs of five, cost 2 MiB in every server, and can stall the
+loop for compaction. They are left out, but deserve another measurement on an idle machine.
+
+## Direct reads
+
+Same data and limit as above. The variants alternated within each block of rows; the blocks are not comparable.
+
+| Variant | Thousand reads/s | CPU per read, µs |
+|---|---|---|
+| fio, direct AIO, 8 KiB | 90; 93; 98 | 9 to 10 |
+| Page cache | 47; 49; 47 | 26 to 28 |
+| AIO, one `io_submit` per turn, 512-byte alignment | 55; 53; 53 | 9 to 11 |
+| The same, 4 KiB alignment | 63; 69; 75 | 8 to 11 |
+| | | |
+| fio | 111; 103; 98 | 8 |
+| One `io_submit` per turn | 73; 69; 64 | 8 to 9 |
+| One per 4 reads | 83; 97; 67 | 9 to 10 |
+| **One per read** | 86; 84; 64 | 11 |
+
+Both first guesses were wrong. Sector alignment transfers 4.7 KB instead of 8.2, and is slower on this virtual
+disk. Batching saves CPU time, but the device idles while the loop handles a batch. Batches of 4 are about as fast
+as single reads and need a timer. Buffers in one huge page gained nothing that showed through the noise.
+
+Direct I/O alone wastes free memory: a page cache hit takes 2 to 4 µs. `cachestat` could test residency without
+starting a read, but needs Linux 6.5, and `mincore` needs mappings of terabyte files. Neither says when to fill
+the page cache. So the store routes by what it observes:
+
+| Policy | Under the limit | With free memory, from a cold cache |
+|---|---|---|
+| Page cache only | 27 to 30 µs | 96% hits after 15 s |
+| Direct only | 10 to 12 µs | Never caches |
+| Share 2h for a hit rate h | 13 to 15 µs | Not run |
+| Share h / (1 - h) | Not run | 11% hits after 27 s |
+| **Page cache until a probe finds an eviction, then h / (1 - h)** | 11 to 13 µs | 96% hits after 15 s |
+
+The hit rate alone cannot tell a cold cache from a small one. Predicting it from the symbol count would not work
+either, because a fifteenth of the symbols take most reads. The probe asks directly: it reads one byte of one of
+the first symbols that missed, each time the miss count has grown by a quarter.
+
+The result is 77%, 76% and 91% of fio in three consecutive pairs while cores were idle, so the 80% target is not
+reliably met. With all cores busy and the disk shared, four pairs gave 37% to 147%. In a profile, 79% of the time is
+in system calls, including 11% for the share that uses the page cache and 6% for ext4's extent lookup in the
+sparse file.
+
+On three real servers the disk is the limit either way, since three loops submit reads: 49, 83 and 58 thousand
+rows/s before, and 43, 66 and 70 after. The server CPU time per symbol fell from 35 to 39 µs to 20 to 23.
+
+## Memory
+
+A real server with 62 million symbols peaks at 84 MB with a full symbol cache, and at 140 MB with 3,000 updates/s.
+Overloaded with updates it reached 318 MB, above the target. The likely cause is the checkpoint, which copies the
+64 MiB of retained deltas and the index; with 32 MiB of deltas the peak was 200 MB. The fix is to share the deltas
+with the checkpoint instead of copying them, which changes `StoreObserver::write_snapshot`. It is not done.
 
 ## Imports
 
@@ -92,6 +163,13 @@ from the digests. The cost is a checkpoint per `sync_imports`: 16 MB at 62 milli
 
 Under heavy load on the machine the import varied from 200 to 1,300 MB/s. In a slow run, 35% of its CPU time
 went to the kernel clearing new page cache pages.
+
+Through the real client, 480 servers each receive 6 MB of a 50,000-row table. Writeback started only after 8 MiB per
+server, so the disk was idle until the final sync. With 512 KiB the import took 3.1, 3.9 and 4.5 s instead of 4.6,
+4.4 and 5.5 s. That is 92%, 46% and 47% of the fio run that followed each. The tail after streaming fell from
+1.7 to 2.5 s to 0.4 s; what remains is streaming at 12,000 to 18,000 rows/s, on a machine with no idle core. Short
+runs are not the problem: the device saw 16,000 writes of 190 KB on average. Logged slots keep 8 MiB, because the
+latency of synced updates was worse with 512 KiB in two noisy pairs of three.
 
 ## Opening
 

@@ -40,6 +40,7 @@ struct SlotRun {
 
   CreateTableEntry table;
   StripeId first_stripe = 0;
+  bool is_imported = false;
   std::vector<uint64_t> tags;
   Buffer slots;
 };

@@ -11,7 +11,9 @@ namespace {
 
 // Keeps the device busy during an import, and the final sync short. Small, because hundreds of servers may
 // share the device, and each receives only a few megabytes of a small table.
-constexpr uint64_t kWritebackBytes = uint64_t{512} << 10U;
+constexpr uint64_t kImportWritebackBytes = uint64_t{512} << 10U;
+// Larger, because logged slots are often rewritten, and their writeback competes with the log's syncs.
+constexpr uint64_t kLoggedWritebackBytes = uint64_t{8} << 20U;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ absl::Status SymbolFiles::write_run(const SlotRun& run) {
   BATCHSTORE_RETURN_IF_ERROR((*file)->write(tags.offset, std::as_bytes(std::span(run.tags))));
   BATCHSTORE_RETURN_IF_ERROR((*file)->write(locate_slot(run.table, run.first_stripe).offset, run.slots));
   bytes_since_writeback_ += run.slots.size();
-  if (bytes_since_writeback_ >= kWritebackBytes) {
+  if (bytes_since_writeback_ >= (run.is_imported ? kImportWritebackBytes : kLoggedWritebackBytes)) {
     bytes_since_writeback_ = 0;
     (*file)->start_writeback();
   }

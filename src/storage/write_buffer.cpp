@@ -39,7 +39,8 @@ void WriteBuffer::add_imported_slots(const CreateTableEntry& table, StripeId fir
   const SlotRun* last_run = unsubmitted_imports_.empty() ? nullptr : unsubmitted_imports_.back().get();
   if (last_run == nullptr || last_run->table.instance != table.instance ||
       last_run->get_end_stripe() != first_stripe || first_stripe % table.shape.bucket_stripes == 0) {
-    unsubmitted_imports_.push_back(std::make_shared<SlotRun>(SlotRun{table, first_stripe}));
+    unsubmitted_imports_.push_back(std::make_shared<SlotRun>(
+        SlotRun{.table = table, .first_stripe = first_stripe, .is_imported = true}));
     imported_runs_[{table.instance, first_stripe}] = unsubmitted_imports_.back();
     buffered_bytes_ += kRunOverheadBytes;
   }
