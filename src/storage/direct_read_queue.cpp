@@ -52,7 +52,8 @@ void DirectReadQueue::start_read(size_t index) {
   auto& [read, buffer] = active_reads_[index];
   const BlockRange range(read.offset, read.size);
   if (buffer.get_bytes().size() < range.size) buffer = AlignedBuffer(range.size);
-  // With RWF_NOWAIT, a dirty page or a write in progress fails the read instead of blocking the loop.
+  // With RWF_NOWAIT, a dirty page, a write or a full device queue fails the read instead of blocking the
+  // loop.
   iocb request{.aio_data = index,
                .aio_rw_flags = RWF_NOWAIT,
                .aio_lio_opcode = IOCB_CMD_PREAD,

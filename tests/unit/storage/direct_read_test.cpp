@@ -1,6 +1,7 @@
 // Direct reads on real files, and the choice between them and the page cache.
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include "storage/direct_read_queue.h"
 #include "storage/read_router.h"
@@ -16,7 +17,11 @@ class DirectReadQueueTest : public LoopTest {
     descriptor_ = FileDescriptor(::open((scratch_ / "file").c_str(), O_RDWR | O_CREAT, 0600));
     ASSERT_EQ(::write(descriptor_.get(), content_.data(), content_.size()), std::ssize(content_));
     ASSERT_EQ(::fsync(descriptor_.get()), 0);
-    if (::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0 || read_range(descriptor_.get(), 0, 1).empty()) {
+    char ignored = 0;
+    const iovec vector{&ignored, 1};
+    const bool lacks_nowait =
+        ::preadv2(descriptor_.get(), &vector, 1, 0, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP;
+    if (lacks_nowait || ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) {
       GTEST_SKIP() << "the scratch directory's file system lacks direct I/O or RWF_NOWAIT";
     }
   }
@@ -30,6 +35,17 @@ class DirectReadQueueTest : public LoopTest {
     return *result;
   }
 
+  // Retries, because the kernel refuses a read while the device's queue is full.
+  void start_verified_read(uint64_t offset, size_t size) {
+    queue_->submit_read({nullptr, descriptor_.get(), offset, size, [this, offset, size](Bytes bytes) {
+                           if (bytes.empty()) return start_verified_read(offset, size);
+                           EXPECT_TRUE(std::ranges::equal(bytes, Bytes(content_).subspan(offset, size)))
+                               << offset;
+                           ++verified_count_;
+                         }});
+  }
+
+  size_t verified_count_ = 0;
   ScratchDirectory scratch_;
   const Buffer content_ = make_symbol(1, 100'000);
   FileDescriptor descriptor_;
@@ -38,17 +54,11 @@ class DirectReadQueueTest : public LoopTest {
 
 TEST_F(DirectReadQueueTest, QueuesUnalignedReadsBeyondTheActiveLimit) {
   constexpr size_t kReadCount = 4 * DirectReadQueue::kMaxActiveReads;
-  size_t finished_count = 0;
   for (size_t index = 0; index < kReadCount; ++index) {
     const size_t size = 1 + mix_bits(index) % 20'000;
-    const uint64_t offset = content_.size() - size - index * 101;
-    queue_->submit_read({nullptr, descriptor_.get(), offset, size, [&, offset, size](Bytes bytes) {
-                           EXPECT_TRUE(std::ranges::equal(bytes, Bytes(content_).subspan(offset, size)))
-                               << offset;
-                           ++finished_count;
-                         }});
+    start_verified_read(content_.size() - size - index * 101, size);
   }
-  EXPECT_TRUE(run_until([&] { return finished_count == kReadCount; }));
+  EXPECT_TRUE(run_until([&] { return verified_count_ == kReadCount; }));
 }
 
 TEST_F(DirectReadQueueTest, AShortOrRefusedReadYieldsNoBytes) {
