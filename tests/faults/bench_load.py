@@ -65,7 +65,9 @@ def summarize_intervals(intervals: list[Json]) -> Json:
     """The figures of consecutive intervals. Recovery ends with the last one whose p99 is above the bound."""
     p99_values = [interval["batch_p99_ms"] for interval in intervals]
     slow_indexes = [index for index, p99 in enumerate(p99_values) if p99 > LATENCY_BOUND_MS]
+    idle_count = sum(interval["verified_rows"] == 0 for interval in intervals)
     return {
+        "seconds_without_reads": round(idle_count * INTERVAL_SECONDS, 1),
         "median_p99_ms": sorted(p99_values)[len(p99_values) // 2],
         "worst_p99_ms": max(p99_values),
         "worst_read_ms": max(interval["batch_max_ms"] for interval in intervals),
@@ -86,6 +88,8 @@ class BenchLoad:
 
     def summarize_periods(self) -> Json:
         timeline = self.report["timeline"]
+        while timeline[-1]["batches"] == 0:
+            timeline.pop()
         starts = {"before": 0} | {
             name: max(0, int((event_time - self.report["start_time"]) / INTERVAL_SECONDS))
             for name, event_time in self.event_times.items()

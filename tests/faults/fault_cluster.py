@@ -33,7 +33,9 @@ class FaultCluster(Cluster):
 
     def list_members(self, group: int = 0) -> list[Json]:
         """Returns the group's servers other than spares, by position."""
-        members = [node for node in self.list_nodes(role="server", group=group) if node["position"] is not None]
+        members = [
+            node for node in self.list_nodes(role="server", group=group) if node["position"] is not None
+        ]
         return sorted(members, key=lambda node: node["position"])
 
     def kill_nodes(self, nodes: Iterable[Json]) -> None:

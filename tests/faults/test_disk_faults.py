@@ -9,9 +9,18 @@ from pathlib import Path
 
 import pytest
 from bench_load import check_all_bench_rows, list_hot_row_holders
+from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
 from fault_scale import SCALE
 from support.local_cluster import Json, wait_until
+
+
+def measure_repair_rate(cluster: FaultCluster) -> float:
+    """Returns the symbols repaired per second, over an interval that ends well before the load does."""
+    time.sleep(SCALE.load_seconds / 8)
+    first_count, start_time = cluster.sum_counter("symbols_repaired"), time.monotonic()
+    time.sleep(SCALE.load_seconds / 2)
+    return (cluster.sum_counter("symbols_repaired") - first_count) / (time.monotonic() - start_time)
 
 
 def test_rows_survive_three_rebuilds_of_f_disks(run: FaultRun) -> None:
@@ -30,6 +39,7 @@ def test_rows_survive_three_rebuilds_of_f_disks(run: FaultRun) -> None:
             load.mark_event("rebuild")
             start_time = time.monotonic()
             cluster.start_nodes(servers)
+            loaded_rate = measure_repair_rate(cluster) / len(servers)
             cluster.wait_until_healthy()
             seconds = time.monotonic() - start_time
             load.mark_event("after")
@@ -38,6 +48,7 @@ def test_rows_survive_three_rebuilds_of_f_disks(run: FaultRun) -> None:
         print_figures(
             f"rebuild {index}", {"seconds": seconds, "symbols_per_server": sum(counts) / len(counts)}
         )
+        print_figures("symbols per second and server, under load", loaded_rate)
         assert min(counts) > 0
     run.check_promises()
 
@@ -103,7 +114,9 @@ def flip_bits(descriptor: int, size: int) -> None:
 
 def test_corrupt_symbols_are_repaired_and_never_served(new_run: FaultRun) -> None:
     """Reads find some of the damage, and the scrubber must find the rest."""
-    new_run.start_cluster("--set", "timing.scrub_period_ms=5000")
+    # All servers scrub one disk here, so their total rate must stay well below what it can read.
+    new_run.cluster.bench_row_count = min(SCALE.bench_rows, 5000)
+    new_run.start_cluster("--set", f"timing.scrub_period_ms={max(5000, 50 * SCALE.server_count)}")
     new_run.start_recorder()
     cluster = new_run.cluster
     servers = list_hot_row_holders(cluster)[: cluster.parameters["f"]]
@@ -111,7 +124,9 @@ def test_corrupt_symbols_are_repaired_and_never_served(new_run: FaultRun) -> Non
         damage_symbol_files(node, ("flip", "zero", "truncate")[index % 3])
     check_all_bench_rows(cluster)
     names = {node["name"] for node in servers}
-    bench_symbol_count = SCALE.bench_rows // cluster.parameters["k"] // len(cluster.get_status()["groups"])
+    bench_symbol_count = (
+        cluster.bench_row_count // cluster.parameters["k"] // len(cluster.get_status()["groups"])
+    )
 
     def is_repaired() -> bool:
         nodes = [node for node in cluster.list_nodes() if node["name"] in names]
