@@ -7,8 +7,16 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxActiveFolds = 32;
+// A read is served up to about 50 rounds after its snapshot, which is long with a low read budget.
+constexpr int kMinRetentionRounds = 64;
 
 }  // namespace
+
+Duration FoldWorker::get_fold_horizon() const {
+  return context_.get_time() -
+         std::max(context_.get_timing().delta_retention,
+                  kMinRetentionRounds * context_.environment.config.get_round_duration());
+}
 
 void FoldWorker::start_folds() {
   while (active_count_ < kMaxActiveFolds) {

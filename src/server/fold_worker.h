@@ -15,7 +15,7 @@ class FoldWorker {
 
  private:
   void fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
-  Duration get_fold_horizon() const { return context_.get_time() - context_.get_timing().delta_retention; }
+  Duration get_fold_horizon() const;
 
   const ServerContext& context_;
   Repairer& repairer_;
