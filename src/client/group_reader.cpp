@@ -6,6 +6,7 @@ namespace batchstore::client {
 namespace {
 
 constexpr size_t kMaxFreeBatches = 32;
+constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
 
 bool is_in_flight(const ReadBatch& batch) { return batch.phase >= ReadBatch::Phase::kPlanning; }
 
@@ -146,10 +147,16 @@ bool GroupReader::admit_batch(ReadPart& part) {
   return true;
 }
 
+bool GroupReader::is_plan_late() const {
+  return !plan_send_times_.empty() &&
+         context_.runtime.get_time() - plan_send_times_.front() > round_duration_ + kPromptPlanTime;
+}
+
 void GroupReader::run_admission() {
   if (free_batches_.size() > kMaxFreeBatches) free_batches_.resize(kMaxFreeBatches);
   if (!missed_targets_.empty()) queue_missed_targets();
   if ((queued_batches_.empty() && waiting_parts_.empty()) || !leader_.require_leader()) return;
+  if (is_plan_late()) return;
   for (; !queued_batches_.empty(); queued_batches_.pop_front()) {
     if (ReadBatch* batch = find_batch(queued_batches_.front())) request_plan(*batch);
   }

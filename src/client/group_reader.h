@@ -39,6 +39,9 @@ class GroupReader {
   void queue_batch(ReadBatch& batch);
   size_t get_row_cost(const ReadPart& part) const;
   bool admit_batch(ReadPart& part);
+  // While a plan is late, new requests wait for it and then leave in one packet. A leader's cost is per
+  // packet, so its load falls as its latency rises.
+  bool is_plan_late() const;
   void run_admission();
 
   // group_reader_plans.cpp: from a plan request to the decoded targets.
@@ -87,6 +90,7 @@ class GroupReader {
   size_t open_cost_ = 0;  // Of the open attempts that are being planned or read.
   std::unique_ptr<Timer> admission_timer_;
 
+  std::deque<Duration> plan_send_times_;  // One for each unanswered plan request.
   uint64_t next_batch_id_ = 1;
   absl::btree_map<uint64_t, std::unique_ptr<ReadBatch>> batches_;
   std::vector<std::unique_ptr<ReadBatch>> free_batches_;

@@ -65,11 +65,14 @@ void GroupReader::request_plan(ReadBatch& batch) {
   }
   batch.phase = ReadBatch::Phase::kPlanning;
   open_cost_ += batch.open_count * get_row_cost(*batch.part);
+  plan_send_times_.push_back(context_.runtime.get_time());
   leader_.send_request(plan_request_,
                        [this, id = batch.id](Bytes frame) { return handle_plan_frame(id, frame); });
 }
 
 bool GroupReader::handle_plan_frame(uint64_t batch_id, Bytes frame) {
+  if (!plan_send_times_.empty()) plan_send_times_.pop_front();  // A malformed reply gets a second call.
+  if (!queued_batches_.empty() || !waiting_parts_.empty()) schedule_admission();
   ReadBatch* const batch = find_batch(batch_id);
   if (batch == nullptr) return true;
   if (frame.empty()) {

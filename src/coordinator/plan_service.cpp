@@ -128,8 +128,12 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.snapshot = commits.get_commit_index();
   reply_.cache_cursor = commits.get_change_cursor();
   reply_.changes.clear();
-  reply_.cache_reset =
-      message.cache_term != reply_.term || !commits.list_changes(message.cache_cursor, reply_.changes);
+  // Requests that arrived together share a cursor, and the client needs their changes only once.
+  const std::pair recipient(request.connection, reply_.cache_cursor);
+  reply_.cache_reset = message.cache_term != reply_.term ||
+                       (message.cache_cursor != reply_.cache_cursor &&
+                        std::exchange(last_change_recipient_, recipient) == recipient) ||
+                       !commits.list_changes(message.cache_cursor, reply_.changes);
   reply_.round = round;
   reply_.set_sizes.swap(job.set_sizes);
   reply_.grants.swap(job.grants);

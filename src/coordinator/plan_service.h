@@ -44,6 +44,7 @@ class PlanService {
   size_t waiting_count_ = 0;
   std::vector<PlanJob*> jobs_;
   PlanReply reply_;
+  std::pair<ConnectionId, uint64_t> last_change_recipient_;
 };
 
 }  // namespace batchstore
