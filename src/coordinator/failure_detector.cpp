@@ -1,5 +1,7 @@
 #include "coordinator/failure_detector.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 
 namespace batchstore {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr int kOverloadTimeoutFactor = 8;
 constexpr uint32_t kMaxBackoffDoublings = 5;
+constexpr Duration kMinSlowMargin = std::chrono::milliseconds(5);
+constexpr int kSlowMarginRounds = 25;  // Half the latency bound.
 constexpr int kStallMemoryTimeouts = 128;
 constexpr int kReconnectMemoryTimeouts = 4;
 constexpr uint32_t kMaxReconnectCount = 2;
@@ -26,6 +30,30 @@ int FailureDetector::get_timeout_factor(const PositionSet& late) const {
   if (late.size() <= std::max({parameters.fault_limit, parameters.position_count / 8, 1U})) return 1;
   BATCHSTORE_PROBE("detector.overload_suspected");
   return kOverloadTimeoutFactor;
+}
+
+void FailureDetector::record_round_trip(Position position, Duration round_trip) {
+  Duration& estimate = records_[position].round_trip;
+  estimate += (round_trip - estimate) / (round_trip > estimate ? 4 : 64);
+}
+
+PositionSet FailureDetector::find_slow_members(const PositionSet& readable) const {
+  const LayoutParameters& parameters = context_.get_parameters();
+  const size_t down_count = parameters.position_count - readable.size();
+  if (down_count >= parameters.fault_limit) return {};
+  std::vector<std::pair<Duration, Position>> members;
+  for (const Position position : readable) members.emplace_back(records_[position].round_trip, position);
+  std::ranges::sort(members, std::greater());
+  const Duration margin =
+      std::max(kMinSlowMargin, kSlowMarginRounds * context_.environment.config.get_round_duration());
+  const Duration threshold = members[members.size() / 2].first * 3 / 2 + margin;
+  PositionSet slow;
+  for (const auto& [round_trip, position] : std::span(members).first(parameters.fault_limit - down_count)) {
+    if (round_trip <= threshold) break;
+    BATCHSTORE_PROBE("detector.slow_member_avoided");
+    slow.insert(position);
+  }
+  return slow;
 }
 
 void FailureDetector::judge_silence() {

@@ -15,6 +15,10 @@ class FailureDetector {
   void update_verdicts();
 
   const PositionSet& get_suspected() const { return suspected_; }
+  void record_round_trip(Position position, Duration round_trip);
+  // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
+  // many as leave at most f positions unused. Nearly every batch would wait for one of them.
+  PositionSet find_slow_members(const PositionSet& readable) const;
   const PositionSet& get_failed() const { return failed_; }
 
   // A member that answers heartbeats but stalls writes would stall them again on its return, so it waits,
@@ -29,6 +33,7 @@ class FailureDetector {
     Duration last_stall_time{};
     Duration return_time{};
     ConnectionId connection = 0;  // The last one on which it answered.
+    Duration round_trip{};  // Rises fast and falls slowly, since a server speeds up once it gets no reads.
     uint32_t reconnect_count = 0;
     Duration last_reconnect_time{};
   };

@@ -15,18 +15,17 @@ bool GroupState::has_lease() {
   if (now < lease_end_time_) return true;
   std::vector<Duration> times;
   for (const Follower& follower : followers) {
-    if (follower.promise_time) times.push_back(*follower.promise_time);
+    if (follower.promise_end_time) times.push_back(*follower.promise_end_time);
   }
   if (times.size() < context_.get_majority()) return false;
   const auto oldest = times.end() - static_cast<ptrdiff_t>(context_.get_majority());
   std::nth_element(times.begin(), oldest, times.end());
-  // The margin covers clock rates that differ by up to 10%.
-  lease_end_time_ = *oldest + context_.get_timing().lease_duration * 9 / 10;
+  lease_end_time_ = *oldest;
   return now < lease_end_time_;
 }
 
 void GroupState::discard_promise(Position position) {
-  followers[position].promise_time.reset();
+  followers[position].promise_end_time.reset();
   lease_end_time_ = Duration::min();
 }
 

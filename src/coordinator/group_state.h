@@ -14,8 +14,9 @@ struct Follower {
   // The connection on which it confirmed, while in sync, that it serves reads. Lasts across epochs.
   ConnectionId serving_connection = 0;
   bool has_old_disk = false;
-  bool lacks_table = false;              // As last reported. Lasts across epochs.
-  std::optional<Duration> promise_time;  // When the newest heartbeat that it answered was sent.
+  bool lacks_table = false;  // As last reported. Lasts across epochs.
+  // 90% of its newest promise, from when the heartbeat was sent. Clock rates may differ by up to 10%.
+  std::optional<Duration> promise_end_time;
   CommitIndex sent_index = 0;
   std::vector<RowKey> unsent_roll_forwards;
   HeartbeatReply report;  // Its latest in this epoch.

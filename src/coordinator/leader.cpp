@@ -87,7 +87,7 @@ void Leader::update_readable_positions() {
                              !detector_.get_suspected().contains(position);
     (is_readable ? group_.readable : down).insert(position);
   }
-  plans_.get_scheduler().set_down_positions(down);
+  plans_.get_scheduler().set_down_positions(down | detector_.find_slow_members(group_.readable));
 }
 
 bool Leader::update_write_admission() {
@@ -173,7 +173,10 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
 void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& reply) {
   Follower& follower = group_.followers[position];
   if (reply.epoch < group_.view.term) return;
-  follower.promise_time = Duration(reply.leader_nanoseconds);
+  // The server's own setting counts, since the cluster files of two nodes can differ during a change.
+  follower.promise_end_time =
+      Duration(reply.leader_nanoseconds) + Duration(reply.promise_nanoseconds) * 9 / 10;
+  detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds));
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
   follower.lacks_table = reply.lacks_table;

@@ -37,7 +37,7 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
     Follower& follower = group_.followers[position];
     follower = {.serving_connection = member.state == MemberState::kInSync ? follower.serving_connection : 0,
                 .lacks_table = follower.lacks_table,
-                .promise_time = follower.promise_time};
+                .promise_end_time = follower.promise_end_time};
     const ConnectionId connection = proposal.connections[position];
     // A member that has just been removed is told too, so that it redirects its writers.
     if (connection == 0 || connection != group_.get_link(position).connection ||

@@ -84,7 +84,8 @@ struct Heartbeat {
 struct HeartbeatReply {
   static constexpr MessageType kType = MessageType::kHeartbeatReply;
   Epoch epoch = 0;
-  int64_t leader_nanoseconds = 0;  // Echoed.
+  int64_t leader_nanoseconds = 0;   // Echoed.
+  int64_t promise_nanoseconds = 0;  // The server's Timing::lease_duration.
   bool is_serving = false;
   bool is_stopping = false;
   bool needs_new_epoch = false;  // For example, its version counter is nearly exhausted.
@@ -96,8 +97,8 @@ struct HeartbeatReply {
   uint32_t idle_round_demand = 0;
   uint32_t reserved_round_demand = 0;
   bool lacks_table = false;  // An import left it out, and it has not rebuilt that table yet.
-  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, is_serving, is_stopping, needs_new_epoch, is_full,
-                    durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
+  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
+                    is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
                     idle_round_demand, reserved_round_demand, lacks_table)
 };
 
