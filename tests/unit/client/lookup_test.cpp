@@ -164,9 +164,23 @@ TEST_F(Lookup, WindowGrowsWithoutBacklogAndShrinksOnBusy) {
   EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
 
   start_lookup({kRow});  // A small lookup does not wait behind the large one.
-  EXPECT_EQ(take_message<PlanRequest>().message.items.size(), 1);
+  const auto small_plan = take_message<PlanRequest>();
+  EXPECT_EQ(small_plan.message.items.size(), 1);
+  answer_reads(answer_plan(small_plan));
   serve_until_complete(call);
   expect_rows(call);
+}
+
+TEST_F(Lookup, HoldsNewPlanRequestsWhileOneIsLate) {
+  start_client({.cache_bytes = 0}, 500);
+  start_lookup({kRow});
+  const auto late_plan = take_message<PlanRequest>();
+  run_for(10ms);
+  start_lookup({kRow + 1});
+  start_lookup({kRow + 2});
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  answer_reads(answer_plan(late_plan));
+  EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 2);
 }
 
 TEST_F(Lookup, DecodesASymbolOnlyFromSourcesAtEqualVersions) {
