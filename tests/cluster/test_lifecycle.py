@@ -50,6 +50,7 @@ def test_up_returns_with_every_member_in_sync_and_no_eviction(shared_cluster):
 def test_nodes_are_detached_and_listen_on_low_loopback_ports(shared_cluster):
     for node in shared_cluster.list_nodes():
         assert os.getpgid(node["pid"]) == node["pid"]
+        assert node["role"] == "server" or os.getsid(node["pid"]) == node["pid"]
         ignored_signals = Path(f"/proc/{node['pid']}/status").read_text().split("SigIgn:")[1].split()[0]
         assert int(ignored_signals, 16) >> (signal.SIGHUP - 1) & 1
         assert node["address"].startswith("127.0.0.1:")

@@ -27,6 +27,8 @@ def run_recorder(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 class Recorder:
     def __init__(self, cluster: FaultCluster) -> None:
+        self.cluster = cluster
+        self.initial_rejoin_count = cluster.count_rejoin_messages()
         self.history_file = cluster.directory / "history.jsonl"
         self.history_file.touch()
         self.history_offset = 0
@@ -81,6 +83,8 @@ class Recorder:
         ]
         other_calls = [call for call in failed_calls if FORGOTTEN_WRITE_ERROR not in call["message"]]
         assert not other_calls, f"{len(other_calls)} calls failed, first {other_calls[0]}"
+        has_rejoin = self.cluster.count_rejoin_messages() > self.initial_rejoin_count
+        assert has_rejoin or not failed_calls, f"no server rejoined, but {failed_calls[0]} failed"
         codes = Counter(call["code"] for call in self.calls)
         return {"row_operations": int(result.stdout), "forgotten_writes": len(failed_calls), **codes}
 

@@ -137,8 +137,9 @@ bool Workload::check_writes_succeed() {
     const uint64_t retry_count = client.get_core().get_statistics().write_retries;
     auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
     // The first attempt can be lost on a connection that a power loss left half open. If the primary has just
-    // rejoined, it cannot tell that the attempt was lost.
+    // rejoined, it cannot tell that the attempt was lost. A timeout has the same code, and is a violation.
     if (status.code == ErrorCode::kOutcomeUnknown &&
+        status.message.ends_with("no longer remembers the request") &&
         client.get_core().get_statistics().write_retries > retry_count) {
       status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
     }
