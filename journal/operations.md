@@ -65,8 +65,8 @@ The leader's view alone is wrong twice: it still says "in sync" for a server tha
 is rebuilding a table. Operators wait for this state before they take the next disk, so it also requires the server's own
 word and no pending repair.
 
-The first rebuild test compared symbol counts, and found 202 after the rebuild against 203 before. The likely cause, not
-confirmed, is an all-zero symbol of a partly filled stripe, which an import stores and a repair has no reason to. The count
+The first rebuild test compared symbol counts, and found 202 after the rebuild against 203 before. The cause, [confirmed
+later](promise-check.md#second-review-of-the-changed-checks), is an all-zero symbol of a partly filled stripe, which an import stores and a repair has no reason to. The count
 was a poor witness either way. The test now stops three other servers, chosen so that decoding needs the rebuilt one, and
 compares every row.
 

@@ -39,7 +39,7 @@ all code families. These were found:
 | 3 | With 8 of 15 servers down, the error blamed only the coordinators. | A leader without a majority answers nothing. | The message names both causes. |
 | 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Left, and stated as a limit. See below. |
 | 5 | Writes took up to 3.4 s while two hosts could not reach each other. | The leader evicts one server of a broken link at a time, about every 0.8 s, and it returns after 0.5 s. The 7 servers of a host are never out together. | Left. Evicting a whole cover of the broken links at once should fix it. |
-| 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | Not established. A guess: a client serves its oldest lookups, which then expire half done. | Left. |
+| 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | The groups admit different lookups. | Left. See [below](#why-goodput-falls-under-overload). |
 | 7 | One kill of 24 servers stalled writes for 2.4 s. | 15 healthy servers were evicted 1.2 s later, which reached the limit of 39. The test was deleting 24 stores on the disk that all servers share, which probably stalled their syncs. | Left. |
 | 8 | After paused leaders were replaced, throughput fell again for 2 s. | Not established; the CPUs were 95% busy, half with other jobs. | Left. |
 | 9 | With 24 servers paused and no idle CPU, the coordinators deposed each other four times in 4 s; lookups took up to 7.5 s. | Probably the leader got too little CPU to renew its lease, and each successor inherited the backlog. The test's raised share of the CPU adds to that. With idle cores the same scenario had no takeover. | Left. Standbys have no backoff after a short term. |
@@ -63,3 +63,52 @@ its forgotten index. A mistake there applies an add twice, so it needs the simul
 - The first rebuild rate, 117 symbols/s per server, included seconds after the load had ended. It is now sampled within the load.
 - Audit logs are not synced, so a power loss erases them. They must be checked before it.
 - SIGKILL keeps the page cache, so only the power losses on separate machines, and the simulator, test the syncs.
+
+## Second review of the changed checks
+
+A check that was changed after it failed was reviewed from the history, independently of its author. The question was
+whether it still requires all that is promised.
+
+| change | verdict |
+|---|---|
+| Simulator: new tables may be unreadable in a phase with etcd faults | Sufficient, given the documented limit. It covers the whole phase of 1 to 3 s, not only 250 ms, but the rows read are still checked, and all tables must be readable afterwards. |
+| Simulator: at most one coordinator fault in 2 s in the survivable mode | Sufficient. Only progress is exempt; the other modes check safety at any fault rate. Now stated as a limit. |
+| Simulator: the final write may have an unknown outcome once | **Too weak; repaired.** A write that retried until its timeout has the same code, and passed if a second write succeeded. Only the forgotten-request error passes now. |
+| Simulator: no 5 s limit on writes with `unstable_commits = 2` | Sufficient. No write rate is promised. It affects about one seed in nine, and their final write must succeed. |
+| Simulator: writes must be open only once the load has stopped | Sufficient. The survivable mode still requires writes to finish under load. |
+| Simulator: six optional probes in the 500-seed test | Sufficient. Two have scenarios and one a storage test that assert the probe. Unit tests cover the logic of the other three, except for the server's reply to a missing delta. Only a long run requires all six. |
+| Fault tests: the forgotten-request error is accepted | **Too weak; repaired.** It was accepted in every scenario, and `bench`'s first error stood for all its failed writes. Now a server must have rejoined during the run, and no write may reach its timeout. |
+| Fault tests: a smaller table and a longer scrub period for corruption | As strict. The quick scale is unchanged, and the full one damages the same 24 servers. Before and after, the required repair count is only a lower bound on the damaged symbols. |
+| Cluster tests: decoding replaces the symbol count after a rebuild | Stricter, since it compares content. See below. |
+| Cluster tests: process group and ignored SIGHUP replace the session | Right for servers. **Too weak for coordinators and etcd; repaired**, since they still need their own sessions. |
+| Client test of the read window answers the small plan | As strict. Every assertion remains, and a new test covers the requests that wait for an unanswered plan. |
+
+**The missing symbol is all zeros.** With `simplex7`, 600 rows leave 9 of the 609 slots of 203 stripes empty. Each of
+the 7 servers was erased and rebuilt in turn. Five went from 203 to 202 symbols and two to 201, and their files had held
+exactly 1 and 2 all-zero symbols. With 609 rows no symbol was all zeros, and every count stayed at 203.
+
+## Why goodput falls under overload
+
+Each leader admits its part of a lookup independently. If it can admit a fraction p of the parts, about p² of the lookups
+complete in two groups, and the other tokens go to lookups that time out. One group shows no such loss.
+
+`simplex15` at 500 symbols/s, 8 workers per group, Zipf 1.1, no cache, 22,500 rows/s offered per group for 6 s, and a 2 s
+timeout. Rows/s are those of completed lookups; a range is three runs. The machine was busy.
+
+| groups | client | rows/s per group, 64 ids | 16 ids | BUSY replies per group, 64 ids |
+|---|---|---|---|---|
+| 1 | current | 10,600 | 8,100 | 26,000 |
+| 2 | current | 6,400 to 6,500 | 4,100 | 49,000 to 52,000 |
+| 2 | a part skips the backoff after BUSY if it has no row yet and another part has | 9,100 to 9,400 | 6,400 | 82,000 to 91,000 |
+| 2 | the same, for one batch per client and group at a time | 6,900 to 7,100 | 4,100 | 54,000 to 59,000 |
+| 2 | current, closed loop with 8 lookups per worker | 10,200 | | 7,600 |
+
+With the current client and 64 ids, the servers spent about 99% of their tokens with either group count. At full size, p
+is about 0.25, which predicts about 42,000 rows/s against the 21,000 to 28,000 measured. The rest is probably `bench`'s own
+queue: a worker holds 27 lookups there and starts the oldest waiting one next, with most of its timeout spent. That was not measured.
+
+Neither change was kept. The first gains 43%, but if only one group is overloaded, every lookup skips the backoff
+against that leader, and an overloaded leader loses its lease (finding 9). The second is safe and gains under 10%. A
+better fix is a priority in the plan request, such as the lookup's start time, so that all leaders admit the same lookups.
+That changes the wire format and the scheduler. In the closed loop, 43 lookups still timed out, as BUSY retries have no
+order.

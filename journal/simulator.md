@@ -79,7 +79,7 @@ These checks asked for more than the system promises.
   limit.
 - The write after the faults had to succeed. In seeds 10736 and 16974 it had an unknown outcome. In the first, its
   first attempt was lost on a connection that a power loss had left half open, and the primary had rejoined too
-  recently to know. That outcome is now allowed once, only if the client retried, and a second write must succeed.
+  recently to know. That outcome is now allowed once, only if the client retried and the primary gave that answer, and a second write must succeed.
 - With `unstable_commits = 2` a group commits a few writes a second, so writes timed out from overload (seed 19872, and
   61 of `simplex31`). With that setting the survivable mode no longer requires writes to finish in 5 s.
 - Convergence under load required every group to accept writes at the same instant. With a 4 KiB limit on retained deltas,
