@@ -12,6 +12,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/check.h"
 #include "common/types.h"
 
 #define BATCHSTORE_FIELDS(...)                        \
@@ -41,6 +42,7 @@ void emit_value(const T& value, Sink& sink) {
   if constexpr (Record<T>) {
     std::apply([&](const auto&... fields) { (emit_value(fields, sink), ...); }, value.tie_fields());
   } else if constexpr (Sequence<T>) {
+    BATCHSTORE_CHECK(value.size() <= UINT32_MAX);
     emit_value(static_cast<uint32_t>(value.size()), sink);
     if constexpr (Plain<typename T::value_type>) {
       if (!value.empty()) sink(value.data(), value.size() * sizeof(typename T::value_type));
