@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(batchstore VERSION 0.1.0 LANGUAGES CXX)
 
 option(BATCHSTORE_BUILD_TESTS "Build the tests and benchmarks" OFF)
+option(BATCHSTORE_BUILD_PYTHON "Build the Python extension module; needs nanobind" OFF)
 option(BATCHSTORE_BUILD_FUZZERS "Link tests/fuzz to libFuzzer; needs the flags of the fuzz preset" OFF)
 # Saves CPU time on small lookups (journal/lookup-cpu-cost.md), but lengthens the build. The release preset
 # turns it on.
@@ -22,9 +23,10 @@ endif()
 include(cmake/modules.cmake)
 
 add_child_directories(src)
-if(SKBUILD)
+if(BATCHSTORE_BUILD_PYTHON)
   add_subdirectory(python/native)
-elseif(BATCHSTORE_BUILD_FUZZERS)
+endif()
+if(BATCHSTORE_BUILD_FUZZERS)
   enable_testing()
   add_subdirectory(tests/fuzz)
 elseif(BATCHSTORE_BUILD_TESTS)

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED GLOBAL)
 add_executable(store_benchmark store_benchmark.cpp)
 target_link_libraries(store_benchmark PRIVATE batchstore_storage CLI11::CLI11)
 
-# Adds the comparison in docs/storage.md. Off because nothing else needs librocksdb-dev.
+# Adds the comparison in docs/storage.md. Off because no other target needs librocksdb-dev.
 option(BATCHSTORE_BUILD_ROCKSDB_BENCHMARK "Build the symbol store's comparison with RocksDB" OFF)
 if(BATCHSTORE_BUILD_ROCKSDB_BENCHMARK)
   add_executable(rocksdb_benchmark rocksdb_benchmark.cpp)

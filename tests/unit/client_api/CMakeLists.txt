@@ -8,3 +8,7 @@ target_compile_definitions(
           COMPILER_FLAGS="${CMAKE_CXX_FLAGS_RELEASE}")
 add_dependencies(client_api_test batchstore batchstore_shared)
 add_test(NAME client_api_test COMMAND client_api_test)
+
+# The test builds the example against an installed library. This target gives clang-tidy its compile command.
+add_library(example_objects OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/examples/cpp/lookup.cpp)
+target_link_libraries(example_objects PRIVATE batchstore_client)
