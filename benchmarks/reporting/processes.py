@@ -10,7 +10,7 @@ from typing import Any
 
 Result = dict[str, Any]
 
-COMMAND_TIMEOUT_SECONDS = 600
+COMMAND_TIMEOUT_SECONDS = 3600  # One `bench` searches for the goodput of a dozen workloads.
 SAMPLE_INTERVAL_SECONDS = 0.2
 
 
