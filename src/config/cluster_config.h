@@ -49,7 +49,7 @@ struct Limits {
   uint32_t token_burst = 16;                 // 1 to 16.
   uint32_t queued_reads = 4096;              // Per server.
   uint64_t queued_write_bytes = 16 << 20;    // Per primary.
-  uint64_t retained_delta_bytes = 64 << 20;  // Per server; writes pause above it.
+  uint64_t retained_delta_bytes = 32 << 20;  // Per server; writes pause above it.
   uint32_t remembered_writes = 65536;        // Request ids per server.
   uint32_t unstable_commits = 65536;         // Per group; writes pause above it.
   uint32_t remembered_changes = 65536;       // Cache invalidations per group.
