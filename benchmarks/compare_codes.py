@@ -48,7 +48,7 @@ def main() -> None:
     }
     tables = {
         "parameters": format_table("layout", {spec: parameters[spec] for spec in specs}),
-        "goodput": format_table("layout", goodput),
+        "model-goodput": format_table("layout", goodput),
     }
     update_document(ROOT / "docs/codes.md", tables)
     plotted: Grid = {

@@ -5,7 +5,7 @@
 The default, `simplex15,simplex15`, proves t = 64 and t' = 40 at f = 24, and costs 14.06x storage. Is there a code
 on 480 servers with the same guarantee that is better overall? And what does a cheaper code give up?
 [docs/codes.md](../docs/codes.md) has the proofs and the current tables. Goodput here is rows per round in the
-token-level model at commit 2ea06be, median of 3 seeds; no figure comes from a running cluster.
+token-level model at commit 2ea06be, median of 3 seeds; only the last section has figures from running clusters.
 
 ## Decision
 
@@ -118,3 +118,11 @@ Wrong guesses:
 - A random walk over pairs, tried after 48 search steps, fixed the tail: 42 µs. Its first version still took 1.3 ms,
   because it always left the last request for the direct read. If the other 15 sum to zero, no pairing exists. The
   complete search remains as the last resort, since the proof covers only that.
+
+## On running clusters
+
+Eleven layouts ran as 480 processes each (the table is in `docs/codes.md`). At Zipf 1.1 the codes with
+t = 64 give: the default 17,900 rows/s, `parity3,parity5,simplex31` 17,800, `qc20_6,qc24_8` 16,300 and
+`parity4,simplex7,simplex15` 15,100. Of the codes with t = 64, the default also has the fastest burst: 420 ms against 469,
+598 and 496. The model's 2% lead of `parity3,parity5,simplex31` shows only on uniform load. `lifted8` does worse than
+in the model (275 rows per round against 323); the runs have updates, and each costs it 179 symbols. The default stays.

@@ -60,7 +60,7 @@ def kill_servers(nodes: list[Result], down_count: int) -> None:
 @contextlib.contextmanager
 def start_batchstore(environment: Environment, first: Point, directory: Path) -> Iterator[Measure]:
     executable, scale = environment.build_directory / "batchstore", environment.scale
-    code = run_json_command([executable, "code", "info", first.layout, "--json"])
+    code = run_json_command([executable, "code", "info", first.layout, "--servers", scale.servers, "--json"])
     code.pop("generator_columns", None)
     options: list[object] = ["--servers", scale.servers, "--code", first.layout]
     # Spares must not replace the servers that a workload has killed.
