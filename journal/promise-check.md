@@ -37,18 +37,17 @@ all code families. These were found:
 | 1 | With 24 servers paused, a few lookups took 3.5 to 3.7 s. | A row may have three attempts. Until the leader suspects the paused servers, all three can include one, and then nothing happened until a silent connection was closed. | Fixed: a hedge older than the eviction timeout gives way to a new one. The first attempt is kept, so a general delay cannot starve the row. The worst lookup fell to 0.39 s. |
 | 2 | Takeover took 1.39 and 1.45 s when the leader's host was cut off, and under 0.6 s when only its server links were. | The standby first asked the etcd member on that host, for 1 s. | Fixed: the first attempt of a read gets 200 ms. Then 0.59, 0.72, 1.05 and 1.48 s. The slow ones probably lost etcd's own leader, whose election takes 1 s or more; that was not confirmed. Shortening every attempt but the last was rejected: a dead endpoint can stay last forever. |
 | 3 | With 8 of 15 servers down, the error blamed only the coordinators. | A leader without a majority answers nothing. | The message names both causes. |
-| 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Left, and stated as a limit. See below. |
+| 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Fixed later: the primary asks other holders. See below. |
 | 5 | Writes took up to 3.4 s while two hosts could not reach each other. | The leader evicts one server of a broken link at a time, about every 0.8 s, and it returns after 0.5 s. The 7 servers of a host are never out together. | Left. Evicting a whole cover of the broken links at once should fix it. |
 | 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | The groups admit different lookups. | Left. See [below](#why-goodput-falls-under-overload). |
 | 7 | One kill of 24 servers stalled writes for 2.4 s. | 15 healthy servers were evicted 1.2 s later, which reached the limit of 39. The test was deleting 24 stores on the disk that all servers share, which probably stalled their syncs. | Left. |
 | 8 | After paused leaders were replaced, throughput fell again for 2 s. | Not established; the CPUs were 95% busy, half with other jobs. | Left. |
-| 9 | With 24 servers paused and no idle CPU, the coordinators deposed each other four times in 4 s; lookups took up to 7.5 s. | Probably the leader got too little CPU to renew its lease, and each successor inherited the backlog. The test's raised share of the CPU adds to that. With idle cores the same scenario had no takeover. | Left. Standbys have no backoff after a short term. |
+| 9 | With 24 servers paused and no idle CPU, the coordinators deposed each other four times in 4 s; lookups took up to 7.5 s. | Probably the leader got too little CPU to renew its lease, and each successor inherited the backlog. The test's raised share of the CPU adds to that. With idle cores the same scenario had no takeover. | Standbys now [back off](write-protocol.md#takeover-backoff). The overloaded run was not repeated. |
 | 10 | The scrubber reads about 90 symbols/s at most, on 7 servers at the default budget. | Probably the few spare rounds per heartbeat that it draws on. | Left. A pass over 62 million symbols would take 8 days, not 7. |
 
 **On 4.** The tests first required that no call with a long timeout fails, and this failed them. The answer is safe and
-the protocol documents it, so they now accept and count exactly that error; the history check still requires at most one
-application. To remove it, a rejoining server would collect the recent request ids of n - distance + 1 peers, and lower
-its forgotten index. A mistake there applies an add twice, so it needs the simulator first.
+the protocol documents it, so for a while they accepted and counted exactly that error. The primary now
+[asks the row's other holders](write-protocol.md#request-ids-after-a-rejoin), and the tests accept no such failure again.
 
 ## Wrong guesses
 
@@ -73,11 +72,11 @@ whether it still requires all that is promised.
 |---|---|
 | Simulator: new tables may be unreadable in a phase with etcd faults | Sufficient, given the documented limit. It covers the whole phase of 1 to 3 s, not only 250 ms, but the rows read are still checked, and all tables must be readable afterwards. |
 | Simulator: at most one coordinator fault in 2 s in the survivable mode | Sufficient. Only progress is exempt; the other modes check safety at any fault rate. Now stated as a limit. |
-| Simulator: the final write may have an unknown outcome once | **Too weak; repaired.** A write that retried until its timeout has the same code, and passed if a second write succeeded. Only the forgotten-request error passes now. |
+| Simulator: the final write may have an unknown outcome once | **Too weak; repaired.** A write that retried until its timeout has the same code, and passed if a second write succeeded. The repair passed only the forgotten-request error; since the fix of finding 4, none passes. |
 | Simulator: no 5 s limit on writes with `unstable_commits = 2` | Sufficient. No write rate is promised. It affects about one seed in nine, and their final write must succeed. |
 | Simulator: writes must be open only once the load has stopped | Sufficient. The survivable mode still requires writes to finish under load. |
 | Simulator: six optional probes in the 500-seed test | Sufficient. Two have scenarios and one a storage test that assert the probe. Unit tests cover the logic of the other three, except for the server's reply to a missing delta. Only a long run requires all six. |
-| Fault tests: the forgotten-request error is accepted | **Too weak; repaired.** It was accepted in every scenario, and `bench`'s first error stood for all its failed writes. Now a server must have rejoined during the run, and no write may reach its timeout. |
+| Fault tests: the forgotten-request error is accepted | **Too weak; repaired.** It was accepted in every scenario, and `bench`'s first error stood for all its failed writes. The repair required a rejoin during the run, and no write at its timeout; since the fix of finding 4, the error always fails. |
 | Fault tests: a smaller table and a longer scrub period for corruption | As strict. The quick scale is unchanged, and the full one damages the same 24 servers. Before and after, the required repair count is only a lower bound on the damaged symbols. |
 | Cluster tests: decoding replaces the symbol count after a rebuild | Stricter, since it compares content. See below. |
 | Cluster tests: process group and ignored SIGHUP replace the session | Right for servers. **Too weak for coordinators and etcd; repaired**, since they still need their own sessions. |

@@ -66,6 +66,35 @@ it. So a symbol and the retirement of its deltas are logged atomically, and a pe
 symbol contains a delta answers with a random digest. A random digest needs no flag on the wire and no retry; the
 asking server simply decodes that symbol.
 
+## Request ids after a rejoin
+
+A rejoined server is the primary of its plain rows again within a second, and knew no request id from before. After a
+crash of 480 servers with 24 lost disks, 169 retries ended with an unknown outcome.
+
+| option | assessment |
+|---|---|
+| Copy the histories of n - distance + 1 peers during catch-up | Not built. With the default code that is 162 histories of up to 65,536 entries per rejoin. Entries name no row, so they cannot be filtered, and their union overflows the server's own history. |
+| Delay the promotion until old requests have expired | Not built. A client's timeout has no bound, and the row has one holder fewer meanwhile. |
+| **Ask other holders when a request needs it** | One round trip per affected write, no new log record, and no part in catch-up or promotion. |
+
+The risk is a wrong "not committed". A peer can hold the write as a pending delta that is about to be rolled forward,
+so it answers only after writes have reopened in the primary's epoch. Its answer holds only through its own commit index,
+so the primary replaces the request's `since` with that index and repeats its ordinary check. That also catches a
+duplicate attempt that committed during the lookup.
+
+A primary cannot tell a first attempt from a retry, so a first attempt with an old `since` causes a lookup too. It
+replaces the refusal and second attempt that such a write needed before.
+
+## Takeover backoff
+
+With no idle CPU, two coordinators deposed each other four times in 4 s. A longer fixed silence would slow every takeover,
+and a backoff only in the deposed coordinator would let a third one continue the cycle. So every coordinator counts the
+terms that the servers report. A plain backoff would also delay the replacement of a crashed leader, so servers report
+whether the leader's connection is still open, which the kernel ends when the process dies.
+
+In the simulator, eight leader pauses of 0.9 s cause two takeovers. The cost: after two takeovers in quick succession, a
+leader whose host loses power or its network is replaced after 1.2 s of silence, and after three or more, 2.4 s.
+
 ## Tokens for folds
 
 The starting design sets whole rounds aside. That takes 6% of the tokens from readers at the reference update rate,

@@ -32,11 +32,20 @@ void Standby::start_watching() {
 
 void Standby::run_tick() {
   timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+  observe_term();
   // Two ticks in a row: after a pause of the whole machine, the leader's next heartbeat is on its way.
   const bool is_missing = is_leader_missing();
   const bool should_campaign = std::exchange(was_leader_missing_, is_missing) && is_missing;
   probe_servers();
   if (should_campaign && !is_campaigning_ && context_.get_time() >= next_campaign_time_) read_view();
+}
+
+void Standby::observe_term() {
+  Epoch term = 0;
+  for (const ServerId server : context_.links.get_servers()) {
+    term = std::max(term, context_.links.get_link(server).probe_reply.term);
+  }
+  backoff_.record_term(term, context_.get_time());
 }
 
 void Standby::probe_servers() {
@@ -67,8 +76,10 @@ bool Standby::is_leader_missing() const {
   for (const ServerId server : context_.links.get_servers()) {
     const ServerLink& link = context_.links.get_link(server);
     if (!link.has_replied || now - link.probe_reply_time > context_.get_timing().lease_duration) continue;
-    ++(Duration(link.probe_reply.leader_silence_nanoseconds) >= silence_threshold_ ? silent_count
-                                                                                   : led_count);
+    // A leader that is merely slow keeps its connections open.
+    const Duration threshold =
+        silence_threshold_ + (link.probe_reply.is_leader_connected ? backoff_.get_delay(now) : Duration{});
+    ++(Duration(link.probe_reply.leader_silence_nanoseconds) >= threshold ? silent_count : led_count);
   }
   return silent_count >= context_.get_majority() && silent_count > led_count;
 }
@@ -128,6 +139,7 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
         if (!revision.ok()) return abandon_campaign(revision.status());
         timer_->cancel();
         last_failure_ = absl::OkStatus();
+        backoff_.record_term(proposal.view.term, context_.get_time());
         on_elected_(std::move(proposal), *revision);
       });
 }

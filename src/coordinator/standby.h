@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/coordinator_context.h"
+#include "coordinator/takeover_backoff.h"
 
 namespace batchstore {
 
@@ -16,6 +17,7 @@ class Standby {
  private:
   void run_tick();
   void probe_servers();
+  void observe_term();
   bool is_leader_missing() const;
   void read_view();
   absl::Status check_view(const GroupView& view, Epoch server_epoch) const;
@@ -26,6 +28,7 @@ class Standby {
   absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected_;
   std::unique_ptr<Timer> timer_;
   Duration silence_threshold_;
+  TakeoverBackoff backoff_{context_.get_timing().lease_duration};
   size_t probe_cursor_ = 0;
   bool was_leader_missing_ = false;
   bool is_campaigning_ = false;

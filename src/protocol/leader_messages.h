@@ -21,7 +21,9 @@ struct LeaderProbeReply {
   Epoch highest_epoch = 0;
   int64_t leader_silence_nanoseconds = 0;  // Since the last message from a healthy leader.
   bool is_ready = false;                   // It would answer a Fence of the probe's term without delay.
-  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready)
+  Epoch term = 0;                          // Of the server's view.
+  bool is_leader_connected = false;        // The connection of that last message is still open.
+  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected)
 };
 
 // Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any

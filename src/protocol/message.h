@@ -39,6 +39,8 @@ enum class MessageType : uint8_t {
   kDigestReply,
   kDrainRequest,
   kDrainReply,
+  kHistoryRequest,
+  kHistoryReply,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

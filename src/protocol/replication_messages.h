@@ -60,6 +60,26 @@ struct CommitReply {
   BATCHSTORE_FIELDS(epoch, entry)
 };
 
+// From a primary whose write history is too short, to other in-sync holders of the row.
+struct HistoryRequest {
+  static constexpr MessageType kType = MessageType::kHistoryRequest;
+  Epoch epoch = 0;
+  uint64_t lookup_id = 0;
+  uint64_t request_id = 0;  // This and `since` are the WriteRequest's.
+  CommitIndex since = 0;
+  BATCHSTORE_FIELDS(epoch, lookup_id, request_id, since)
+};
+
+struct HistoryReply {
+  static constexpr MessageType kType = MessageType::kHistoryReply;
+  Epoch epoch = 0;  // This and `lookup_id` are the request's.
+  uint64_t lookup_id = 0;
+  ReplyCode code = ReplyCode::kOk;  // kOk, kRetry or kHistoryTooShort.
+  Version version = 0;  // kOk: the version written, or 0 if not committed through `applied_index`.
+  CommitIndex applied_index = 0;
+  BATCHSTORE_FIELDS(epoch, lookup_id, code, version, applied_index)
+};
+
 // Asks for one digest per bucket, or with `per_stripe` for each stripe's tag, at a stable snapshot.
 struct DigestRequest {
   static constexpr MessageType kType = MessageType::kDigestRequest;

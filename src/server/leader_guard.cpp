@@ -16,16 +16,25 @@ bool LeaderGuard::can_adopt(Epoch term) const {
   return term == context_.state.get_view().term || context_.get_time() >= promise_end_time_;
 }
 
+void LeaderGuard::record_leader_message(ConnectionId connection) {
+  last_leader_time_ = context_.get_time();
+  last_leader_connection_ = connection;
+}
+
+void LeaderGuard::handle_disconnect(ConnectionId connection) {
+  if (connection == last_leader_connection_) last_leader_connection_ = 0;
+}
+
 void LeaderGuard::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
-  if (probe.is_healthy && probe.term >= context_.state.get_view().term)
-    last_leader_time_ = context_.get_time();
+  if (probe.is_healthy && probe.term >= context_.state.get_view().term) record_leader_message(connection);
   send_probe_reply(connection, probe.term);
 }
 
 void LeaderGuard::send_probe_reply(ConnectionId connection, Epoch term) {
   context_.send(connection, LeaderProbeReply{context_.environment.id, highest_epoch_,
                                              (context_.get_time() - last_leader_time_).count(),
-                                             can_adopt(term) && !context_.session.is_stopping});
+                                             can_adopt(term) && !context_.session.is_stopping,
+                                             context_.state.get_view().term, last_leader_connection_ != 0});
 }
 
 bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
@@ -44,7 +53,7 @@ bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
     return true;
   }
   highest_epoch_ = fence.view.epoch;
-  last_leader_time_ = context_.get_time();
+  record_leader_message(connection);
   const bool must_wait = !fence.has_fenced_majority && !can_adopt(fence.view.term);
   waiting_fence_.emplace(connection, std::move(fence));
   if (must_wait) {
@@ -64,7 +73,7 @@ void LeaderGuard::adopt_waiting_fence() {
 }
 
 bool LeaderGuard::accept_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
-  if (heartbeat.is_healthy && heartbeat.epoch >= highest_epoch_) last_leader_time_ = context_.get_time();
+  if (heartbeat.is_healthy && heartbeat.epoch >= highest_epoch_) record_leader_message(connection);
   if (waiting_fence_ || connection != context_.session.leader_connection ||
       heartbeat.epoch != context_.get_epoch()) {
     send_probe_reply(connection, 0);

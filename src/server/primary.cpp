@@ -35,10 +35,15 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   if (code != ReplyCode::kOk) return send_reply(connection, {request.request_id, code});
 
   queued_bytes_ += request.content.size() + kWriteOverheadBytes;
-  const auto [row, is_new] = rows_.try_emplace(id);
-  Write& write = row->second.queue.emplace_back(
-      Write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()});
+  Write write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()};
   write.request.content = {};
+  queue_write(std::move(write));
+}
+
+void Primary::queue_write(Write write) {
+  const RowId id{write.request.table, write.request.row};
+  const auto [row, is_new] = rows_.try_emplace(id);
+  row->second.queue.push_back(std::move(write));
   if (is_new) {
     row->second.record = take_recent_record(id);
     waiting_rows_.push_back(id);
@@ -110,7 +115,7 @@ void Primary::start_batch(RowId id, Row& row) {
   Prepare prepare{.row = {location.stripe, id.first, location.slot},
                   .base_version = read_trailer(row.record).version};
   for (; !row.queue.empty() && row.batch.size() < kMaxBatchWrites; row.queue.pop_front()) {
-    if (answer_from_history(row.queue.front())) continue;
+    if (answer_from_history(row.queue.front(), prepare.row)) continue;
     apply_write(table, row.batch.emplace_back(std::move(row.queue.front())), row.record, prepare.writes);
   }
   if (row.batch.empty()) return retire_row(id);
@@ -125,7 +130,7 @@ void Primary::start_batch(RowId id, Row& row) {
   replicator_.replicate_delta(std::move(prepare), std::move(on_committed));
 }
 
-bool Primary::answer_from_history(const Write& write) {
+bool Primary::answer_from_history(Write& write, const RowKey& row) {
   const WriteHistory& history = context_.state.get_ledger().get_history();
   if (const std::optional<Version> version = history.find_version(write.request.request_id)) {
     BATCHSTORE_PROBE("primary.retry_deduplicated");
@@ -134,8 +139,27 @@ bool Primary::answer_from_history(const Write& write) {
   }
   if (write.request.since >= history.get_forgotten_index()) return false;
   BATCHSTORE_PROBE("primary.history_too_short");
-  finish_write(write, ReplyCode::kHistoryTooShort, 0);
+  const WriteRequest request = write.request;
+  const PositionSet peers =
+      write.has_asked_peers ? PositionSet{} : history_lookup_.choose_peers(row, request.since);
+  if (peers.empty()) {
+    finish_write(write, ReplyCode::kHistoryTooShort, 0);
+  } else {
+    history_lookup_.start_lookup(peers, request,
+                                 [this, write = std::move(write)](const HistoryReply& reply) mutable {
+                                   finish_lookup(std::move(write), reply);
+                                 });
+  }
   return true;
+}
+
+void Primary::finish_lookup(Write write, const HistoryReply& reply) {
+  if (reply.code != ReplyCode::kOk || reply.version != 0)
+    return finish_write(write, reply.code, reply.version);
+  // No attempt committed through the peer's index. This server's own history must cover the later commits.
+  write.request.since = reply.applied_index;
+  write.has_asked_peers = true;
+  queue_write(std::move(write));
 }
 
 void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,

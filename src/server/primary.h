@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "server/history_lookup.h"
 #include "server/repairer.h"
 #include "server/replicator.h"
 
@@ -12,8 +13,9 @@ namespace batchstore {
 
 class Primary {
  public:
-  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer)
-      : context_(context), replicator_(replicator), repairer_(repairer) {}
+  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
+          HistoryLookup& history_lookup)
+      : context_(context), replicator_(replicator), repairer_(repairer), history_lookup_(history_lookup) {}
 
   void handle_write(ConnectionId connection, const WriteRequest& request);
   // Returns every batch in flight to its queue. Once recovery has decided those deltas, the write history
@@ -33,6 +35,7 @@ class Primary {
     Buffer content;
     Duration arrival_time{};
     bool is_in_doubt = false;
+    bool has_asked_peers = false;
     ReplyCode code = ReplyCode::kOk;  // The outcome, once it is in a batch.
     Version version = 0;
   };
@@ -43,10 +46,12 @@ class Primary {
   };
 
   ReplyCode check_row(RowId id) const;
+  void queue_write(Write write);
   void load_record(RowId id);
   void start_batch(RowId id, Row& row);
-  // Returns whether `write` was answered from the write history.
-  bool answer_from_history(const Write& write);
+  // Returns whether `write` was answered from the write history, or moved to a lookup in peers' histories.
+  bool answer_from_history(Write& write, const RowKey& row);
+  void finish_lookup(Write write, const HistoryReply& reply);
   void apply_write(const TableEntry& table, Write& write, Buffer& record, std::vector<AppliedWrite>& applied);
   void finish_batch(RowId id);
   void retire_row(RowId id);
@@ -59,6 +64,7 @@ class Primary {
   const ServerContext& context_;
   Replicator& replicator_;
   Repairer& repairer_;
+  HistoryLookup& history_lookup_;
   std::map<RowId, Row> rows_;
   std::deque<RowId> waiting_rows_;  // The rows with no load or batch in progress.
   // Nobody else writes these rows in this epoch. Keeping them spares the token of a hot row's busiest server.

@@ -37,6 +37,9 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kDigestRequest:
       return dispatch_message<DigestRequest>(
           frame, [&](auto& request) { return handle_digest_request(context_, connection, request); });
+    case MessageType::kHistoryRequest:
+      return dispatch_message<HistoryRequest>(
+          frame, [&](auto& request) { history_lookup_.handle_request(connection, request); });
     default:
       const std::optional<Position> peer = links_.find_position(connection);
       return peer && dispatch_peer_reply(*peer, frame);
@@ -46,11 +49,14 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
 bool ServerParts::dispatch_peer_reply(Position peer, Bytes frame) {
   return dispatch_message<PrepareReply>(
              frame, [&](auto& reply) { replicator_.handle_prepare_reply(peer, reply); }) ||
+         dispatch_message<HistoryReply>(frame,
+                                        [&](auto& reply) { history_lookup_.handle_reply(peer, reply); }) ||
          dispatch_message<DigestReply>(frame, [&](auto& reply) { comparison_.handle_reply(peer, reply); });
 }
 
 void ServerParts::handle_disconnect(ConnectionId connection) {
   imports_.handle_disconnect(connection);
+  guard_.handle_disconnect(connection);
   if (const std::optional<Position> peer = links_.find_position(connection)) {
     links_.close_link(*peer);
     replicator_.handle_disconnect(*peer);
@@ -73,6 +79,7 @@ void ServerParts::adopt_fence(const Fence& fence) {
   }
   links_.close_outdated_links();
   replicator_.start_epoch();
+  history_lookup_.start_epoch();
   primary_.start_epoch();
   catch_up_.start_epoch();
 

@@ -39,7 +39,8 @@ class ServerParts {
   Repairer repairer_{context_};
   ReadService reads_{context_, repairer_};
   Replicator replicator_{context_, links_};
-  Primary primary_{context_, replicator_, repairer_};
+  HistoryLookup history_lookup_{context_, links_};
+  Primary primary_{context_, replicator_, repairer_, history_lookup_};
   FoldWorker folds_{context_, repairer_};
   Scrubber scrubber_{context_, repairer_};
   ImportReceiver imports_{context_};

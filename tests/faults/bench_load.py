@@ -13,7 +13,6 @@ from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, run
 
 LATENCY_BOUND_MS = 50 * 1000 / READ_BUDGET
 INTERVAL_SECONDS = 0.1
-CALL_TIMEOUT_SECONDS = 120
 BENCH_TABLE_ID = 1  # It is the first table of every cluster.
 REPORT_FIELDS = (
     "rows_per_second",
@@ -120,7 +119,7 @@ def run_load(
     cluster: FaultCluster,
     seconds: float = SCALE.load_seconds,
     rows_per_second: float = SCALE.rows_per_second,
-    timeout_seconds: float = CALL_TIMEOUT_SECONDS,
+    timeout_seconds: float = 120,
 ) -> Iterator[BenchLoad]:
     """Runs the scale's load around the block, and asserts that no row was wrong or stale."""
     arguments = (

@@ -90,11 +90,6 @@ class FaultCluster(Cluster):
     def sum_group_counters(self, *names: str) -> int:
         return sum(group[name] for group in self.get_status()["groups"] for name in names)
 
-    def count_rejoin_messages(self) -> int:
-        """Returns a count that grows whenever a server begins to catch up, also across restarts."""
-        log_files = (self.directory / "logs").glob("*.log")
-        return sum(log_file.read_bytes().count(b" is catching up") for log_file in log_files)
-
     def check_nodes(self) -> None:
         """Asserts that every node runs, and that none has ever crashed or had a sanitizer report."""
         for log_file in (self.directory / "logs").glob("*.log"):

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from bench_load import CALL_TIMEOUT_SECONDS, BenchLoad, check_all_bench_rows, load_bench_table, run_load
+from bench_load import BenchLoad, check_all_bench_rows, load_bench_table, run_load
 from fault_cluster import FaultCluster
 from fault_scale import SCALE
-from recorder import FORGOTTEN_WRITE_ERROR, Recorder
+from recorder import Recorder
 
 
 def print_figures(name: str, figures: object) -> None:
@@ -35,17 +35,11 @@ class FaultRun:
 
     @contextmanager
     def measure_load(self, name: str, seconds: float = SCALE.load_seconds) -> Iterator[BenchLoad]:
-        """Runs bench around the block, prints its figures, and asserts that no lookup failed."""
-        initial_rejoin_count = self.cluster.count_rejoin_messages()
+        """Runs bench around the block, prints its figures, and asserts that no lookup or write failed."""
         with run_load(self.cluster, seconds) as load:
             yield load
         print_figures(name, load.summarize_periods())
-        assert load.report["failed_batches"] == load.report["failed_writes"], load.report["first_error"]
-        if load.report["failed_writes"] != 0:
-            assert FORGOTTEN_WRITE_ERROR in load.report["first_error"]
-            assert self.cluster.count_rejoin_messages() > initial_rejoin_count, "no server rejoined"
-            # bench reports only its first error, so a later timeout is visible only as a latency.
-            assert load.report["write_max_ms"] < 1000 * CALL_TIMEOUT_SECONDS
+        assert load.report["failed_batches"] == load.report["failed_writes"] == 0, load.report["first_error"]
 
     def wait_for_recovery(self) -> None:
         self.cluster.wait_until_healthy()

@@ -11,8 +11,6 @@ from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, wai
 
 RECORDER = EXECUTABLE.with_name("fault_recorder")
 PROGRESS_CALL_COUNT = 10
-# The one failure that docs/promises.md allows: the row's primary rejoined while a write was in doubt.
-FORGOTTEN_WRITE_ERROR = "no longer remembers the request"
 
 
 def make_command(*arguments: object) -> list[str]:
@@ -27,8 +25,6 @@ def run_recorder(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 class Recorder:
     def __init__(self, cluster: FaultCluster) -> None:
-        self.cluster = cluster
-        self.initial_rejoin_count = cluster.count_rejoin_messages()
         self.history_file = cluster.directory / "history.jsonl"
         self.history_file.touch()
         self.history_offset = 0
@@ -81,12 +77,9 @@ class Recorder:
             for call in self.calls
             if call["code"] not in ("ok", "version_mismatch") and not call["has_short_timeout"]
         ]
-        other_calls = [call for call in failed_calls if FORGOTTEN_WRITE_ERROR not in call["message"]]
-        assert not other_calls, f"{len(other_calls)} calls failed, first {other_calls[0]}"
-        has_rejoin = self.cluster.count_rejoin_messages() > self.initial_rejoin_count
-        assert has_rejoin or not failed_calls, f"no server rejoined, but {failed_calls[0]} failed"
+        assert not failed_calls, f"{len(failed_calls)} calls failed, first {failed_calls[0]}"
         codes = Counter(call["code"] for call in self.calls)
-        return {"row_operations": int(result.stdout), "forgotten_writes": len(failed_calls), **codes}
+        return {"row_operations": int(result.stdout), **codes}
 
     def kill(self) -> None:
         self.process.kill()

@@ -58,6 +58,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(DigestReply)
     BATCHSTORE_MESSAGE_CASE(DrainRequest)
     BATCHSTORE_MESSAGE_CASE(DrainReply)
+    BATCHSTORE_MESSAGE_CASE(HistoryRequest)
+    BATCHSTORE_MESSAGE_CASE(HistoryReply)
   }
 }
 

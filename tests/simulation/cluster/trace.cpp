@@ -97,6 +97,8 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(CommitReply);
   TRACE_TYPE(DigestRequest);
   TRACE_TYPE(DigestReply);
+  TRACE_TYPE(HistoryRequest);
+  TRACE_TYPE(HistoryReply);
 #undef TRACE_TYPE
   spdlog::trace("{} -> {} type {}", info.source, info.destination, static_cast<int>(info.frame[0]));
 }

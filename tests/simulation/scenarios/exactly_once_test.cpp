@@ -101,5 +101,54 @@ TEST_F(RetriedRequest, IsNotReportedAsRejectedWhileAnEarlierAttemptIsInTransit) 
   EXPECT_EQ(read_row(kRow), (history::RowValue{1, {0}}));
 }
 
+class RejoinedPrimary : public Scenario {
+ protected:
+  // Starts an add and loses its frame of `lost_type`. Before the client retries, the primary is evicted and
+  // returns with an empty disk.
+  PendingCall start_add_across_rejoin(MessageType lost_type) {
+    start_cluster({});
+    intercept_frames(lost_type, FrameAction::kReset, "client0");
+    PendingCall add = start_write(WriteKind::kAdd, {kRow});
+    wait_for_interception();
+    cluster_->clients[0].pause();
+    run_for(1s);
+    const ServerId primary = get_plain_server(kRow);
+    cluster_->servers[primary].crash();
+    cluster_->servers[primary].get_disk().wipe();
+    wait_until([&] { return cluster_->get_view(0).members[primary].state == MemberState::kOut; });
+    cluster_->servers[primary].start();
+    EXPECT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+    cluster_->set_frame_hook(nullptr);
+    cluster_->clients[0].resume();
+    return add;
+  }
+
+  void expect_one_application(const PendingCall& add) {
+    EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+    EXPECT_GT(get_probe_count("history.peer_answered"), 0);
+    EXPECT_EQ(read_row(kRow), kOneAdd);
+  }
+};
+
+TEST_F(RejoinedPrimary, LearnsFromAPeerThatTheWriteWasApplied) {
+  expect_one_application(start_add_across_rejoin(MessageType::kWriteReply));
+}
+
+TEST_F(RejoinedPrimary, LearnsFromAPeerThatTheWriteWasNotApplied) {
+  expect_one_application(start_add_across_rejoin(MessageType::kWriteRequest));
+}
+
+TEST_F(RejoinedPrimary, DelaysOnlyTheRetryWhileNoPeerAnswers) {
+  const PendingCall add = start_add_across_rejoin(MessageType::kWriteReply);
+  intercept_frames(MessageType::kHistoryReply, FrameAction::kReset);
+  wait_for_interception();
+  write_row(WriteKind::kAdd, kRow, 1);
+  run_for(2s);
+  EXPECT_FALSE(add->has_value());
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_EQ(read_row(kRow).adds.size(), 2);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

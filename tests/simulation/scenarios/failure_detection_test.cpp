@@ -1,0 +1,103 @@
+// Leaders and members that are slow rather than dead.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class RepeatedTakeover : public Scenario {
+ protected:
+  // Applies `fault` to the leader, and ends it once a successor accepts writes. Returns how long that took.
+  Duration measure_takeover(void (Node::*fault)()) {
+    CoordinatorNode* leader = cluster_->find_leader(0);
+    const Duration start_time = cluster_->world.events.get_time();
+    (leader->*fault)();
+    wait_until([&] {
+      const CoordinatorNode* successor = cluster_->find_leader(0);
+      return successor != nullptr && successor != leader && successor->get_status().accepts_writes;
+    });
+    const Duration duration = cluster_->world.events.get_time() - start_time;
+    leader->resume();
+    leader->start();
+    run_for(300ms);
+    return duration;
+  }
+};
+
+TEST_F(RepeatedTakeover, RequiresALongerSilenceEachTimeUntilTheBackoffDecays) {
+  start_cluster({});
+  EXPECT_LT(measure_takeover(&Node::pause), 600ms);
+  EXPECT_LT(measure_takeover(&Node::pause), 1s);
+  EXPECT_GT(measure_takeover(&Node::pause), 1s);
+  EXPECT_GT(measure_takeover(&Node::pause), 2s);
+  EXPECT_LT(measure_takeover(&Node::pause), 3s);
+  run_for(30s);
+  EXPECT_LT(measure_takeover(&Node::pause), 600ms);
+}
+
+TEST_F(RepeatedTakeover, StopsWhileEveryLeaderStallsBriefly) {
+  start_cluster({});
+  std::set<Epoch> terms{cluster_->get_view(0).term};
+  for (int count = 0; count < 8; ++count) {
+    CoordinatorNode* leader = cluster_->find_leader(0);
+    ASSERT_NE(leader, nullptr);
+    leader->pause();
+    run_for(900ms);
+    leader->resume();
+    run_for(200ms);
+    terms.insert(cluster_->get_view(0).term);
+  }
+  EXPECT_EQ(terms.size(), 3);
+}
+
+TEST_F(RepeatedTakeover, HasNoBackoffIfTheLeaderCrashed) {
+  start_cluster({});
+  for (int count = 0; count < 3; ++count) measure_takeover(&Node::pause);
+  for (int count = 0; count < 3; ++count) EXPECT_LT(measure_takeover(&Node::crash), 600ms);
+}
+
+class SlowMember : public Scenario {
+ protected:
+  void set_delay(ServerId server, Duration delay) {
+    cluster_->world.links.get_host(cluster_->servers[server].get_name()).extra_delay = delay;
+  }
+
+  // Reads 100 rows, and returns the servers that served no symbol for them.
+  std::set<ServerId> find_unused_servers() {
+    std::vector<uint64_t> counts;
+    for (const ServerNode& server : cluster_->servers) counts.push_back(server.get_status().symbols_served);
+    for (int64_t id = 0; id < 100; ++id) read_row(id);
+    std::set<ServerId> unused;
+    for (ServerId server = 0; server < counts.size(); ++server) {
+      if (cluster_->servers[server].get_status().symbols_served == counts[server]) unused.insert(server);
+    }
+    return unused;
+  }
+};
+
+TEST_F(SlowMember, GetsNoReadsUntilItRecovers) {
+  start_cluster({});
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  const ServerId server = get_plain_server(kRow);
+  ASSERT_FALSE(find_unused_servers().contains(server));
+  set_delay(server, 30ms);
+  run_for(1s);
+  EXPECT_TRUE(find_unused_servers().contains(server));
+  set_delay(server, 0ms);
+  run_for(15s);
+  EXPECT_FALSE(find_unused_servers().contains(server));
+  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
+}
+
+TEST_F(SlowMember, LeavesAtMostFPositionsUnused) {
+  start_cluster({.code = "replica3", .layout_server_count = 7});
+  ASSERT_EQ(cluster_->layout->get_parameters().fault_limit, 1);
+  for (const ServerId server : {0, 1}) set_delay(server, 40ms - server * 10ms);
+  run_for(1s);
+  EXPECT_EQ(find_unused_servers(), std::set<ServerId>{0});
+  cluster_->servers[6].crash();
+  run_for(1s);
+  EXPECT_EQ(find_unused_servers(), std::set<ServerId>{6});
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
