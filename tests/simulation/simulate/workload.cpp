@@ -134,15 +134,7 @@ bool Workload::check_writes_succeed() {
     const auto start_put = [&](StatusCallback on_complete) {
       client.start_write(*target.table, WriteKind::kPut, {id}, kRecoveryTimeout, std::move(on_complete));
     };
-    const uint64_t retry_count = client.get_core().get_statistics().write_retries;
-    auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
-    // The first attempt can be lost on a connection that a power loss left half open. If the primary has just
-    // rejoined, it cannot tell that the attempt was lost. A timeout has the same code, and is a violation.
-    if (status.code == ErrorCode::kOutcomeUnknown &&
-        status.message.ends_with("no longer remembers the request") &&
-        client.get_core().get_statistics().write_retries > retry_count) {
-      status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
-    }
+    const auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
     if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);
   }
   return !cluster_.monitor.get_violation();
