@@ -31,8 +31,9 @@ struct RecordingHandler final : NetworkHandler {
   std::function<void(const ReceivedFrame&)> after_frame;
 };
 
+// std::ranges::copy would copy byte by byte, which under TSan can block the loop past the handshake timeout.
 inline void send_text(Network& network, ConnectionId connection, const std::string& text) {
-  std::ranges::copy(std::as_bytes(std::span(text)), network.append_frame(connection, text.size()));
+  std::memcpy(network.append_frame(connection, text.size()), text.data(), text.size());
 }
 
 MATCHER_P2(is_error, code, text, "") {

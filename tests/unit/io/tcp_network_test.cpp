@@ -23,13 +23,17 @@ TEST_P(TcpNetworkTest, EchoesFramesOfAllSizesInOrder) {
   start_node();
   node_handler_.after_frame = [&](const auto& frame) { send_text(*node_, frame.connection, frame.text); };
   std::mt19937_64 random(1);
-  std::map<ConnectionId, std::vector<std::string>> expected;
-  for (int i = 0; i < 4; ++i) expected[connect_client()];
-  size_t frame_count = 0;
-  for (auto& [connection, texts] : expected) {
-    if (frame_count == 0) texts.push_back(generate_text(random, kMaxFrameBytes));
+  // The texts are generated first, because connect_client starts the handshake timeout.
+  std::vector<std::vector<std::string>> texts_by_connection(4);
+  texts_by_connection[0].push_back(generate_text(random, kMaxFrameBytes));
+  for (std::vector<std::string>& texts : texts_by_connection) {
     for (int i = 0; i < 200; ++i)
       texts.push_back(generate_text(random, 1 + random() % (1U << random() % 20)));
+  }
+  std::map<ConnectionId, std::vector<std::string>> expected;
+  for (std::vector<std::string>& texts : texts_by_connection) expected[connect_client()] = std::move(texts);
+  size_t frame_count = 0;
+  for (const auto& [connection, texts] : expected) {
     for (const std::string& text : texts) send_text(*client_, connection, text);
     frame_count += texts.size();
   }
