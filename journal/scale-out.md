@@ -14,7 +14,9 @@ fell behind its grants by one round per write, and the scheduler could not see t
 bucket's 16 rounds had the same lasting effect.
 
 Now a server reports its lag, the leader reserves that many rounds, and the server leaves them unused. The primary
-also keeps its last 64 written rows. The two changes were not measured apart.
+also keeps its last 64 written rows. The two changes were not measured apart. With them and the CPU savings of
+`lookup-cpu-cost.md`, three alternating runs gave a p99 of 36, 29 and 30 ms, against 143, 153 and 137 for `baseline`. The
+write p99 did not clearly change: 87 to 89 ms against 85 to 157.
 
 ## Two wake-ups per read
 
