@@ -37,7 +37,7 @@ all code families. These were found:
 | 1 | With 24 servers paused, a few lookups took 3.5 to 3.7 s. | A row may have three attempts. Until the leader suspects the paused servers, all three can include one, and then nothing happened until a silent connection was closed. | Fixed: a hedge older than the eviction timeout gives way to a new one. The first attempt is kept, so a general delay cannot starve the row. The worst lookup fell to 0.39 s. |
 | 2 | Takeover took 1.39 and 1.45 s when the leader's host was cut off, and under 0.6 s when only its server links were. | The standby first asked the etcd member on that host, for 1 s. | Fixed: the first attempt of a read gets 200 ms. Then 0.59, 0.72, 1.05 and 1.48 s. The slow ones probably lost etcd's own leader, whose election takes 1 s or more; that was not confirmed. Shortening every attempt but the last was rejected: a dead endpoint can stay last forever. |
 | 3 | With 8 of 15 servers down, the error blamed only the coordinators. | A leader without a majority answers nothing. | The message names both causes. |
-| 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Fixed later: the primary asks other holders. See below. |
+| 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Partly fixed: the primary asks other holders. It [still occurs](#the-check-after-the-last-fixes) at full size. |
 | 5 | Writes took up to 3.4 s while two hosts could not reach each other. | The leader evicts one server of a broken link at a time, about every 0.8 s, and it returns after 0.5 s. The 7 servers of a host are never out together. | Left. Evicting a whole cover of the broken links at once should fix it. |
 | 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | The groups admit different lookups. | Left. See [below](#why-goodput-falls-under-overload). |
 | 7 | One kill of 24 servers stalled writes for 2.4 s. | 15 healthy servers were evicted 1.2 s later, which reached the limit of 39. The test was deleting 24 stores on the disk that all servers share, which probably stalled their syncs. | Left. |
@@ -111,3 +111,35 @@ against that leader, and an overloaded leader loses its lease (finding 9). The s
 better fix is a priority in the plan request, such as the lookup's start time, so that all leaders admit the same lookups.
 That changes the wire format and the scheduler. In the closed loop, 43 lookups still timed out, as BUSY retries have no
 order.
+
+## The check after the last fixes
+
+Commit 58377e4, on a machine that also ran the test suite. [docs/promises.md](../docs/promises.md#on-a-saturated-machine) has
+the figures. No safety check failed. `simulate --count 10000 --require-probes` passed with no optional probe; the rarest
+probes were reached by 1, 3 and 10 seeds, so another build may miss one.
+
+**Finding 4 is not fixed at full size.** The kill test and the crash test both failed on "no longer remembers the request".
+A failed call ends a test before its history check, so both were run again with that assertion printed instead of
+raised, to reach the safety checks. That change was not committed. The kill test then had no failed call, and both
+crashes had some: 55 writes with no lost disk, and 61 with 24. Those two began with a median p99 below 30 ms, so starvation
+is not needed.
+
+The stated limit does not explain it. In the first two runs, at most 62 of a group's 225 servers rejoined, and a row has 64
+holders, of which the primary asks only those that did not. The likely cause, from reading and not confirmed:
+
+1. One lagging member reports a delta as unstable, which the others have already folded.
+2. The next view change inherits that commit and announces it to all holders.
+3. Those that folded it take it for a commit without a PREPARE, and `DeltaLedger::mark_committed` makes them forget
+   their history through the start of the epoch. So all peers refuse together.
+
+The simulator accepts an unknown outcome during faults, so it cannot see this. A scenario for these steps comes first.
+
+**Overload causes evictions.** With no idle CPU, each group had up to 80 rejoins and 150 epochs in a minute, which began
+before any fault. A restart of all nodes also evicted over 10 healthy servers per group.
+
+**One run was lost to a moved port.** While all nodes were down, another program took ports of the cluster, and `cluster up` moved
+them. The running clients kept the old addresses, so their writes to those primaries waited. The run was stopped, and
+the crash with lost disks was run alone.
+
+The rebuild ran with one set of 24 disks instead of three. Paused servers, old copies, corruption and the etcd outage
+were not repeated at full size.
