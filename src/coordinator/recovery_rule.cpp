@@ -8,6 +8,9 @@ void RecoveryRule::add_report(Position source, const DeltaReport& report) {
   Candidate& candidate =
       rows_[report.row].try_emplace(report.version, Candidate{report, source}).first->second;
   candidate.report.is_committed |= report.is_committed;
+  if (candidate.report.index == 0 || (report.index != 0 && report.index < candidate.report.index)) {
+    candidate.report.index = report.index;
+  }
   candidate.report.prepare_epoch = std::max(candidate.report.prepare_epoch, report.prepare_epoch);
 }
 
@@ -30,7 +33,7 @@ Recovery RecoveryRule::decide() const {
     for (const auto& [version, candidate] : candidates) {
       const DeltaReport& report = candidate.report;
       if (committed.contains(version)) {
-        recovery.commits.push_back({row, report.base_version, version});
+        recovery.commits.push_back({row, report.base_version, version, 0, report.index});
       } else if (report.base_version == *committed.rbegin()) {
         // As in Paxos, the later prepare wins: had the earlier one committed, it would not have been made.
         if (newest == nullptr || report.prepare_epoch > newest->report.prepare_epoch) newest = &candidate;

@@ -26,7 +26,8 @@ class RecoveryRule {
   void add_report(Position source, const DeltaReport& report);
   // For the commits that this leader remembers.
   void add_commit(const CommitEntry& entry) {
-    add_report(0, {entry.row, entry.base_version, entry.version, 0, true});
+    add_report(0, {entry.row, entry.base_version, entry.version, 0, true,
+                   entry.earlier_index != 0 ? entry.earlier_index : entry.index});
   }
 
   // For a member that is catching up, after all other reports. Its deltas may be outdated, so it can only

@@ -46,7 +46,8 @@ struct DeltaReport {
   Version version = 0;
   Epoch prepare_epoch = 0;
   bool is_committed = false;
-  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, is_committed)
+  CommitIndex index = 0;  // 0 unless the commit has been announced.
+  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, is_committed, index)
 };
 
 struct FenceReply {

@@ -41,6 +41,7 @@ struct CommitEntry {
   Version base_version = 0;
   Version version = 0;
   CommitIndex index = 0;
+  CommitIndex earlier_index = 0;  // For an inherited commit: an index that it had before, or 0 if unknown.
 };
 
 // From a primary to the leader, once every active holder has answered. With version == base_version it

@@ -44,7 +44,8 @@ void DeltaLedger::mark_committed(const CommitEntry& entry) {
     unstable_commits_.insert({entry.index, entry.row, entry.version});
     for (const AppliedWrite& write : delta.writes) history_.add_entry({write, entry.index});
     if (delta.is_missing()) {
-      history_.forget_through(entry.index);
+      // A returning member can report a commit that was folded long ago. Its request ids are that old too.
+      history_.forget_through(entry.earlier_index != 0 ? entry.earlier_index : entry.index);
       damaged_stripes_.push_back(get_stripe_key(entry.row));
     }
   });

@@ -88,7 +88,8 @@ void ServerParts::adopt_fence(const Fence& fence) {
   reply.lacks_table = state.lacks_table();
   state.get_ledger().visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     if (delta.is_stable) return;
-    reply.deltas.push_back({row, delta.base_version, delta.version, delta.prepare_epoch, delta.is_committed});
+    reply.deltas.push_back(
+        {row, delta.base_version, delta.version, delta.prepare_epoch, delta.is_committed, delta.index});
   });
   context_.send(session_.leader_connection, reply);
 }

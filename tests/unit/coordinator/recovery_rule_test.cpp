@@ -46,6 +46,14 @@ TEST(RecoveryRule, TakesOnlyConfirmationsFromAMemberThatIsCatchingUp) {
   EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
 }
 
+TEST(RecoveryRule, KeepsTheEarliestIndexOfAnInheritedCommit) {
+  RecoveryRule rule;
+  rule.add_report(1, {kRow, 0, kFirst, 5, false});
+  rule.add_report(2, {kRow, 0, kFirst, 5, true, make_stamp(7, 0)});
+  rule.add_report(3, {kRow, 0, kFirst, 5, true, make_stamp(5, 9)});
+  EXPECT_EQ(rule.decide().commits.at(0).earlier_index, make_stamp(5, 9));
+}
+
 TEST(RecoveryRule, InfersTheCommitOfABaseVersion) {
   RecoveryRule rule;
   rule.add_report(1, {kRow, 0, kFirst, 5, false});
