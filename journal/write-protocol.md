@@ -111,3 +111,12 @@ is short of memory or never idle.
 Spares belong to one group. A shared pool would need a claim in etcd across groups, and would undo the placement by
 failure domain. The cost: with 24 servers of one group gone for good, 15 are replaced and 9 stay out until an
 operator adds servers.
+
+## Repeated commits erased the write history
+
+After 11 of 15 servers were killed and restarted, a retried write ended with an unknown outcome in 31 of 48 runs. We
+first suspected the lookup at peers. The logs showed that even servers that never stopped had declared their history
+incomplete. A restarted server reports commits as unstable that the others have folded, the new epoch repeats them,
+and a commit without a delta counted as one whose request ids are unknown. Now each history entry names its row, for
+16 more bytes, and a commit that the history contains forgets nothing: 0 of 48 runs fail. Versions alone cannot
+identify a commit, because each primary has its own counter.

@@ -42,10 +42,9 @@ void DeltaLedger::mark_committed(const CommitEntry& entry) {
     if (delta.index != 0) return;
     delta.index = entry.index;
     unstable_commits_.insert({entry.index, entry.row, entry.version});
-    for (const AppliedWrite& write : delta.writes) history_.add_entry({write, entry.index});
+    for (const AppliedWrite& write : delta.writes) history_.add_entry({write, entry.index, entry.row});
     if (delta.is_missing()) {
-      // A returning member can report a commit that was folded long ago. Its request ids are that old too.
-      history_.forget_through(entry.earlier_index != 0 ? entry.earlier_index : entry.index);
+      history_.record_missing_commit(entry);
       damaged_stripes_.push_back(get_stripe_key(entry.row));
     }
   });

@@ -17,6 +17,7 @@ class WriteHistory {
   struct Entry {
     AppliedWrite write;
     CommitIndex index = 0;
+    RowKey row;
   };
 
   explicit WriteHistory(size_t capacity) : capacity_(capacity) {}
@@ -34,6 +35,17 @@ class WriteHistory {
   std::optional<Version> find_version(uint64_t request_id) const {
     const auto entry = versions_.find(request_id);
     return entry == versions_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  // Declares that `commit` arrived without its request ids. A new epoch repeats every commit that some member
+  // reports as unstable, so this server may have recorded the ids and folded the delta already.
+  void record_missing_commit(const CommitEntry& commit) {
+    const CommitIndex index = commit.earlier_index != 0 ? commit.earlier_index : commit.index;
+    if (index <= forgotten_index_) return;
+    const bool is_known = std::any_of(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+      return entry.write.version == commit.version && entry.row == commit.row;
+    });
+    if (!is_known) forget_through(index);
   }
 
   // Declares that writes committed at or before `index` may be missing.
