@@ -120,3 +120,6 @@ incomplete. A restarted server reports commits as unstable that the others have 
 and a commit without a delta counted as one whose request ids are unknown. Now each history entry names its row, for
 16 more bytes, and a commit that the history contains forgets nothing: 0 of 48 runs fail. Versions alone cannot
 identify a commit, because each primary has its own counter.
+
+A holder that does not know the commit, such as a rebuilt one, forgets only through the index that the commit first had.
+By itself, that left 4 failed writes in the 480-server crash test, which had 55 and 61 before. With both changes it had none.
