@@ -26,8 +26,7 @@ class RecoveryRule {
   void add_report(Position source, const DeltaReport& report);
   // For the commits that this leader remembers.
   void add_commit(const CommitEntry& entry) {
-    add_report(0, {entry.row, entry.base_version, entry.version, 0, true,
-                   entry.earlier_index != 0 ? entry.earlier_index : entry.index});
+    add_report(0, {entry.row, entry.base_version, entry.version, 0, true, entry.get_earliest_index()});
   }
 
   // For a member that is catching up, after all other reports. Its deltas may be outdated, so it can only

@@ -42,6 +42,8 @@ struct CommitEntry {
   Version version = 0;
   CommitIndex index = 0;
   CommitIndex earlier_index = 0;  // For an inherited commit: an index that it had before, or 0 if unknown.
+
+  CommitIndex get_earliest_index() const { return earlier_index != 0 ? earlier_index : index; }
 };
 
 // From a primary to the leader, once every active holder has answered. With version == base_version it

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -24,11 +25,14 @@ class WriteHistory {
 
   void add_entry(const Entry& entry) {
     if (!versions_.emplace(entry.write.request_id, entry.write.version).second) return;
+    row_versions_.emplace(entry.row, entry.write.version);
     entries_.push_back(entry);
     if (entries_.size() <= capacity_) return;
     BATCHSTORE_PROBE("history.entry_forgotten");
-    forget_through(entries_.front().index);
-    versions_.erase(entries_.front().write.request_id);
+    const Entry& oldest = entries_.front();
+    forget_through(oldest.index);
+    versions_.erase(oldest.write.request_id);
+    row_versions_.erase({oldest.row, oldest.write.version});
     entries_.pop_front();
   }
 
@@ -40,12 +44,7 @@ class WriteHistory {
   // Declares that `commit` arrived without its request ids. A new epoch repeats every commit that some member
   // reports as unstable, so this server may have recorded the ids and folded the delta already.
   void record_missing_commit(const CommitEntry& commit) {
-    const CommitIndex index = commit.earlier_index != 0 ? commit.earlier_index : commit.index;
-    if (index <= forgotten_index_) return;
-    const bool is_known = std::any_of(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
-      return entry.write.version == commit.version && entry.row == commit.row;
-    });
-    if (!is_known) forget_through(index);
+    if (!row_versions_.contains({commit.row, commit.version})) forget_through(commit.get_earliest_index());
   }
 
   // Declares that writes committed at or before `index` may be missing.
@@ -57,7 +56,8 @@ class WriteHistory {
   size_t capacity_;
   CommitIndex forgotten_index_ = 0;
   std::deque<Entry> entries_;
-  absl::flat_hash_map<uint64_t, Version> versions_;
+  absl::flat_hash_map<uint64_t, Version> versions_;  // By request id.
+  absl::flat_hash_set<std::pair<RowKey, Version>> row_versions_;
 };
 
 }  // namespace batchstore

@@ -40,5 +40,14 @@ TEST_F(WriteHistoryTest, AMissingCommitOfAnotherVersionIsForgotten) {
   EXPECT_EQ(ledger_.get_history().get_forgotten_index(), kNextEpochIndex);
 }
 
+TEST_F(WriteHistoryTest, ARepeatedCommitOfAnEvictedEntryIsForgotten) {
+  for (uint32_t counter = 2; counter <= 17; ++counter) {
+    ledger_.get_history().add_entry(
+        {{kRequestId + counter, kVersion + counter}, make_stamp(1, counter), kRow});
+  }
+  ledger_.mark_committed({.row = kRow, .version = kVersion, .index = kNextEpochIndex});
+  EXPECT_EQ(ledger_.get_history().get_forgotten_index(), kNextEpochIndex);
+}
+
 }  // namespace
 }  // namespace batchstore
