@@ -4,19 +4,19 @@
 
 namespace batchstore::client {
 
-void GroupCache::apply_reply(ChangeCursor request_cursor, const PlanReply& reply) {
+void GroupCache::apply_reply(const PlanReply& reply) {
   const ChangeCursor reply_cursor{reply.term, reply.cache_cursor};
   if (reply_cursor == cursor_) return;
-  const bool covers_all_changes = !reply.cache_reset && request_cursor.term == reply.term &&
-                                  cursor_.term == reply.term && request_cursor.index <= cursor_.index &&
-                                  cursor_.index < reply.cache_cursor;
+  const uint64_t new_change_count = reply.cache_cursor - cursor_.index;
+  const bool covers_all_changes = cursor_.term == reply.term && cursor_.index < reply.cache_cursor &&
+                                  new_change_count <= reply.changes.size();
   cursor_ = reply_cursor;
   if (!covers_all_changes) {
     BATCHSTORE_PROBE("client.cache_reset");
     ++generation_;
     return;
   }
-  for (const RowKey& key : reply.changes) {
+  for (const RowKey& key : std::span(reply.changes).last(new_change_count)) {
     rows_.invalidate_row(key);
     const auto fetch = fetches_.find(key);
     if (fetch == fetches_.end() || fetch->second.generation == 0) continue;  // Its plan will be newer.

@@ -27,8 +27,8 @@ class GroupCache {
   explicit GroupCache(RowCache& rows) : rows_(rows) {}
 
   ChangeCursor get_cursor() const { return cursor_; }
-  // `request_cursor` is the one that the request carried.
-  void apply_reply(ChangeCursor request_cursor, const PlanReply& reply);
+  // Requires every kOk and kBusy reply, in order. A skipped one may empty the cache.
+  void apply_reply(const PlanReply& reply);
 
   // Counts a use, and returns whether the row is cached or being fetched.
   bool use_row(const RowKey& key);

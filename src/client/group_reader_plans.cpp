@@ -47,9 +47,8 @@ void GroupReader::request_plan(ReadBatch& batch) {
   plan_request_.table = call.get_table().spec.id;
   plan_request_.is_background = call.get_repaired_position().has_value();
   const bool is_cached = uses_cache(*batch.part);
-  batch.cache_cursor = is_cached ? cache_.get_cursor() : ChangeCursor{};
-  plan_request_.cache_term = batch.cache_cursor.term;
-  plan_request_.cache_cursor = batch.cache_cursor.index;
+  plan_request_.cache_term = cache_.get_cursor().term;
+  plan_request_.cache_cursor = cache_.get_cursor().index;
   plan_request_.excluded.clear();
   for (const Position position : excluded) plan_request_.excluded.push_back(position);
   plan_request_.items.clear();
@@ -74,12 +73,15 @@ bool GroupReader::handle_plan_frame(uint64_t batch_id, Bytes frame) {
   if (!plan_send_times_.empty()) plan_send_times_.pop_front();  // A malformed reply gets a second call.
   if (!queued_batches_.empty() || !waiting_parts_.empty()) schedule_admission();
   ReadBatch* const batch = find_batch(batch_id);
-  if (batch == nullptr) return true;
   if (frame.empty()) {
-    repeat_plan(*batch, RetryCause::kTransient, Duration{});
+    if (batch != nullptr) repeat_plan(*batch, RetryCause::kTransient, Duration{});
     return true;
   }
   if (!decode_message(frame, plan_)) return false;
+  // Also if the call has finished, because later replies do not repeat these changes.
+  const bool has_changes = plan_.code == ReplyCode::kOk || plan_.code == ReplyCode::kBusy;
+  if (has_changes && context_.options.cache_bytes != 0) cache_.apply_reply(plan_);
+  if (batch == nullptr) return true;
   ReadCall& call = *batch->part->call;
   switch (plan_.code) {
     case ReplyCode::kOk:
@@ -115,7 +117,6 @@ bool GroupReader::is_plan_valid(const ReadBatch& batch) const {
 void GroupReader::handle_plan(ReadBatch& batch) {
   ReadPart& part = *batch.part;
   leader_.record_commit_index(plan_.snapshot);
-  if (uses_cache(part)) cache_.apply_reply(batch.cache_cursor, plan_);
   validated_targets_.clear();
   validated_targets_.swap(batch.cached_targets);
   if (plan_.code == ReplyCode::kOk) {

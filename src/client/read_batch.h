@@ -44,7 +44,6 @@ struct ReadBatch {
   std::vector<ReadAttempt> attempts;
   std::vector<SymbolRead> reads;
   std::vector<ReadTarget*> cached_targets;  // Expected hits, which the plan reply validates.
-  ChangeCursor cache_cursor;                // In its plan request.
   std::vector<uint64_t> successors;         // The batches that collect its failed attempts.
   Buffer scratch;
   Duration plan_time{};

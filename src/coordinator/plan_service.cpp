@@ -6,6 +6,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
+constexpr size_t kSentCursorCount = 16384;
 
 }  // namespace
 
@@ -14,7 +15,8 @@ PlanService::PlanService(const CoordinatorContext& context, GroupState& group)
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
       scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{}}),
-      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
+      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })),
+      sent_cursors_(kSentCursorCount) {}
 
 bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   if (requests_.size() == waiting_count_) requests_.emplace_back();
@@ -115,6 +117,21 @@ void PlanService::remove_undecided_rows(Request& request) const {
   }
 }
 
+// A client with several requests in flight repeats an old cursor in each, but needs each change only once.
+void PlanService::list_unsent_changes(const Request& request) {
+  const PlanRequest& message = request.message;
+  reply_.changes.clear();
+  if (message.cache_term == 0) return;
+  const CommitLog& commits = group_.commits;
+  SentCursor& sent = sent_cursors_[request.connection % sent_cursors_.size()];
+  if (sent.connection == request.connection) {
+    commits.list_changes(sent.cursor, reply_.changes);
+  } else if (message.cache_term == group_.view.term) {
+    commits.list_changes(message.cache_cursor, reply_.changes);
+  }
+  sent = {request.connection, commits.get_change_cursor()};
+}
+
 void PlanService::send_plan(Request& request, Round round) {
   const PlanRequest& message = request.message;
   PlanJob& job = request.job;
@@ -127,13 +144,7 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.roster_epoch = group_.view.roster_epoch;
   reply_.snapshot = commits.get_commit_index();
   reply_.cache_cursor = commits.get_change_cursor();
-  reply_.changes.clear();
-  // Requests that arrived together share a cursor, and the client needs their changes only once.
-  const std::pair recipient(request.connection, reply_.cache_cursor);
-  reply_.cache_reset = message.cache_term != reply_.term ||
-                       (message.cache_cursor != reply_.cache_cursor &&
-                        std::exchange(last_change_recipient_, recipient) == recipient) ||
-                       !commits.list_changes(message.cache_cursor, reply_.changes);
+  list_unsent_changes(request);
   reply_.round = round;
   reply_.set_sizes.swap(job.set_sizes);
   reply_.grants.swap(job.grants);

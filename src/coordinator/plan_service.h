@@ -28,10 +28,17 @@ class PlanService {
     PlanJob job;
   };
 
+  // The cache_cursor of the last reply on a connection.
+  struct SentCursor {
+    ConnectionId connection = 0;
+    uint64_t cursor = 0;
+  };
+
   ReplyCode check_table(TableId table);
   bool build_job(Request& request) const;
   void plan_waiting_requests();
   void remove_undecided_rows(Request& request) const;
+  void list_unsent_changes(const Request& request);
   void send_plan(Request& request, Round round);
   void send_refusal(const Request& request, ReplyCode code) const;
 
@@ -44,7 +51,8 @@ class PlanService {
   size_t waiting_count_ = 0;
   std::vector<PlanJob*> jobs_;
   PlanReply reply_;
-  std::pair<ConnectionId, uint64_t> last_change_recipient_;
+  // Direct-mapped by connection. After a collision, a reply starts from the request's cursor.
+  std::vector<SentCursor> sent_cursors_;
 };
 
 }  // namespace batchstore

@@ -71,18 +71,17 @@ struct PlanReply {
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
   CommitIndex snapshot = 0;
   uint64_t cache_cursor = 0;
-  // If false, `changes` covers every commit between the request's cursor and this one. If true, the client
-  // must drop this group's cached rows, unless it has meanwhile applied a reply with this same cursor and
-  // term.
-  bool cache_reset = false;
+  // The rows of the last changes.size() commits before cache_cursor, in order. It may omit those that an
+  // earlier reply on this connection listed, so a cache must apply every reply. If it does not reach back to
+  // the cache's cursor, or the term differs, the client must drop this group's cached rows.
   std::vector<RowKey> changes;
   Round round = 0;  // The current round; a grant's round is round + round_offset.
   // Per item. 0: not decodable without the down and excluded servers, or awaiting recovery.
   std::vector<uint16_t> set_sizes;
   std::vector<Grant> grants;
   std::vector<Pin> pins;
-  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, cache_cursor,
-                    cache_reset, changes, round, set_sizes, grants, pins)
+  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, cache_cursor, changes,
+                    round, set_sizes, grants, pins)
 };
 
 struct ReadItem {

@@ -88,6 +88,31 @@ TEST_F(StripeUnderConstantUpdates, ReadThatOutlastsItsSnapshotIsNotTorn) {
   EXPECT_EQ(cluster_->clients[0].get_core().get_statistics().decode_failures, 1);
 }
 
+using PipelinedLookups = Scenario;
+
+TEST_F(PipelinedLookups, ReceiveEachChangeOnce) {
+  start_cluster({}, ClientOptions{});
+  write_row(WriteKind::kPut, kRow, 1);
+  read_row(kRow);
+  size_t change_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    PlanReply plan;
+    if (info.destination == "operator" && decode_message(info.frame, plan))
+      change_count += plan.changes.size();
+    return FrameAction::kDeliver;
+  });
+  const PlanRequest request{
+      .table = table_->spec.id, .cache_term = cluster_->get_view(0).term, .cache_cursor = 1};
+  for (int index = 0; index < 3; ++index) {
+    write_row(WriteKind::kPut, kRow, 1);
+    for (const NodeConfig& node : cluster_->config.coordinators)
+      cluster_->message_client.send(node.address, request);
+    run_for(20ms);
+  }
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(change_count, 3);
+}
+
 class DeposedLeader : public Scenario {
  protected:
   // Client 0 caches the row, and can reach no coordinator but the leader, which can reach only client 0.

@@ -52,11 +52,42 @@ TEST_F(CacheCoherence, GapInTheChangesEmptiesTheCache) {
   const PendingCall& call = start_lookup({kRow});
   const auto request = take_message<PlanRequest>();
   PlanReply reply = make_plan(request.message);
-  reply.cache_reset = true;
   reply.changes.clear();
   network_.deliver_message(request.connection, reply);
   serve_until_complete(call);
   expect_rows(call, 2);
+}
+
+TEST_F(CacheCoherence, ReplyToACancelledLookupIsApplied) {
+  read_row(kRow, 1);
+  read_row(kRow + 1, 1);
+  commit_row(kRow + 1);
+  core_->cancel_call(start_lookup({kRow}).id);
+  const auto cancelled_request = take_message<PlanRequest>();
+  const PendingCall& call = start_lookup({kRow});
+  const auto request = take_message<PlanRequest>();
+  answer_plan(cancelled_request);
+  PlanReply reply = make_plan(request.message);
+  reply.changes.clear();  // The previous reply listed them.
+  network_.deliver_message(request.connection, reply);
+  serve_until_complete(call);
+  EXPECT_EQ(core_->get_statistics().cache_hits, 1);
+  read_row(kRow + 1, 2);
+}
+
+TEST_F(CacheCoherence, ChangeThatIsListedTwiceKeepsTheNewerFill) {
+  read_row(kRow + 1, 1);
+  commit_row(kRow);
+  start_lookup({kRow});
+  const auto first_request = take_message<PlanRequest>();
+  start_lookup({kRow + 1});
+  const auto second_request = take_message<PlanRequest>();
+  const auto reads = answer_plan(first_request);
+  commit_row(kRow + 2);
+  answer_plan(second_request);
+  answer_reads(reads);
+  read_row(kRow, 2);
+  EXPECT_EQ(get_symbol_count(), 2);
 }
 
 TEST_F(CacheCoherence, FillThatRacesACommitIsDiscarded) {
