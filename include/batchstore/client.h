@@ -118,6 +118,7 @@ class Client {
                              const RowSource& source) const;
   Result<Table> open_table(const std::string& name) const;
   Result<std::vector<TableInfo>> list_tables() const;
+  // Like create_table, returns when every group has applied the change, or kOutcomeUnknown at the timeout.
   Status drop_table(const std::string& name) const;
 
   // Optional. Connects to every leader and in-sync server now, so that the first lookups do not wait for

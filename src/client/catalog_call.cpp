@@ -10,6 +10,7 @@ namespace {
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
 constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then another group is tried.
+constexpr Backoff kPollBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(25)};
 
 }  // namespace
 
@@ -31,6 +32,7 @@ void CatalogCall::start() {
     if (request_.table.creation_id == 0) request_.table.creation_id = context_.runtime.generate_random() | 1U;
   }
   retry_timer_ = context_.runtime.create_timer([this] {
+    if (!unconfirmed_groups_.empty()) return poll_unconfirmed_groups();
     if (is_awaiting_leader_) group_ = (group_ + 1) % groups_.size();
     send_request();
   });
@@ -38,6 +40,7 @@ void CatalogCall::start() {
 }
 
 void CatalogCall::on_group_change() {
+  if (!unconfirmed_groups_.empty()) return remove_confirmed_groups();
   if (is_awaiting_leader_ && groups_[group_]->get_leader().require_leader()) send_request();
 }
 
@@ -64,7 +67,7 @@ bool CatalogCall::handle_reply(Bytes frame) {
   switch (reply.code) {
     case ReplyCode::kOk:
       catalog_ = std::move(reply.catalog);
-      finish({});
+      begin_confirmation();
       return true;
     case ReplyCode::kAlreadyExists:
       finish(describe_failure(ErrorCode::kAlreadyExists, "already exists"));
@@ -87,7 +90,40 @@ bool CatalogCall::handle_reply(Bytes frame) {
   return true;
 }
 
+void CatalogCall::begin_confirmation() {
+  const bool is_invisible =
+      !is_published(request_.table.state) &&
+      (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop);
+  if (request_.action == CatalogAction::kList || is_invisible) return finish({});
+  for (GroupId group = 0; group < groups_.size(); ++group) unconfirmed_groups_.push_back(group);
+  retry_count_ = 0;
+  poll_unconfirmed_groups();
+}
+
+void CatalogCall::poll_unconfirmed_groups() {
+  for (const GroupId group : unconfirmed_groups_) groups_[group]->get_leader().refresh_view();
+  retry_timer_->set_deadline(context_.runtime.get_time() +
+                             kPollBackoff.draw_delay(context_.runtime, retry_count_++));
+}
+
+void CatalogCall::remove_confirmed_groups() {
+  std::erase_if(unconfirmed_groups_, [&](GroupId group) {
+    const CatalogProgress& progress = groups_[group]->get_leader().get_catalog_progress();
+    const bool is_seal = request_.action == CatalogAction::kSeal;
+    return (is_seal ? progress.durable_generation : progress.served_generation) >= catalog_.generation;
+  });
+  if (unconfirmed_groups_.empty()) finish({});
+}
+
 Status CatalogCall::describe_timeout() const {
+  if (!unconfirmed_groups_.empty()) {
+    const GroupId group = unconfirmed_groups_.front();
+    const Status leader = groups_[group]->get_leader().check_leader();
+    return {ErrorCode::kUnavailable,
+            fmt::format("timed out waiting for group {} to apply the change of table '{}': {}", group,
+                        request_.table.name,
+                        leader.ok() ? "etcd or too many of its servers may be down" : leader.message)};
+  }
   Status status =
       is_awaiting_leader_ || retry_count_ == 0 ? groups_[group_]->get_leader().check_leader() : Status{};
   if (status.ok()) status = last_failure_;

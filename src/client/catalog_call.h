@@ -1,4 +1,5 @@
-// Performs one catalog action through the leader of any group.
+// Performs one catalog action through the leader of any group. A change that clients can see, or a seal,
+// completes only when every group has applied it.
 #pragma once
 
 #include "client/group_client.h"
@@ -21,6 +22,9 @@ class CatalogCall final : public Call {
   Status get_abort_status(Status cause) const override;
   void send_request();
   bool handle_reply(Bytes frame);
+  void begin_confirmation();
+  void poll_unconfirmed_groups();
+  void remove_confirmed_groups();
 
   ClientContext& context_;
   const GroupClients& groups_;
@@ -28,6 +32,7 @@ class CatalogCall final : public Call {
   ResultCallback on_result_;
   Catalog catalog_;
   size_t group_ = 0;
+  std::vector<GroupId> unconfirmed_groups_;  // Not empty only once `catalog_` is stored in etcd.
   bool is_awaiting_leader_ = true;
   uint32_t doubt_count_ = 0;  // Requests that may have been executed.
   uint32_t retry_count_ = 0;

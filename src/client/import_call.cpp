@@ -46,8 +46,8 @@ void ImportCall::update_catalog(CatalogAction action) {
 void ImportCall::handle_catalog(Result<Catalog> catalog) {
   if (!catalog.ok()) {
     Status status = catalog.get_status();
-    // An unpublished table is invisible, so the outcome of its creation does not concern the caller.
-    if (phase_ == Phase::kCreating && status.code == ErrorCode::kOutcomeUnknown) {
+    // An unpublished table is invisible, so the outcome of the change does not concern the caller.
+    if (phase_ != Phase::kPublishing && status.code == ErrorCode::kOutcomeUnknown) {
       status.code = ErrorCode::kUnavailable;
     }
     return finish(std::move(status));
@@ -56,6 +56,10 @@ void ImportCall::handle_catalog(Result<Catalog> catalog) {
   if (table == catalog->tables.end()) {
     return finish(
         {ErrorCode::kNotFound, fmt::format("table '{}' was dropped during its import", spec_.name)});
+  }
+  if (phase_ == Phase::kSealing) {
+    enter_phase(Phase::kPublishing);
+    return update_catalog(CatalogAction::kPublish);
   }
   spec_ = *table;
   if (phase_ == Phase::kPublishing) {
@@ -86,14 +90,14 @@ bool ImportCall::refresh_views() {
 }
 
 void ImportCall::run_step() {
-  if (phase_ == Phase::kCreating || phase_ == Phase::kPublishing) return;
+  if (phase_ == Phase::kCreating || phase_ >= Phase::kSealing) return;
   step_timer_->set_deadline(context_.runtime.get_time() + kStallCheckInterval);
   Status status;
   if (phase_ == Phase::kStreaming) {
     status = stream_symbols();
   } else if (refresh_views()) {
     if (phase_ == Phase::kConfirmingViews) {
-      status = publish_table();
+      status = seal_table();
     } else {
       for (GroupId group = 0; group < groups_.size(); ++group) {
         imports_.emplace_back(context_, *table_, source_, group, groups_[group]->get_leader().get_view(),
@@ -129,13 +133,13 @@ Status ImportCall::stream_symbols() {
   return {};
 }
 
-Status ImportCall::publish_table() {
+Status ImportCall::seal_table() {
   for (GroupId group = 0; group < groups_.size(); ++group) {
     imports_[group].apply_view(groups_[group]->get_leader().get_view());
     if (Status status = imports_[group].check_durability(); !status.ok()) return status;
   }
-  enter_phase(Phase::kPublishing);
-  update_catalog(CatalogAction::kPublish);
+  enter_phase(Phase::kSealing);
+  update_catalog(CatalogAction::kSeal);
   return {};
 }
 

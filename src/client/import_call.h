@@ -1,4 +1,5 @@
-// Creates a table as kImporting, streams its symbols to every group, and publishes it once it is durable.
+// Creates a table as kImporting, streams its symbols to every group, seals it, and publishes it once every
+// group has confirmed that it is durable.
 #pragma once
 
 #include "client/catalog_call.h"
@@ -21,6 +22,7 @@ class ImportCall final : public Call {
     kFetchingViews,
     kStreaming,
     kConfirmingViews,
+    kSealing,
     kPublishing,
     kPublished
   };
@@ -36,7 +38,7 @@ class ImportCall final : public Call {
   void run_step();
   bool refresh_views();
   Status stream_symbols();
-  Status publish_table();
+  Status seal_table();
 
   ClientContext& context_;
   const GroupClients& groups_;

@@ -154,6 +154,7 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
   }
   if (reply.view.epoch >= view_.epoch) view_ = reply.view;
   view_time_ = *probe_time;
+  catalog_progress_ = reply.catalog_progress;
   record_commit_index(reply.commit_index);
   is_leader_recovering_ = needs_view_ = false;
   probe_count_ = 0;

@@ -35,6 +35,9 @@ class LeaderLink final : private PeerLink::Observer {
   // Returns when the request for the current view was sent.
   Duration get_view_time() const { return view_time_; }
 
+  // As of the last ViewReply.
+  const CatalogProgress& get_catalog_progress() const { return catalog_progress_; }
+
   void record_commit_index(CommitIndex index);
   CommitIndex get_commit_index() const { return commit_index_; }
   Duration get_commit_index_time() const { return commit_index_time_; }
@@ -75,6 +78,7 @@ class LeaderLink final : private PeerLink::Observer {
   absl::btree_map<uint64_t, ReplyHandler> requests_;
   GroupView view_;
   Duration view_time_ = Duration::min();
+  CatalogProgress catalog_progress_;
   CommitIndex commit_index_ = 0;
   Duration commit_index_time_ = Duration::min();
   Duration check_time_{};

@@ -43,7 +43,7 @@ void LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes s
 
 bool LookupCall::verify_attempt(const ReadAttempt& attempt) const {
   const TableSpec& table = get_table().spec;
-  if (table.state == TableState::kImported && attempt.trailer.version == 0) return false;
+  if (has_imported_rows(table.state) && attempt.trailer.version == 0) return false;
   return verify_row(table.id, attempt.target->row, get_content(attempt), attempt.trailer);
 }
 

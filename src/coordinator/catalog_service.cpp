@@ -25,7 +25,7 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
                                      [&](const TableSpec& other) { return other.name == table.name; });
   if (existing != tables.end()) {
     if (existing->creation_id == table.creation_id) return make_reply(ReplyCode::kOk);
-    if (existing->state != TableState::kImporting) {
+    if (is_published(existing->state)) {
       return make_reply(ReplyCode::kAlreadyExists, fmt::format("table \"{}\" already exists", table.name));
     }
     tables.erase(existing);
@@ -41,6 +41,16 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
   return make_reply(ReplyCode::kOk);
 }
 
+CatalogReply advance_import(Catalog& catalog, TableSpec& table, CatalogAction action) {
+  const bool is_seal = action == CatalogAction::kSeal;
+  if (table.state == (is_seal ? TableState::kImporting : TableState::kSealed)) {
+    table.state = is_seal ? TableState::kSealed : TableState::kImported;
+    ++catalog.generation;
+  }
+  if (has_imported_rows(table.state)) return make_reply(ReplyCode::kOk);
+  return make_reply(ReplyCode::kInvalidArgument, fmt::format("table \"{}\" is not sealed", table.name));
+}
+
 }  // namespace
 
 CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint32_t group_count) {
@@ -51,19 +61,16 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       return make_reply(ReplyCode::kOk);
     case CatalogAction::kCreate:
       return create_table(catalog, request.table, group_count);
+    case CatalogAction::kSeal:
     case CatalogAction::kPublish:
       if (table == catalog.tables.end()) {
         return make_reply(ReplyCode::kUnknownTable, "the import was dropped or replaced before it finished");
       }
-      if (table->state == TableState::kImporting) {
-        table->state = TableState::kImported;
-        ++catalog.generation;
-      }
-      return make_reply(ReplyCode::kOk);
+      return advance_import(catalog, *table, request.action);
     case CatalogAction::kDrop:
       // A request that names an unfinished import must not drop the table if it has been published since.
       if (table != catalog.tables.end() &&
-          (request.table.state != TableState::kImporting || table->state == TableState::kImporting)) {
+          (request.table.state != TableState::kImporting || !is_published(table->state))) {
         catalog.tables.erase(table);
         ++catalog.generation;
       }
@@ -103,8 +110,9 @@ void CatalogService::track_import(ConnectionId connection, const CatalogRequest&
   if (request.action == CatalogAction::kList) return;
   absl::btree_map<TableId, ConnectionId> owners;
   for (const TableSpec& table : catalog_.tables) {
-    if (table.state != TableState::kImporting) continue;
-    if (request.action == CatalogAction::kCreate && table.name == request.table.name) {
+    if (is_published(table.state)) continue;
+    if (request.action == CatalogAction::kCreate ? table.name == request.table.name
+                                                 : table.id == request.table.id) {
       owners[table.id] = connection;
     } else if (const auto owner = import_owners_.find(table.id); owner != import_owners_.end()) {
       owners.insert(*owner);

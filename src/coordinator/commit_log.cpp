@@ -6,15 +6,17 @@
 
 namespace batchstore {
 
-void CommitLog::start_epoch(Epoch epoch, std::span<const CommitEntry> inherited,
-                            const TableDirectory& tables) {
+void CommitLog::start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables,
+                            const PositionSet& unreachable) {
   commit_index_ = make_stamp(epoch, 0);
   entries_.clear();
+  unconfirmed_commits_.clear();
   pins_.clear();
   for (CommitEntry commit : inherited) {
     commit.index = commit_index_;
     const PositionSet holders = tables.get_holders(commit.row);
     if (!holders.empty()) add_entry({commit, holders});  // Empty if the table has been dropped.
+    if (holders.intersects(unreachable)) unconfirmed_commits_.push_back(commit);
   }
 }
 

@@ -22,7 +22,8 @@ class CommitLog {
   explicit CommitLog(size_t remembered_changes) : remembered_changes_(remembered_changes) {}
 
   // Replaces the unstable commits with `inherited`, all at the epoch's first index.
-  void start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables);
+  void start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables,
+                   const PositionSet& unreachable);
   CommitIndex append_commit(CommitEntry commit, const PositionSet& holders);
   // Drops the commits and pins up to `index`.
   void advance_stable_index(CommitIndex index);
@@ -30,6 +31,9 @@ class CommitLog {
   CommitIndex get_commit_index() const { return commit_index_; }
   CommitIndex get_stable_index() const { return stable_index_; }
   const std::deque<Entry>& get_unstable_commits() const { return entries_; }
+  // Returns the inherited commits of rows with an unreachable holder. They become stable without that holder,
+  // which may be the only one in sync when it returns and reports them as pending.
+  const std::vector<CommitEntry>& get_unconfirmed_commits() const { return unconfirmed_commits_; }
 
   // Appends the commits after `index` of the rows that `position` holds.
   void list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const;
@@ -52,6 +56,7 @@ class CommitLog {
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
   std::deque<Entry> entries_;
+  std::vector<CommitEntry> unconfirmed_commits_;
   absl::flat_hash_map<PinKey, absl::InlinedVector<RowPin, 1>> pins_;
   std::deque<RowKey> changes_;
   uint64_t first_change_cursor_ = 0;

@@ -40,4 +40,13 @@ size_t GroupState::count_responsive_members() const {
                     [&](const Member& member) { return is_responsive(member.server); }));
 }
 
+PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const {
+  PositionSet outdated =
+      candidate.get_positions(MemberState::kOut) | candidate.get_positions(MemberState::kCatchingUp);
+  for (Position position = 0; position < followers.size(); ++position) {
+    if (followers[position].may_lack_table) outdated.insert(position);
+  }
+  return outdated;
+}
+
 }  // namespace batchstore

@@ -14,7 +14,8 @@ struct Follower {
   // The connection on which it confirmed, while in sync, that it serves reads. Lasts across epochs.
   ConnectionId serving_connection = 0;
   bool has_old_disk = false;
-  bool lacks_table = false;  // As last reported. Lasts across epochs.
+  // It has reported a missing table, or has not reported since one was sealed. Lasts across epochs.
+  bool may_lack_table = false;
   // 90% of its newest promise, from when the heartbeat was sent. Clock rates may differ by up to 10%.
   std::optional<Duration> promise_end_time;
   CommitIndex sent_index = 0;
@@ -40,6 +41,8 @@ class GroupState {
   }
   bool is_responsive(ServerId server) const;
   size_t count_responsive_members() const;
+  // Returns the positions that do not count as a copy of every row in `candidate`.
+  PositionSet get_outdated_positions(const GroupView& candidate) const;
 
   GroupView view;  // The last one fenced.
   PositionSet active;

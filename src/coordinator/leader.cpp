@@ -179,7 +179,7 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds));
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
-  follower.lacks_table = reply.lacks_table;
+  follower.may_lack_table = reply.lacks_table;
   if (reply.is_serving && follower.serving_connection != follower.fenced_connection) {
     follower.serving_connection = follower.fenced_connection;
     update_readable_positions();
@@ -228,7 +228,8 @@ bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
         const ReplyCode code =
             group_.has_recovered && group_.has_lease() ? ReplyCode::kOk : ReplyCode::kRetry;
         context_.send(connection,
-                      ViewReply{request.request_id, code, group_.view, group_.commits.get_commit_index()});
+                      ViewReply{request.request_id, code, group_.view, group_.commits.get_commit_index(),
+                                views_.get_catalog_progress()});
       });
     case MessageType::kCatalogRequest:
       return dispatch_message<CatalogRequest>(

@@ -27,10 +27,7 @@ bool MembershipPolicy::remove_members(GroupView& view) const {
     BATCHSTORE_PROBE("membership.old_disk_demoted");
     view.members[position] = make_joiner(view.members[position].server, view.epoch);
   }
-  PositionSet outdated = view.get_positions(MemberState::kOut) | view.get_positions(MemberState::kCatchingUp);
-  for (Position position = 0; position < view.members.size(); ++position) {
-    if (group_.followers[position].lacks_table) outdated.insert(position);
-  }
+  PositionSet outdated = group_.get_outdated_positions(view);
   for (Position position = 0; position < view.members.size(); ++position) {
     Member& member = view.members[position];
     const bool has_failed = member.state == MemberState::kUnreachable

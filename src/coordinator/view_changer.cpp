@@ -7,6 +7,13 @@
 #include "common/check.h"
 
 namespace batchstore {
+namespace {
+
+bool has_imported_table(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.tables, has_imported_rows, &TableSpec::state);
+}
+
+}  // namespace
 
 ViewChanger::ViewChanger(const CoordinatorContext& context, GroupState& group,
                          const FailureDetector& detector, Callbacks callbacks)
@@ -35,8 +42,9 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
       if (member.state == MemberState::kOut) ++context_.status.evictions;
     }
     Follower& follower = group_.followers[position];
+    if (previous.epoch == 0) follower.may_lack_table = has_imported_table(fenced_catalog_);
     follower = {.serving_connection = member.state == MemberState::kInSync ? follower.serving_connection : 0,
-                .lacks_table = follower.lacks_table,
+                .may_lack_table = follower.may_lack_table,
                 .promise_end_time = follower.promise_end_time};
     const ConnectionId connection = proposal.connections[position];
     // A member that has just been removed is told too, so that it redirects its writers.
@@ -134,10 +142,19 @@ Duration ViewChanger::get_blocked_duration() const {
   return blocked_time_ ? context_.get_time() - *blocked_time_ : Duration{};
 }
 
+CatalogProgress ViewChanger::get_catalog_progress() const {
+  const uint64_t generation = group_.tables.get_catalog().generation;
+  // A view that is not fenced yet may evict members on the basis of reports from before that catalog.
+  const bool is_durable =
+      !is_writing_ && !has_failed_write_ &&
+      context_.environment.layout->is_durable_without(group_.get_outdated_positions(group_.view));
+  return {generation, is_durable ? generation : 0};
+}
+
 void ViewChanger::handle_fence_reply(Position position, FenceReply reply) {
   if (reply.epoch != group_.view.epoch || group_.is_resolved) return;
   group_.commits.advance_stable_index(reply.stable_index);
-  group_.followers[position].lacks_table = reply.lacks_table;
+  group_.followers[position].may_lack_table = reply.lacks_table;
   group_.followers[position].fence_reply = std::move(reply);
   const auto reply_count =
       static_cast<size_t>(std::count_if(group_.followers.begin(), group_.followers.end(),
@@ -165,10 +182,18 @@ bool ViewChanger::check_disks() {
   return are_all_current;
 }
 
+void ViewChanger::adopt_fenced_catalog() {
+  if (fenced_catalog_.generation == group_.tables.get_catalog().generation) return;
+  group_.tables.set_catalog(fenced_catalog_);
+  for (const Position position : group_.unreachable) {
+    group_.followers[position].may_lack_table = has_imported_table(fenced_catalog_);
+  }
+}
+
 void ViewChanger::apply_recovery_rule() {
   RecoveryRule rule;
   for (const CommitLog::Entry& entry : group_.commits.get_unstable_commits()) rule.add_commit(entry.commit);
-  for (const CommitEntry& commit : std::exchange(unconfirmed_commits_, {})) rule.add_commit(commit);
+  for (const CommitEntry& commit : group_.commits.get_unconfirmed_commits()) rule.add_commit(commit);
   for (const Position position : group_.view.get_positions(MemberState::kInSync)) {
     for (const DeltaReport& report :
          std::exchange(group_.followers[position].fence_reply.value().deltas, {})) {
@@ -182,11 +207,8 @@ void ViewChanger::apply_recovery_rule() {
     }
   }
   Recovery recovery = rule.decide();
-  group_.tables.set_catalog(fenced_catalog_);
-  group_.commits.start_epoch(group_.view.epoch, recovery.commits, group_.tables);
-  for (const CommitLog::Entry& entry : group_.commits.get_unstable_commits()) {
-    if (entry.holders.intersects(group_.unreachable)) unconfirmed_commits_.push_back(entry.commit);
-  }
+  adopt_fenced_catalog();
+  group_.commits.start_epoch(group_.view.epoch, recovery.commits, group_.tables, group_.unreachable);
   group_.roll_forwards = std::move(recovery.roll_forwards);
   for (const auto& [row, roll_forward] : group_.roll_forwards) {
     group_.followers[roll_forward.source].unsent_roll_forwards.push_back(row);

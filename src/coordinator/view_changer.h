@@ -26,12 +26,14 @@ class ViewChanger {
 
   // Returns how long a needed view change has been failing at the metadata store.
   Duration get_blocked_duration() const;
+  CatalogProgress get_catalog_progress() const;
 
  private:
   bool needs_fence() const;
   void write_view(GroupView view);
   void reread_view();
   bool check_disks();
+  void adopt_fenced_catalog();
   void apply_recovery_rule();
 
   const CoordinatorContext& context_;
@@ -40,9 +42,6 @@ class ViewChanger {
   Callbacks callbacks_;
   Catalog fenced_catalog_;
   std::vector<ServerId> drained_;
-  // Commits of rows with an unreachable holder. They become stable without that holder, which may be the
-  // only one in sync when it returns and reports them as pending.
-  std::vector<CommitEntry> unconfirmed_commits_;
   int64_t revision_ = 0;
   // A view of this leader that the store holds although its write seemed to fail. It was never fenced.
   std::optional<GroupView> unfenced_view_;

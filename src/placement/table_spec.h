@@ -13,7 +13,18 @@ enum class TableState : uint8_t {
   kCreated,    // Started with no row written.
   kImporting,  // Invisible to readers and writers.
   kImported,   // Started with every row at kImportedVersion.
+  // Between kImporting and kImported: all symbols are sent. Nodes treat it as imported, so it limits
+  // evictions, but clients do not see it until every group has confirmed that it is durable.
+  kSealed,
 };
+
+constexpr bool is_published(TableState state) {
+  return state == TableState::kCreated || state == TableState::kImported;
+}
+
+constexpr bool has_imported_rows(TableState state) {
+  return state == TableState::kSealed || state == TableState::kImported;
+}
 
 struct TableSpec {
   TableId id = 0;

@@ -15,13 +15,21 @@ struct ViewRequest {
   BATCHSTORE_FIELDS(request_id)
 };
 
+// How far a group has applied the catalog. Both are values of Catalog::generation, or 0 if not known now.
+struct CatalogProgress {
+  uint64_t served_generation = 0;  // This leader and all later ones serve that catalog or a newer one.
+  // Its sealed and imported tables also have f + 1 copies in sync, and no eviction will leave fewer.
+  uint64_t durable_generation = 0;
+};
+
 struct ViewReply {
   static constexpr MessageType kType = MessageType::kViewReply;
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;  // kOk, kRetry or kNotLeader.
   GroupView view;
   CommitIndex commit_index = 0;
-  BATCHSTORE_FIELDS(request_id, code, view, commit_index)
+  CatalogProgress catalog_progress;
+  BATCHSTORE_FIELDS(request_id, code, view, commit_index, catalog_progress)
 };
 
 struct Catalog {
@@ -34,10 +42,11 @@ struct Catalog {
 enum class CatalogAction : uint8_t {
   kList,
   // Uses name, state (kCreated or kImporting), options and creation_id. Replaces an unfinished import of
-  // that name. An unfinished import is dropped when the connection that began it closes.
+  // that name. An unfinished import is dropped when the connection that began or sealed it closes.
   kCreate,
-  kPublish,  // Uses id: kImporting becomes kImported.
+  kPublish,  // Uses id: kSealed becomes kImported.
   kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
+  kSeal,     // Uses id: kImporting becomes kSealed.
 };
 
 // Any group's leader answers. Every action can be retried.

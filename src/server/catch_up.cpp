@@ -122,11 +122,11 @@ void CatchUp::finish_scan() {
   const Scan scan = *std::exchange(scan_, std::nullopt);
   for (const TableId table : scan.tables) {
     if (context_.state.get_tables().find_table(table) != nullptr) {
-      context_.replica.log_record(TableCompleteRecord{table});
+      context_.log_table_completion(table);
     }
   }
   spdlog::info("caught up on {} tables", scan.tables.size());
-  if (!scan.covers_all_tables) return context_.replica.sync([] {});
+  if (!scan.covers_all_tables) return;
   BATCHSTORE_PROBE("catch_up.finished");
   context_.replica.log_record(CaughtUpRecord{scan.joined_epoch});
   context_.replica.sync([this, epoch = scan.joined_epoch] { durable_epoch_ = epoch; });

@@ -106,7 +106,7 @@ void ImportReceiver::complete_table(const std::shared_ptr<Stream>& stream) {
   if (!is_current()) return reply(ReplyCode::kUnknownTable);
   context_.replica.get_store().sync_imports(stream->table, [this, stream, reply, is_current] {
     if (!is_current()) return reply(ReplyCode::kUnknownTable);
-    context_.replica.log_record(TableCompleteRecord{stream->table});
+    context_.log_table_completion(stream->table);
     context_.replica.sync([reply] { reply(ReplyCode::kOk); });
   });
 }

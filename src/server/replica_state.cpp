@@ -34,7 +34,7 @@ std::optional<Position> ReplicaState::find_own_position(const GroupView& view) c
 
 bool ReplicaState::lacks_table() const {
   return std::any_of(tables_.get_entries().begin(), tables_.get_entries().end(), [&](const auto& entry) {
-    return entry.second.spec.state == TableState::kImported && !is_table_complete(entry.second);
+    return has_imported_rows(entry.second.spec.state) && !is_table_complete(entry.second);
   });
 }
 

@@ -1,6 +1,8 @@
 // What the parts of one server share.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "client/client_core.h"
 #include "protocol/leader_messages.h"
 #include "server/replica.h"
@@ -17,6 +19,7 @@ struct SessionState {
   bool accepts_writes = false;
   bool is_stopping = false;
   PositionSet readable;
+  absl::btree_set<TableId> unsynced_tables;  // Their completion is logged, but a power loss would undo it.
 };
 
 struct ServerContext {
@@ -38,6 +41,17 @@ struct ServerContext {
   }
   SlotSet get_own_slots(const TableEntry& table, StripeId stripe) const {
     return environment.layout->get_symbol_slots(table.placement.get_pattern(stripe), state.get_position());
+  }
+
+  void log_table_completion(TableId table) const {
+    session.unsynced_tables.insert(table);
+    replica.log_record(TableCompleteRecord{table});
+    replica.sync([&tables = session.unsynced_tables, table] { tables.erase(table); });
+  }
+  bool lacks_durable_table() const {
+    return state.lacks_table() || std::ranges::any_of(session.unsynced_tables, [&](TableId table) {
+             return state.get_tables().find_visible_table(table) != nullptr;
+           });
   }
 
   template <typename Message>

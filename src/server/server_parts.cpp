@@ -85,7 +85,7 @@ void ServerParts::adopt_fence(const Fence& fence) {
 
   FenceReply reply{fence.view.epoch, state.get_applied_index(), state.get_stable_index(),
                    state.get_caught_up_epoch()};
-  reply.lacks_table = state.lacks_table();
+  reply.lacks_table = context_.lacks_durable_table();
   state.get_ledger().visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     if (delta.is_stable) return;
     reply.deltas.push_back(
@@ -114,7 +114,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .stalled_holders = replicator_.get_stalled_holders(),
                     .idle_round_demand = gate_.get_idle_round_demand(),
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
-                    .lacks_table = context_.state.lacks_table(),
+                    .lacks_table = context_.lacks_durable_table(),
                 });
 }
 

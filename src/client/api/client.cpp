@@ -19,7 +19,7 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, Catal
   };
   Status status = client.thread->submit_call(client.options.timeout, nullptr, start_call).wait();
   if (!status.ok()) return status;
-  std::erase_if(tables, [](const TableSpec& spec) { return spec.state == TableState::kImporting; });
+  std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
   return tables;
 }
 

@@ -18,6 +18,22 @@ class PartialImport : public Scenario {
     table_ = &cluster_->add_table(**result_);
   }
 
+  // The import leaves `host` out, and no server can rebuild.
+  void withhold_table(const std::string& host) {
+    cluster_->set_frame_hook([this, host](const FrameInfo& info) {
+      const MessageType type = get_message_type(info.frame);
+      CatalogRequest request;
+      if (holds_seal_ && decode_message(info.frame, request) && request.action == CatalogAction::kSeal) {
+        ++intercepted_count_;
+        return FrameAction::kHold;
+      }
+      const bool is_refused = type == MessageType::kDigestRequest ||
+                              (type == MessageType::kImportRequest && info.destination == host);
+      return is_refused ? FrameAction::kReset : FrameAction::kDeliver;
+    });
+  }
+
+  bool holds_seal_ = false;
   std::optional<Result<TableSpec>> result_;
 };
 
@@ -70,15 +86,45 @@ TEST_F(PartialImport, IsRebuiltByAServerThatMissedIt) {
 
 TEST_F(PartialImport, CountsAgainstEvictionsUntilItIsRebuilt) {
   start_cluster({.code = "replica3"});
-  intercept_frames(MessageType::kImportRequest, FrameAction::kReset, "server2");
+  withhold_table("server2");
   start_import();
   finish_import();
-  intercept_frames(MessageType::kDigestRequest, FrameAction::kReset);
   run_for(1s);
   cluster_->servers[1].crash();
   run_for(1s);
   // An eviction would leave server 0 as the only in-sync copy of the table.
   EXPECT_EQ(cluster_->get_view(0).members[1].state, MemberState::kUnreachable);
+}
+
+TEST_F(PartialImport, IsNotPublishedWhileAnEvictionLeavesTooFewCopies) {
+  start_cluster({.code = "replica3"});
+  holds_seal_ = true;
+  withhold_table("server2");
+  start_import();
+  wait_for_interception();
+  cluster_->servers[1].pause();
+  wait_until([&] { return cluster_->get_view(0).members[1].state == MemberState::kOut; });
+  holds_seal_ = false;
+  cluster_->world.links.retry_held_frames();
+  run_for(2s);
+  EXPECT_FALSE(result_.has_value());
+  EXPECT_EQ(cluster_->get_catalog().tables.back().state, TableState::kSealed);
+  cluster_->servers[1].resume();
+  cluster_->set_frame_hook(nullptr);
+  finish_import();
+}
+
+TEST_F(PartialImport, CountsAgainstEvictionsByANewLeaderThatHasNoReport) {
+  start_cluster({});
+  withhold_table("server6");
+  start_import();
+  finish_import();
+  cluster_->find_leader(0)->crash();
+  for (const ServerId server : {0, 1, 6}) cluster_->servers[server].crash();
+  EXPECT_EQ(read_row(kRow), history::RowValue{});
+  PositionSet outdated = cluster_->get_view(0).get_positions(MemberState::kOut);
+  outdated.insert(6);
+  EXPECT_TRUE(cluster_->layout->is_durable_without(outdated));
 }
 
 }  // namespace

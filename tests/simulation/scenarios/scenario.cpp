@@ -19,7 +19,6 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
       2 * kCallTimeout);
   ASSERT_EQ(spec.get_status().message, "");
   table_ = &cluster_->add_table(*spec);
-  // The read waits for the view that announces the table.
   EXPECT_EQ(wait_for_call(start_read({0})), ErrorCode::kOk);
   ASSERT_TRUE(cluster_->wait_until_in_sync(kRecoveryTimeout));
 }

@@ -38,8 +38,8 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   if (mode == FaultMode::kSurvivable) {
     // With unstable_commits = 2, a group commits about five writes a second, which is less than the demand.
     const bool has_write_capacity = cluster.config.limits.unstable_commits > 2;
-    workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, true, faults.can_fail_metadata(),
-                            has_write_capacity && !faults.can_fail_metadata()});
+    workload.start_workers(
+        {kSurvivableTimeout, kSurvivableTimeout, true, has_write_capacity && !faults.can_fail_metadata()});
     run_faults(cluster, random.draw_duration(1s, 3s));
     workload.stop_workers();  // Before the faults end.
   } else {
@@ -60,12 +60,6 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   }
   faults.restart_corrupted_servers();
   return check_stored_symbols(cluster, client);
-}
-
-// Waits for the view changes that announce the first table.
-bool wait_for_first_table(SimulatedCluster& cluster) {
-  cluster.world.events.run_for(8 * cluster.config.timing.heartbeat_interval);
-  return cluster.wait_until_in_sync(kRecoveryTimeout);
 }
 
 uint64_t count_successful_operations(const SimulatedCluster& cluster) {
@@ -90,7 +84,7 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   DiskArchive archive;
   bool is_passing = cluster.wait_until_in_sync(kRecoveryTimeout) &&
                     workload.add_initial_table(/*is_imported=*/random.draw_boolean(0.5)) &&
-                    wait_for_first_table(cluster);
+                    cluster.wait_until_in_sync(kRecoveryTimeout);
   for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
     using enum FaultMode;
     const FaultMode mode = random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable});

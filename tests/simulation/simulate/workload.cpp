@@ -47,7 +47,6 @@ void Workload::add_target(const TableSpec& spec) {
 void Workload::start_workers(const WorkloadOptions& options) {
   options_ = options;
   is_running_ = true;
-  for (Target& target : targets_) target.is_new = false;
   for (Worker& worker : workers_) schedule_call(worker);
 }
 
@@ -77,12 +76,13 @@ std::vector<int64_t> Workload::draw_ids(const Target& target, size_t count) {
 
 void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   const size_t count = random_.draw_boolean(0.03) ? random_.draw_integer(9, 100) : random_.draw_integer(1, 4);
+  const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
   worker.call = worker.client->start_read(
-      *target.table, draw_ids(target, count), timeout, [this, &worker, &target](const Status& status) {
+      *target.table, draw_ids(target, count), timeout,
+      [this, &worker, &target, is_dropped](const Status& status) {
+        if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
         const bool is_permitted =
-            status.code == ErrorCode::kNotFound
-                ? target.table->may_be_dropped
-                : !options_.must_reads_succeed || (target.is_new && options_.may_new_tables_fail);
+            status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
         if (!status.ok() && !is_permitted)
           cluster_.monitor.report_violation("a read failed: " + status.message);
         schedule_call(worker);

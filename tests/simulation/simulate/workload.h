@@ -11,8 +11,6 @@ struct WorkloadOptions {
   Duration min_timeout{};
   Duration max_timeout{};
   bool must_reads_succeed = false;
-  // A group serves a new table only after a view change, which needs the metadata store.
-  bool may_new_tables_fail = false;
   bool must_writes_finish = false;  // A write may report an unknown outcome, but only before its deadline.
 };
 
@@ -47,7 +45,6 @@ class Workload {
     RecordedTable* table = nullptr;
     std::vector<int64_t> hot_rows;
     std::vector<int64_t> cold_rows;
-    bool is_new = true;  // Added since the last start_workers.
   };
 
   void add_target(const TableSpec& spec);

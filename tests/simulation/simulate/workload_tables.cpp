@@ -68,7 +68,7 @@ void Workload::reconcile_catalog() {
   // whole.
   for (const TableSpec& spec : stored) {
     const auto is_same_table = [&](const RecordedTable& table) { return table.spec.id == spec.id; };
-    if (spec.state != TableState::kImporting && std::ranges::none_of(cluster_.tables, is_same_table)) {
+    if (is_published(spec.state) && std::ranges::none_of(cluster_.tables, is_same_table)) {
       add_target(spec);
     }
   }

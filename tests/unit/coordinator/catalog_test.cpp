@@ -26,12 +26,24 @@ TEST(Catalog, AReplacedImportCannotBePublished) {
   EXPECT_EQ(create_table(catalog, TableState::kImporting, 1), ReplyCode::kOk);
   EXPECT_EQ(create_table(catalog, TableState::kImporting, 2), ReplyCode::kOk);
   EXPECT_EQ(edit_catalog(catalog, {0, CatalogAction::kPublish, {.id = 1}}, 2).code, ReplyCode::kUnknownTable);
+  EXPECT_EQ(edit_catalog(catalog, {0, CatalogAction::kSeal, {.id = 2}}, 2).code, ReplyCode::kOk);
   EXPECT_EQ(edit_catalog(catalog, {0, CatalogAction::kPublish, {.id = 2}}, 2).code, ReplyCode::kOk);
+}
+
+TEST(Catalog, ASealIsRequiredAndLeavesTheImportUnfinished) {
+  Catalog catalog;
+  EXPECT_EQ(create_table(catalog, TableState::kImporting, 1), ReplyCode::kOk);
+  EXPECT_EQ(edit_catalog(catalog, {0, CatalogAction::kPublish, {.id = 1}}, 2).code,
+            ReplyCode::kInvalidArgument);
+  edit_catalog(catalog, {0, CatalogAction::kSeal, {.id = 1}}, 2);
+  edit_catalog(catalog, {0, CatalogAction::kDrop, {.id = 1, .state = TableState::kImporting}}, 2);
+  EXPECT_TRUE(catalog.tables.empty());
 }
 
 TEST(Catalog, AbandoningAnImportSparesThePublishedTable) {
   Catalog catalog;
   EXPECT_EQ(create_table(catalog, TableState::kImporting, 1), ReplyCode::kOk);
+  edit_catalog(catalog, {0, CatalogAction::kSeal, {.id = 1}}, 2);
   edit_catalog(catalog, {0, CatalogAction::kPublish, {.id = 1}}, 2);
   edit_catalog(catalog, {0, CatalogAction::kDrop, {.id = 1, .state = TableState::kImporting}}, 2);
   EXPECT_EQ(catalog.tables.size(), 1U);
