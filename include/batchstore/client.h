@@ -101,7 +101,7 @@ class Table {
 struct RowSource {
   // Copies row `id` into `row`. Called once per row, in no particular order, possibly from several threads.
   std::function<Status(uint64_t id, std::span<std::byte> row)> read_row;
-  // Optional. Receives the number of rows sent so far; returning false cancels the import.
+  // Optional. Receives the number of rows that all parts have sent; returning false cancels the import.
   std::function<bool(uint64_t row_count)> on_progress;
 };
 
@@ -114,8 +114,10 @@ class Client {
   // Takes constant time and no disk space. A name is 1 to 255 bytes of UTF-8.
   Result<Table> create_table(const std::string& name, const TableOptions& options) const;
   // Creates a table with every row written. The table appears only when it is complete and durable.
-  Result<Table> import_table(const std::string& name, const TableOptions& options,
-                             const RowSource& source) const;
+  // To share the work, make this call at the same time with each part.index below part.count, and with equal
+  // options and rows. Each call reads its share of the rows, and returns when the whole import has ended.
+  Result<Table> import_table(const std::string& name, const TableOptions& options, const RowSource& source,
+                             ImportPart part = {}) const;
   Result<Table> open_table(const std::string& name) const;
   Result<std::vector<TableInfo>> list_tables() const;
   // Like create_table, returns when every group has applied the change, or kOutcomeUnknown at the timeout.

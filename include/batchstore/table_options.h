@@ -27,6 +27,14 @@ struct TableOptions {
   float initial_scale = 0.01F;
 };
 
+inline constexpr uint32_t kMaxImportParts = 512;
+
+// One of the `count` processes that share an import.
+struct ImportPart {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 constexpr uint32_t get_element_bytes(DataType data_type) {
   switch (data_type) {
     case DataType::kInt8:

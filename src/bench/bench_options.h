@@ -43,6 +43,7 @@ struct BenchOptions {
   std::string table_name;
   uint64_t row_count = 0;
   uint32_t row_bytes = 4096;
+  ImportPart import_part;
   bool is_sparse = false;
   uint64_t sparse_written_row_count = 0;
 

@@ -119,6 +119,7 @@ void add_table_options(CLI::App& command, BenchArguments& arguments) {
   add_number(command, "--written-rows", options.sparse_written_row_count, 0, kMaxRowCount,
              "Write this many of the hottest rows first")
       ->needs("--sparse");
+  add_part_option(command, options.import_part)->excludes("--sparse");
   command.add_flag("--load-only", arguments.is_load_only, "Load the table and exit");
   add_number(command, "--cache-bytes", options.client.cache_bytes, 0, 1e15, "Cache limit of each worker");
   command.add_flag_callback(

@@ -1,9 +1,11 @@
 #include "cli/client_support.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "io/tcp_network.h"
+#include "protocol/import_part_messages.h"
 #include "tensor_file/table_transfer.h"
 
 namespace batchstore {
@@ -15,6 +17,21 @@ void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
   command.add_option("--timeout", arguments.timeout_seconds, "Seconds before a call fails")
       ->check(make_range_validator(0.001, 86400))
       ->capture_default_str();
+}
+
+CLI::Option* add_part_option(CLI::App& command, ImportPart& part) {
+  const auto parse_part = [&part](const std::string& text) {
+    const std::vector<std::string> numbers = absl::StrSplit(text, '/');
+    if (numbers.size() != 2 || !absl::SimpleAtoi(numbers[0], &part.index) ||
+        !absl::SimpleAtoi(numbers[1], &part.count) || !is_valid_part(part)) {
+      return fmt::format("{} is not I/N with 0 <= I < N <= {}", text, kMaxImportParts);
+    }
+    return std::string();
+  };
+  return command.add_option("--part", "Load part I of the table, while other processes load the other N - 1")
+      ->type_name("I/N")
+      ->expected(1)
+      ->check(parse_part);
 }
 
 Client connect_or_exit(const ConnectionArguments& arguments) {

@@ -24,6 +24,9 @@ struct ConnectionArguments {
 // Adds --cluster and --timeout.
 void add_connection_options(CLI::App& command, ConnectionArguments& arguments);
 
+// Adds --part.
+CLI::Option* add_part_option(CLI::App& command, ImportPart& part);
+
 // Returns a client without a cache, or exits.
 Client connect_or_exit(const ConnectionArguments& arguments);
 

@@ -78,6 +78,7 @@ void add_import_command(CLI::App& app) {
                      "Tensor name in .safetensors files");
   command.add_option("--dtype", arguments->data_type, "Element type of raw files, or bfloat16 for .npy");
   command.add_option("--shape", arguments->shape, "ROWS,DIMENSION of all raw files together");
+  add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_import(*arguments); });
 }
 

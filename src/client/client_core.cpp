@@ -78,10 +78,10 @@ CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, 
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
-                                absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
+                                ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
   return state_->start_call<client::ImportCall>(client::CallRegistry::kNoDeadline,
                                                 TableSpec{.name = name, .options = options},
-                                                std::move(source), std::move(on_complete));
+                                                std::move(source), part, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

@@ -52,7 +52,7 @@ class ClientCore {
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 
   // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
-  CallId import_table(const std::string& name, const TableOptions& options, RowSource source,
+  CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
 
   CallId open_connections(Duration deadline, StatusCallback on_complete);

@@ -12,11 +12,14 @@ constexpr size_t kTimeSliceBytes = size_t{1} << 20U;
 constexpr size_t kMaxCachedEncoders = 512;
 constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
-ImportShape choose_shape(const ClientContext& context, const TableContext& table) {
+ImportShape choose_shape(const ClientContext& context, const TableContext& table, uint32_t part_count) {
   const size_t server_count =
       size_t{context.layout->get_parameters().position_count} * context.config.group_count;
-  const size_t window_bytes = std::min(kTotalWindowBytes / server_count, kMaxImportWindowBytes);
   const size_t record_bytes = get_record_bytes(table.row_bytes);
+  const size_t symbol_bytes = get_symbol_bytes(table.row_bytes, context.layout->get_parameters().slot_count);
+  const size_t window_bytes =
+      std::min({kTotalWindowBytes / server_count, kMaxImportWindowBytes,
+                kMaxSharedImportWindowBytes / part_count / symbol_bytes * record_bytes});
   const size_t request_bytes = std::min(window_bytes / kMinWindowRequests, kMaxRequestBytes);
   const size_t request_stripes = std::max<size_t>(request_bytes / record_bytes, 1);
   const size_t window_requests = std::max<size_t>(window_bytes / (request_stripes * record_bytes), 1);
@@ -27,14 +30,16 @@ ImportShape choose_shape(const ClientContext& context, const TableContext& table
 }  // namespace
 
 GroupImport::GroupImport(ClientContext& context, const TableContext& table, const RowSource& source,
-                         GroupId group, const GroupView& view, const std::function<void()>& on_change)
+                         ImportPart part, GroupId group, const GroupView& view,
+                         const std::function<void()>& on_change)
     : context_(context),
       table_(table),
       source_(source),
       group_(group),
       symbols_(view.members.size()),
       progress_time_(context.runtime.get_time()) {
-  const ImportShape shape = choose_shape(context, table);
+  select_stripes(part);
+  const ImportShape shape = choose_shape(context, table, part.count);
   for (Position position = 0; position < view.members.size(); ++position) {
     ImportStream& stream =
         streams_.emplace_back(context, shape, position, view.members[position].server, [this, on_change] {
@@ -46,6 +51,27 @@ GroupImport::GroupImport(ClientContext& context, const TableContext& table, cons
     } else {
       stream.leave_out("is down");
     }
+  }
+}
+
+// A part is a contiguous range of the group's stripes, so it loads all servers and writes each sequentially.
+void GroupImport::select_stripes(ImportPart part) {
+  const Placement& placement = table_.placement;
+  const uint32_t bucket_stripes = placement.get_bucket_stripes();
+  pattern_stripe_counts_.resize(context_.layout->get_parameters().pattern_count);
+  uint64_t stripe_count = 0;
+  for (StripeId stripe = 0; stripe < placement.get_stripe_count(); stripe += bucket_stripes) {
+    if (placement.get_group(stripe) != group_) continue;
+    pattern_stripe_counts_[placement.get_pattern(stripe)] += bucket_stripes;
+    stripe_count += bucket_stripes;
+  }
+  uint64_t skip_count = stripe_count * part.index / part.count;
+  remaining_stripe_count_ = stripe_count * (part.index + 1) / part.count - skip_count;
+  while (skip_count != 0) {
+    const bool is_in_group = placement.get_group(next_stripe_) == group_;
+    const uint64_t step = is_in_group ? std::min<uint64_t>(skip_count, bucket_stripes) : bucket_stripes;
+    if (is_in_group) skip_count -= step;
+    next_stripe_ += step;
   }
 }
 
@@ -65,8 +91,8 @@ Status GroupImport::send_stripes() {
   const Placement& placement = table_.placement;
   update_blocked_positions();
   for (size_t sent_bytes = 0; can_send() && sent_bytes < kTimeSliceBytes;) {
-    if (next_stripe_ >= placement.get_stripe_count()) {
-      for (ImportStream& stream : streams_) stream.send_last_request();
+    if (remaining_stripe_count_ == 0) {
+      for (ImportStream& stream : streams_) stream.flush_symbols();
       is_sent_ = true;
     } else if (placement.get_group(next_stripe_) != group_) {
       next_stripe_ += placement.get_bucket_stripes();
@@ -74,6 +100,7 @@ Status GroupImport::send_stripes() {
       const Pattern pattern = placement.get_pattern(next_stripe_);
       const StripeEncoder& encoder = get_encoder(pattern);
       if (Status status = send_stripe(next_stripe_++, pattern, encoder); !status.ok()) return status;
+      --remaining_stripe_count_;
       sent_bytes += encoder.get_positions().size() * get_record_bytes(table_.row_bytes);
     }
     progress_time_ = context_.runtime.get_time();
@@ -108,6 +135,18 @@ Status GroupImport::send_stripe(StripeId stripe, Pattern pattern, const StripeEn
 
 bool GroupImport::is_complete() const {
   return is_sent_ && std::ranges::none_of(streams_, &ImportStream::is_awaiting_server);
+}
+
+void GroupImport::sync_servers() {
+  for (Position position = 0; position < streams_.size(); ++position) {
+    uint64_t symbol_count = 0;
+    for (size_t pattern = 0; pattern < pattern_stripe_counts_.size(); ++pattern) {
+      if (context_.layout->get_symbol_slots(static_cast<Pattern>(pattern), position).empty()) continue;
+      symbol_count += pattern_stripe_counts_[pattern];
+    }
+    streams_[position].send_last_request(symbol_count);
+  }
+  progress_time_ = context_.runtime.get_time();
 }
 
 PositionSet GroupImport::get_left_out_positions() const {

@@ -1,4 +1,4 @@
-// Encodes one group's stripes of an import and streams them to its servers.
+// Encodes one part of one group's stripes and streams it to the group's servers.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -14,13 +14,16 @@ namespace batchstore::client {
 class GroupImport {
  public:
   // `on_change` runs when a server answers or fails. The references must outlive the object.
-  GroupImport(ClientContext& context, const TableContext& table, const RowSource& source, GroupId group,
-              const GroupView& view, const std::function<void()>& on_change);
+  GroupImport(ClientContext& context, const TableContext& table, const RowSource& source, ImportPart part,
+              GroupId group, const GroupView& view, const std::function<void()>& on_change);
 
   // Encodes and sends stripes until a window is full or a time slice's worth of bytes is sent.
   Status send_stripes();
   bool can_send() const { return !is_sent_ && blocked_positions_.empty(); }
+  // Returns whether all stripes are sent and all requests answered.
   bool is_complete() const;
+  // Asks each server to make the table durable. One that lacks symbols of any part is left out.
+  void sync_servers();
   uint64_t get_row_count() const { return row_count_; }
 
   // Leaves out the servers that hold up the others, if the group is durable without them.
@@ -30,6 +33,7 @@ class GroupImport {
   Status check_durability() const;
 
  private:
+  void select_stripes(ImportPart part);
   void update_blocked_positions();
   PositionSet get_left_out_positions() const;
   const StripeEncoder& get_encoder(Pattern pattern);
@@ -43,7 +47,9 @@ class GroupImport {
   PositionSet blocked_positions_;
   absl::node_hash_map<Pattern, StripeEncoder> encoders_;
   std::vector<std::byte*> symbols_;
+  std::vector<uint64_t> pattern_stripe_counts_;  // Of all parts.
   StripeId next_stripe_ = 0;
+  uint64_t remaining_stripe_count_ = 0;
   uint64_t row_count_ = 0;
   bool is_sent_ = false;
   Duration progress_time_;

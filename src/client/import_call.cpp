@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/row_values.h"
+
 namespace batchstore::client {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kStallCheckInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 ImportCall::ImportCall(ClientContext& context, const GroupClients& groups, TableSpec table, RowSource source,
-                       ResultCallback on_complete)
+                       ImportPart part, ResultCallback on_complete)
     : Call([this](Status status) {
         on_result_(status.ok() ? Result<TableSpec>(spec_) : Result<TableSpec>(std::move(status)));
       }),
@@ -18,21 +20,31 @@ ImportCall::ImportCall(ClientContext& context, const GroupClients& groups, Table
       groups_(groups),
       spec_(std::move(table)),
       source_(std::move(source)),
+      part_(part),
       on_result_(std::move(on_complete)),
       step_timer_(context.runtime.create_timer([this] { run_step(); })) {}
 
 void ImportCall::start() {
   if (!source_.read_row) return finish({ErrorCode::kInvalidArgument, "RowSource::read_row is not set"});
+  if (!is_valid_part(part_)) {
+    return finish(
+        {ErrorCode::kInvalidArgument, fmt::format("import part {}/{} must satisfy index < count <= {}",
+                                                  part_.index, part_.count, kMaxImportParts)});
+  }
+  if (const absl::Status status = validate_table(spec_.name, spec_.options); !status.ok()) {
+    return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
+  }
   spec_.state = TableState::kImporting;
   spec_.creation_id = context_.runtime.generate_random() | 1U;
-  update_catalog(CatalogAction::kCreate);
+  update_catalog(part_.index == 0 ? CatalogAction::kCreate : CatalogAction::kList);
 }
 
 // A creation that completes after this is dropped when its connection closes, or replaced by the next one.
 void ImportCall::stop() {
   step_timer_->cancel();
   imports_.clear();
-  if (phase_ != Phase::kCreating && phase_ != Phase::kPublished) update_catalog(CatalogAction::kDrop);
+  parts_.reset();
+  if (spec_.id != 0 && phase_ != Phase::kPublished) update_catalog(CatalogAction::kDrop);
 }
 
 void ImportCall::update_catalog(CatalogAction action) {
@@ -52,6 +64,11 @@ void ImportCall::handle_catalog(Result<Catalog> catalog) {
     }
     return finish(std::move(status));
   }
+  if (phase_ == Phase::kCreating && part_.index != 0) {
+    const auto existing = std::ranges::find(catalog->tables, spec_.name, &TableSpec::name);
+    if (existing == catalog->tables.end() || !is_published(existing->state)) return join_parts();
+    return finish({ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", spec_.name)});
+  }
   const auto table = std::ranges::find(catalog->tables, spec_.creation_id, &TableSpec::creation_id);
   if (table == catalog->tables.end()) {
     return finish(
@@ -66,13 +83,27 @@ void ImportCall::handle_catalog(Result<Catalog> catalog) {
     phase_ = Phase::kPublished;
     return finish({});
   }
-  table_.emplace(spec_, context_.layout->get_parameters());
-  enter_phase(Phase::kFetchingViews);
+  join_parts();
+}
+
+void ImportCall::join_parts() {
+  parts_ = std::make_unique<ImportParts>(context_, groups_[kImportRegistryGroup]->get_leader(), spec_, part_,
+                                         [this](bool has_progressed) {
+                                           if (has_progressed) progress_time_ = context_.runtime.get_time();
+                                           schedule_step();
+                                         });
+  enter_phase(Phase::kJoining);
+}
+
+void ImportCall::record_progress() {
+  progress_time_ = context_.runtime.get_time();
+  parts_->record_progress();
 }
 
 void ImportCall::enter_phase(Phase phase) {
   phase_ = phase;
-  phase_time_ = progress_time_ = context_.runtime.get_time();
+  phase_time_ = context_.runtime.get_time();
+  record_progress();
   schedule_step();
 }
 
@@ -92,27 +123,46 @@ bool ImportCall::refresh_views() {
 void ImportCall::run_step() {
   if (phase_ == Phase::kCreating || phase_ >= Phase::kSealing) return;
   step_timer_->set_deadline(context_.runtime.get_time() + kStallCheckInterval);
-  Status status;
-  if (phase_ == Phase::kStreaming) {
-    status = stream_symbols();
-  } else if (refresh_views()) {
-    if (phase_ == Phase::kConfirmingViews) {
-      status = seal_table();
-    } else {
-      for (GroupId group = 0; group < groups_.size(); ++group) {
-        imports_.emplace_back(context_, *table_, source_, group, groups_[group]->get_leader().get_view(),
-                              [this] {
-                                progress_time_ = context_.runtime.get_time();
-                                schedule_step();
-                              });
-      }
-      enter_phase(Phase::kStreaming);
-    }
+  Status status = parts_->get_failure();
+  if (status.ok() && source_.on_progress && !source_.on_progress(parts_->get_total_row_count())) {
+    status = {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", spec_.name)};
   }
+  if (status.ok()) status = advance_phase();
   if (status.ok() && context_.runtime.get_time() - progress_time_ > context_.options.timeout) {
     status = describe_timeout();
   }
-  if (!status.ok()) finish(std::move(status));
+  if (!status.ok()) abort(status);
+}
+
+Status ImportCall::advance_phase() {
+  if (phase_ == Phase::kStreaming || phase_ == Phase::kSyncing) return stream_symbols();
+  if (phase_ == Phase::kConfirmingViews && refresh_views()) return seal_table();
+  if (phase_ == Phase::kJoining && parts_->is_started()) {
+    spec_ = parts_->get_table();
+    enter_phase(Phase::kFetchingViews);
+  } else if (phase_ == Phase::kFetchingViews && refresh_views()) {
+    start_streams();
+  } else if (phase_ == Phase::kAwaitingParts && part_.index == 0 && parts_->are_others_sent()) {
+    for (GroupImport& import : imports_) import.sync_servers();
+    enter_phase(Phase::kSyncing);
+  } else if (phase_ == Phase::kAwaitingParts && parts_->is_published()) {
+    // Changes nothing, and is acknowledged under the same conditions as the request of part 0.
+    enter_phase(Phase::kPublishing);
+    update_catalog(CatalogAction::kPublish);
+  }
+  return {};
+}
+
+void ImportCall::start_streams() {
+  const TableContext& table = table_.emplace(spec_, context_.layout->get_parameters());
+  for (GroupId group = 0; group < groups_.size(); ++group) {
+    imports_.emplace_back(context_, table, source_, part_, group, groups_[group]->get_leader().get_view(),
+                          [this] {
+                            record_progress();
+                            schedule_step();
+                          });
+  }
+  enter_phase(Phase::kStreaming);
 }
 
 Status ImportCall::stream_symbols() {
@@ -124,12 +174,11 @@ Status ImportCall::stream_symbols() {
     if (import.can_send()) schedule_step();
     row_count += import.get_row_count();
   }
-  const bool has_progressed = std::exchange(reported_row_count_, row_count) != row_count;
-  if (has_progressed) progress_time_ = context_.runtime.get_time();
-  if (source_.on_progress && !source_.on_progress(row_count)) {
-    return {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", spec_.name)};
-  }
-  if (std::ranges::all_of(imports_, &GroupImport::is_complete)) enter_phase(Phase::kConfirmingViews);
+  if (std::exchange(reported_row_count_, row_count) != row_count) record_progress();
+  parts_->set_row_count(row_count);
+  if (!std::ranges::all_of(imports_, &GroupImport::is_complete)) return {};
+  parts_->mark_sent();
+  enter_phase(phase_ == Phase::kStreaming ? Phase::kAwaitingParts : Phase::kConfirmingViews);
   return {};
 }
 
@@ -144,7 +193,9 @@ Status ImportCall::seal_table() {
 }
 
 Status ImportCall::describe_timeout() const {
-  Status status{ErrorCode::kTimeout, "no server made progress"};
+  Status status{ErrorCode::kTimeout, phase_ == Phase::kJoining || phase_ == Phase::kAwaitingParts
+                                         ? "no other part made progress"
+                                         : "no server made progress"};
   for (const auto& group : groups_) {
     if (Status leader = group->get_leader().check_leader(); !leader.ok()) status = std::move(leader);
   }
@@ -153,7 +204,10 @@ Status ImportCall::describe_timeout() const {
 }
 
 Status ImportCall::get_abort_status(Status cause) const {
-  if (phase_ != Phase::kPublishing) return cause;
+  const bool may_be_published =
+      phase_ == Phase::kPublishing ||
+      (phase_ == Phase::kAwaitingParts && part_.index != 0 && cause.code != ErrorCode::kNotFound);
+  if (!may_be_published) return cause;
   return {ErrorCode::kOutcomeUnknown, "the table may have been published: " + cause.message};
 }
 

@@ -1,9 +1,10 @@
 // Creates a table as kImporting, streams its symbols to every group, seals it, and publishes it once every
-// group has confirmed that it is durable.
+// group has confirmed that it is durable. Of several parts, each streams its share, and part 0 does the rest.
 #pragma once
 
 #include "client/catalog_call.h"
 #include "client/group_import.h"
+#include "client/import_parts.h"
 
 namespace batchstore::client {
 
@@ -12,15 +13,18 @@ class ImportCall final : public Call {
   using ResultCallback = absl::AnyInvocable<void(Result<TableSpec>)>;
 
   ImportCall(ClientContext& context, const GroupClients& groups, TableSpec table, RowSource source,
-             ResultCallback on_complete);
+             ImportPart part, ResultCallback on_complete);
 
   void on_group_change() override { schedule_step(); }
 
  private:
   enum class Phase : uint8_t {
     kCreating,
+    kJoining,
     kFetchingViews,
     kStreaming,
+    kAwaitingParts,
+    kSyncing,
     kConfirmingViews,
     kSealing,
     kPublishing,
@@ -37,6 +41,10 @@ class ImportCall final : public Call {
   void schedule_step();
   void run_step();
   bool refresh_views();
+  void record_progress();
+  void join_parts();
+  Status advance_phase();
+  void start_streams();
   Status stream_symbols();
   Status seal_table();
 
@@ -44,11 +52,13 @@ class ImportCall final : public Call {
   const GroupClients& groups_;
   TableSpec spec_;
   RowSource source_;
+  ImportPart part_;
   ResultCallback on_result_;
   Phase phase_ = Phase::kCreating;
   Duration phase_time_{};
   Duration progress_time_{};
   uint64_t reported_row_count_ = 0;
+  std::unique_ptr<ImportParts> parts_;
   std::optional<TableContext> table_;
   std::deque<GroupImport> imports_;
   std::unique_ptr<Timer> step_timer_;

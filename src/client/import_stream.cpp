@@ -40,7 +40,6 @@ std::byte* ImportStream::append_symbol(StripeId stripe) {
     runs.push_back({stripe, 0});
   }
   ++runs.back().stripe_count;
-  ++total_count_;
   return &symbols_[buffered_count_++ * shape_.record_bytes];
 }
 
@@ -48,11 +47,15 @@ void ImportStream::flush_if_full() {
   if (phase_ == Phase::kStreaming && buffered_count_ == shape_.request_stripes) send_request();
 }
 
-void ImportStream::send_last_request() {
+void ImportStream::flush_symbols() {
+  if (phase_ == Phase::kStreaming && buffered_count_ != 0) send_request();
+}
+
+void ImportStream::send_last_request(uint64_t symbol_count) {
   if (phase_ != Phase::kStreaming) return;
   phase_ = Phase::kSyncing;
   request_.is_last = true;
-  request_.total_stripe_count = total_count_;
+  request_.total_stripe_count = symbol_count;
   send_request();
 }
 
@@ -83,7 +86,11 @@ bool ImportStream::on_peer_frame(PeerLink& /*peer*/, Bytes frame) {
                                kProbeBackoff.draw_delay(context_.runtime, probe_count_++));
     return true;
   }
-  if (reply.code != ReplyCode::kOk) {
+  if (reply.code == ReplyCode::kUnavailable) {
+    leave_out("did not receive the symbols of every part");
+  } else if (reply.code == ReplyCode::kUnknownTable) {
+    leave_out("has dropped the table, because a part failed or another import replaced it");
+  } else if (reply.code != ReplyCode::kOk) {
     leave_out(fmt::format("refused the symbols with reply code {}", static_cast<int>(reply.code)));
   } else if (phase_ == Phase::kConnecting) {
     phase_ = Phase::kStreaming;

@@ -31,7 +31,9 @@ class ImportStream final : private PeerLink::Observer {
   // Returns the memory for the symbol of `stripe`. It is valid until flush_if_full.
   std::byte* append_symbol(StripeId stripe);
   void flush_if_full();
-  void send_last_request();
+  void flush_symbols();
+  // Asks the server to make the table durable, provided that it has `symbol_count` symbols from all parts.
+  void send_last_request(uint64_t symbol_count);
   void leave_out(std::string_view cause);
 
  private:
@@ -47,7 +49,6 @@ class ImportStream final : private PeerLink::Observer {
   ImportRequest request_;
   Buffer symbols_;
   size_t buffered_count_ = 0;
-  uint64_t total_count_ = 0;
   size_t unanswered_count_ = 0;
   uint32_t probe_count_ = 0;
   std::unique_ptr<Timer> probe_timer_;

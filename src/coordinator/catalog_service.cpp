@@ -124,10 +124,14 @@ void CatalogService::track_import(ConnectionId connection, const CatalogRequest&
 void CatalogService::handle_disconnect(ConnectionId connection) {
   absl::erase_if(import_owners_, [&](const auto& owner) {
     if (owner.second != connection) return false;
-    enqueue_operation({{0, CatalogAction::kDrop, {.id = owner.first, .state = TableState::kImporting}},
-                       [](const CatalogReply&) {}});
+    drop_import(owner.first);
     return true;
   });
+}
+
+void CatalogService::drop_import(TableId table) {
+  enqueue_operation({{0, CatalogAction::kDrop, {.id = table, .state = TableState::kImporting}},
+                     [](const CatalogReply&) {}});
 }
 
 void CatalogService::enqueue_operation(Operation operation) {

@@ -26,6 +26,8 @@ class CatalogService {
 
   void handle_request(ConnectionId connection, const CatalogRequest& request);
   void handle_disconnect(ConnectionId connection);
+  // Makes one attempt to drop `table`, unless it has been published.
+  void drop_import(TableId table);
 
  private:
   struct Operation {

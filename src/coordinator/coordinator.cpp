@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/import_registry.h"
 #include "coordinator/leader.h"
 #include "coordinator/standby.h"
 #include "node/frame_guard.h"
@@ -15,6 +16,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   explicit CoordinatorProcess(CoordinatorEnvironment environment)
       : environment_(std::move(environment)), cleanup_timer_(environment_.runtime.create_timer([this] {
           deposed_leader_.reset();
+          imports_.reset();
           standby_.start_watching();
         })) {}
 
@@ -31,6 +33,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
  private:
   void start_leading(const ViewProposal& view, int64_t revision) {
+    if (environment_.config.coordinators[environment_.index].group == kImportRegistryGroup) {
+      imports_ = std::make_unique<ImportRegistry>(environment_.runtime, catalog_);
+    }
     leader_ = std::make_unique<Leader>(context_, view, revision, [this] {
       if (leader_) deposed_leader_ = std::move(leader_);
       cleanup_timer_->set_deadline({});
@@ -48,6 +53,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
+    if (!server && imports_) imports_->handle_disconnect(connection);
     if (!server) return catalog_.handle_disconnect(connection);
     const bool had_replied = links_.get_link(*server).has_replied;
     if (had_replied) {
@@ -80,6 +86,12 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (get_message_type(frame) == MessageType::kStatusRequest) {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }
+    if (get_message_type(frame) == MessageType::kImportPartRequest) {
+      if (!imports_) return redirect_request<ImportPartRequest, ImportPartReply>(connection, frame);
+      return dispatch_message<ImportPartRequest>(frame, [&](auto& request) {
+        context_.send(connection, imports_->handle_request(connection, request));
+      });
+    }
     if (leader_) return leader_->handle_client_frame(connection, frame);
     return redirect_request<PlanRequest, PlanReply>(connection, frame) ||
            redirect_request<ViewRequest, ViewReply>(connection, frame) ||
@@ -102,6 +114,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
+  std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> deposed_leader_;
   std::unique_ptr<Timer> cleanup_timer_;

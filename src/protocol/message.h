@@ -24,6 +24,8 @@ enum class MessageType : uint8_t {
   kServerStatus,
   kCoordinatorStatus,
   kProtocolError,
+  kImportPartRequest,
+  kImportPartReply,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

@@ -37,7 +37,7 @@ struct WriteReply {
   BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version, commit_index)
 };
 
-// Symbols for a table in TableState::kImporting. All requests for one server and table use one connection.
+// Symbols for a table in TableState::kImporting. Each part of the import has one connection per server.
 // The client keeps at most kMaxImportWindowBytes unanswered per server, or one request if that is larger.
 struct ImportRequest {
   static constexpr MessageType kType = MessageType::kImportRequest;
@@ -50,14 +50,16 @@ struct ImportRequest {
   std::vector<Run> runs;
   Bytes symbols;  // For each stripe, the XOR of its row records at kImportedVersion; unused slots are zero.
   uint64_t symbols_hash = 0;  // hash_bytes(symbols).
-  // Set in the last request. The server answers kOk once everything is durable, provided that it has
-  // received total_stripe_count stripes on this connection.
+  // Set by part 0 after all parts are sent. The server answers kOk once the table is durable, provided that
+  // it stores total_stripe_count symbols of it.
   bool is_last = false;
   uint64_t total_stripe_count = 0;
   BATCHSTORE_FIELDS(table, position, runs, symbols, symbols_hash, is_last, total_stripe_count)
 };
 
 inline constexpr size_t kMaxImportWindowBytes = size_t{4} << 20U;
+// The windows of all parts for one server, counted in stored symbols, which include their versions.
+inline constexpr size_t kMaxSharedImportWindowBytes = size_t{16} << 20U;
 
 // One per request, in request order. kRetry: the server does not know the table or its position yet, and
 // stored nothing; an empty request tests for that. After any other error, the server is left out of the

@@ -5,7 +5,7 @@
 namespace batchstore {
 namespace {
 
-constexpr uint64_t kMaxBufferedBytes = 16 * kMaxImportWindowBytes;
+constexpr uint64_t kMaxBufferedBytes = 4 * kMaxSharedImportWindowBytes;
 
 }  // namespace
 
@@ -46,8 +46,11 @@ void ImportReceiver::handle_request(ConnectionId connection, const ImportRequest
   if (code == ReplyCode::kOk) write_runs(stream, request);
   if (request.is_last) {
     streams_.erase(key);
-    if (code == ReplyCode::kOk && stream->stripe_count != request.total_stripe_count) {
-      response.code = ReplyCode::kInvalidArgument;
+    // Symbols are missing if any part left this server out, or if a restart discarded them.
+    if (code == ReplyCode::kOk &&
+        context_.replica.get_store().get_table_symbol_count(request.table) != request.total_stripe_count) {
+      BATCHSTORE_PROBE("server.import_lacks_symbols");
+      response.code = ReplyCode::kUnavailable;
     }
     response.needs_sync = response.code == ReplyCode::kOk;
   }
@@ -74,7 +77,6 @@ void ImportReceiver::write_runs(const std::shared_ptr<Stream>& stream, const Imp
       }
       tags_.push_back(get_symbol_tag(table, symbol));
     }
-    stream->stripe_count += run.stripe_count;
     ++response.unfinished_write_count;
     ++unfinished_write_count_;
     context_.replica.get_store().import_symbols(

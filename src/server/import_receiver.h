@@ -29,7 +29,6 @@ class ImportReceiver {
     ConnectionId connection = 0;
     TableId table = 0;
     Position position = 0;
-    uint64_t stripe_count = 0;
     std::deque<Response> responses;  // References stay valid as elements are added and removed at the ends.
   };
 

@@ -130,6 +130,11 @@ class FileSymbolStore final : public SymbolStore {
     return symbol_count;
   }
 
+  uint64_t get_table_symbol_count(TableId table_id) const override {
+    const TableIndex* table = index_.find_table(table_id);
+    return table == nullptr ? 0 : table->get_symbol_count();
+  }
+
   uint64_t get_buffered_bytes() const override {
     return log_.get_buffered_bytes() + buffer_.get_buffered_bytes();
   }

@@ -100,7 +100,7 @@ class SymbolStore {
   virtual void write_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) = 0;
 
   // Stores consecutive symbols of one bucket without logging their content, and calls `on_written`, never
-  // inline, when their memory is released. They are durable after `on_written` and a later sync_imports.
+  // inline, when their memory is released. They are durable after a later sync_imports.
   // After a crash before that, each is absent, present or corrupt. The arguments are copied. A symbol that
   // is not absent is replaced as by write_symbol.
   virtual void import_symbols(TableId table, StripeId first_stripe, std::span<const uint64_t> tags,
@@ -122,6 +122,7 @@ class SymbolStore {
   // Returns the lowest stripe at or after `stripe` whose symbol is not absent.
   virtual std::optional<StripeId> find_next_symbol(TableId table, StripeId stripe) const = 0;
   virtual uint64_t get_symbol_count() const = 0;
+  virtual uint64_t get_table_symbol_count(TableId table) const = 0;
   // Returns the bytes accepted and not yet written out, for backpressure.
   virtual uint64_t get_buffered_bytes() const = 0;
 };

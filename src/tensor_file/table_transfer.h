@@ -15,6 +15,7 @@ struct ImportOptions {
   TensorSelection selection;
   std::optional<uint64_t> expected_row_count;  // Of all files together.
   ProgressCallback on_progress;                // Optional.
+  ImportPart part;                             // Every part is given all files.
 };
 
 // Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -86,6 +87,23 @@ def test_shards_form_one_table(commands: Commands, tmp_path: Path) -> None:
     assert "narrow.npy has rows of 8 float32" in get_error("import", *commands.target, *paths, narrow)
     commands.import_files(*paths)
     np.testing.assert_array_equal(commands.export_array(), np.concatenate(shards))
+
+
+@pytest.mark.parametrize("row_count", [1, 20011])
+def test_parts_form_one_table(commands: Commands, tmp_path: Path, row_count: int) -> None:
+    matrix = make_matrix(row_count)
+    path = save_array(tmp_path / "input.npy", matrix)
+    with ThreadPoolExecutor(5) as pool:
+        for result in pool.map(lambda index: commands.import_files(path, "--part", f"{index}/5"), range(5)):
+            assert f"{row_count} rows of 12 float32" in result.stdout
+    np.testing.assert_array_equal(commands.export_array(), matrix)
+    assert "exists" in get_error("import", *commands.target, path, "--part", "1/5")
+
+
+def test_missing_part_creates_no_table(commands: Commands, tmp_path: Path) -> None:
+    arguments = ("import", *commands.target, save_array(tmp_path / "input.npy", make_matrix()), "--part")
+    assert "part 1/2 has not started" in get_error(*arguments, "0/2", "--timeout", 3)
+    assert not commands.is_listed()
 
 
 def test_raw_round_trip(commands: Commands, tmp_path: Path) -> None:

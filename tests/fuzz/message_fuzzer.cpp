@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "protocol/import_part_messages.h"
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/read_messages.h"
@@ -38,6 +39,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(ViewReply)
     BATCHSTORE_MESSAGE_CASE(CatalogRequest)
     BATCHSTORE_MESSAGE_CASE(CatalogReply)
+    BATCHSTORE_MESSAGE_CASE(ImportPartRequest)
+    BATCHSTORE_MESSAGE_CASE(ImportPartReply)
     BATCHSTORE_MESSAGE_CASE(ImportRequest)
     BATCHSTORE_MESSAGE_CASE(ImportReply)
     BATCHSTORE_MESSAGE_CASE(StatusRequest)

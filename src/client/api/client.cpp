@@ -65,12 +65,12 @@ Result<Table> Client::create_table(const std::string& name, const TableOptions& 
 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
-                                   const RowSource& source) const {
+                                   const RowSource& source, ImportPart part) const {
   const auto engine = client::ClientEngine::create(state_->access, state_->options);
   if (!engine.ok()) return engine.get_status();
   EventLoop& loop = *(*engine)->loop;
   std::optional<Result<TableSpec>> spec;
-  (*engine)->core->import_table(name, options, source, [&](Result<TableSpec> result) {
+  (*engine)->core->import_table(name, options, source, part, [&](Result<TableSpec> result) {
     spec = std::move(result);
     loop.stop();
   });

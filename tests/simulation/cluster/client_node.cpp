@@ -122,13 +122,13 @@ void ClientNode::start_creation(const std::string& name, const TableOptions& opt
                        });
 }
 
-void ClientNode::start_import(const std::string& name, const TableOptions& options,
-                              TableCallback on_complete) {
+void ClientNode::start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
+                              ImportPart part) {
   const auto read_row = [name, options](uint64_t id, MutableBytes content) {
     make_row_codec(name, options, id, /*is_imported=*/true).encode_put(0, content);
     return Status{};
   };
-  core_->import_table(name, options, {read_row}, std::move(on_complete));
+  core_->import_table(name, options, {read_row}, part, std::move(on_complete));
 }
 
 void ClientNode::start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,

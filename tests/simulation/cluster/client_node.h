@@ -25,7 +25,8 @@ class ClientNode final : public Node {
 
   void start_creation(const std::string& name, const TableOptions& options, Duration timeout,
                       TableCallback on_complete);
-  void start_import(const std::string& name, const TableOptions& options, TableCallback on_complete);
+  void start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
+                    ImportPart part = {});
   void start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
                             absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 

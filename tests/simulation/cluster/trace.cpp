@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/bit_set.h"
+#include "protocol/import_part_messages.h"
 #include "protocol/leader_messages.h"
 #include "protocol/write_messages.h"
 
@@ -84,6 +85,8 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(CatalogRequest);
   TRACE_TYPE(CatalogReply);
   TRACE_TYPE(ImportRequest);
+  TRACE_TYPE(ImportPartRequest);
+  TRACE_TYPE(ImportPartReply);
   TRACE_TYPE(ImportReply);
   TRACE_TYPE(Fence);
   TRACE_TYPE(FenceReply);

@@ -29,12 +29,31 @@ void Workload::start_new_table(ClientNode& client, bool is_imported, Duration ti
   spdlog::info("adding table {}", name);
   TableCallback on_table = [this,
                             on_complete = std::move(on_complete)](const Result<TableSpec>& spec) mutable {
-    if (spec.ok()) add_target(*spec);
+    if (spec.ok()) add_target_once(*spec);
     if (!spec.ok()) spdlog::info("the table was not added: {}", spec.get_status().message);
     on_complete(spec.get_status());
   };
-  is_imported ? client.start_import(name, options, std::move(on_table))
+  is_imported ? start_import(client, name, options, std::move(on_table))
               : client.start_creation(name, options, timeout, std::move(on_table));
+}
+
+// `client` runs part 0, and random clients run the others. Any part's success acknowledges the table.
+void Workload::start_import(ClientNode& client, const std::string& name, const TableOptions& options,
+                            TableCallback on_complete) {
+  const uint32_t part_count = random_.draw_element({1U, 1U, 2U, 3U, 5U});
+  client.start_import(name, options, std::move(on_complete), {0, part_count});
+  for (uint32_t index = 1; index < part_count; ++index) {
+    const auto on_table = [this](const Result<TableSpec>& spec) {
+      if (spec.ok()) add_target_once(*spec);
+    };
+    cluster_.clients[random_.draw_index(cluster_.clients.size())].start_import(name, options, on_table,
+                                                                               {index, part_count});
+  }
+}
+
+void Workload::add_target_once(const TableSpec& spec) {
+  const auto is_same_table = [&](const RecordedTable& table) { return table.spec.id == spec.id; };
+  if (std::ranges::none_of(cluster_.tables, is_same_table)) add_target(spec);
 }
 
 void Workload::start_table_change(Worker& worker, Duration timeout) {
@@ -67,10 +86,7 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
-    const auto is_same_table = [&](const RecordedTable& table) { return table.spec.id == spec.id; };
-    if (is_published(spec.state) && std::ranges::none_of(cluster_.tables, is_same_table)) {
-      add_target(spec);
-    }
+    if (is_published(spec.state)) add_target_once(spec);
   }
 }
 

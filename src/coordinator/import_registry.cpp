@@ -1,0 +1,121 @@
+#include "coordinator/import_registry.h"
+
+#include "protocol/row_values.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxRegisteredParts = size_t{16} * kMaxImportParts;
+constexpr Duration kSweepInterval = std::chrono::seconds(1);
+// Counted in sweeps and not in time, so that a pause of this process drops nothing.
+constexpr uint32_t kMaxOrphanSweeps = 30;
+
+bool have_equal_shapes(const ImportPartRequest& left, const ImportPartRequest& right) {
+  const auto tie_shape = [](const ImportPartRequest& request) {
+    const TableOptions& options = request.table.options;
+    return std::tie(request.part.count, options.row_count, options.dimension, options.data_type);
+  };
+  return tie_shape(left) == tie_shape(right);
+}
+
+std::string describe_shape(const ImportPartRequest& request) {
+  const TableOptions& options = request.table.options;
+  return fmt::format("part {}/{} has {} rows of {} {}", request.part.index, request.part.count,
+                     options.row_count, options.dimension, get_data_type_name(options.data_type));
+}
+
+}  // namespace
+
+ImportRegistry::ImportRegistry(Runtime& runtime, CatalogService& catalog)
+    : runtime_(runtime),
+      catalog_(catalog),
+      sweep_timer_(runtime.create_timer([this] { drop_orphaned_imports(); })) {
+  sweep_timer_->set_deadline(runtime_.get_time() + kSweepInterval);
+}
+
+ImportPartReply ImportRegistry::handle_request(ConnectionId connection, const ImportPartRequest& request) {
+  ImportPartReply reply = register_part(connection, request);
+  reply.request_id = request.request_id;
+  return reply;
+}
+
+ImportPartReply ImportRegistry::register_part(ConnectionId connection, const ImportPartRequest& request) {
+  if (!is_valid_part(request.part) || !validate_table(request.table.name, request.table.options).ok()) {
+    return {.code = ReplyCode::kInvalidArgument, .cause = "the part or the table is invalid"};
+  }
+  const Catalog& catalog = catalog_.get_catalog();
+  if (request.table.id != 0 && request.table.id < catalog.next_table_id) {
+    const auto table = std::ranges::find(catalog.tables, request.table.id, &TableSpec::id);
+    if (table == catalog.tables.end()) {
+      return {.code = ReplyCode::kUnknownTable,
+              .cause = "it was dropped after a part failed or disconnected, or another import replaced it"};
+    }
+    if (is_published(table->state)) return {.is_published = true};
+  }
+  const ImportPartRequest* previous = find_part(request.table.name, request.part.index);
+  if (previous == nullptr && parts_.size() >= kMaxRegisteredParts) return {.code = ReplyCode::kBusy};
+  // Between two processes with part 0, the catalog decides: it keeps the table with the higher id.
+  if (previous != nullptr && previous->process_id != request.process_id &&
+      (request.part.index == 0 ? request.table.id < previous->table.id : request.is_registered)) {
+    return {.code = ReplyCode::kUnknownTable,
+            .cause = fmt::format("another process has taken over part {}", request.part.index)};
+  }
+  parts_[{request.table.name, request.part.index}] = {request, connection, runtime_.get_time()};
+  return summarize_parts(request);
+}
+
+const ImportPartRequest* ImportRegistry::find_part(const std::string& name, uint32_t index) const {
+  const auto part = parts_.find({name, index});
+  return part == parts_.end() ? nullptr : &part->second.request;
+}
+
+ImportPartReply ImportRegistry::summarize_parts(const ImportPartRequest& request) const {
+  const ImportPartRequest* first = find_part(request.table.name, 0);
+  if (first == nullptr) return {};
+  if (!have_equal_shapes(request, *first)) {
+    return {.code = ReplyCode::kInvalidArgument,
+            .cause = fmt::format("{}, but {}", describe_shape(request), describe_shape(*first))};
+  }
+  ImportPartReply reply{.table = first->table, .started_membership = first->started_membership};
+  uint64_t membership = 0;
+  for (uint32_t index = 0; index < request.part.count; ++index) {
+    const ImportPartRequest* part = find_part(request.table.name, index);
+    if (part == nullptr || !have_equal_shapes(*part, *first) ||
+        (part->table.id != 0 && part->table.id != first->table.id)) {
+      return {.missing_part = index};
+    }
+    membership = mix_bits(membership + part->process_id);
+    if (index == request.part.index) continue;
+    reply.row_count += part->row_count;
+    reply.progress_count += part->progress_count;
+    reply.sent_part_count += part->is_sent ? 1 : 0;
+  }
+  reply.membership = membership | 1U;
+  return reply;
+}
+
+void ImportRegistry::handle_disconnect(ConnectionId connection) {
+  std::erase_if(parts_, [&](const auto& entry) { return entry.second.connection == connection; });
+}
+
+// CatalogService drops an import as soon as its creator disconnects, but not if that coordinator has
+// restarted or the metadata store is down.
+void ImportRegistry::drop_orphaned_imports() {
+  const Duration now = runtime_.get_time();
+  sweep_timer_->set_deadline(now + kSweepInterval);
+  std::erase_if(parts_, [&](const auto& entry) {
+    return now - entry.second.request_time > Duration(entry.second.request.timeout_nanoseconds);
+  });
+  std::map<TableId, uint32_t> sweep_counts;
+  for (const TableSpec& table : catalog_.get_catalog().tables) {
+    if (!is_published(table.state) && find_part(table.name, 0) == nullptr) {
+      sweep_counts[table.id] = orphan_sweep_counts_[table.id] + 1;
+    }
+  }
+  orphan_sweep_counts_ = std::move(sweep_counts);
+  for (const auto& [table, sweep_count] : orphan_sweep_counts_) {
+    if (sweep_count % kMaxOrphanSweeps == 0) catalog_.drop_import(table);
+  }
+}
+
+}  // namespace batchstore
