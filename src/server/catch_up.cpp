@@ -54,7 +54,7 @@ void CatchUp::advance() {
     scan_->next_bucket = 0;
     scan_->differing_buckets.clear();
   }
-  if (repairer_.get_pending_count() == 0) finish_scan();
+  if (repairer_.get_pending_count() == 0 && import_sync_count_ == 0) finish_scan();
 }
 
 void CatchUp::begin_scan() {
@@ -69,6 +69,20 @@ void CatchUp::begin_scan() {
   if (!scan.covers_all_tables) BATCHSTORE_PROBE("catch_up.missed_import");
   spdlog::info("comparing {} tables with peers", scan.tables.size());
   scan_ = std::move(scan);
+  sync_imported_symbols();
+}
+
+// An import that left this server out may have stored symbols first. They match the peers' and so are not
+// repaired, but a crash would discard them.
+void CatchUp::sync_imported_symbols() {
+  for (const TableId table : scan_->tables) {
+    if (context_.state.is_table_complete(*context_.state.get_tables().find_table(table))) continue;
+    ++import_sync_count_;
+    context_.replica.get_store().sync_imports(table, [this] {
+      --import_sync_count_;
+      timer_->set_deadline({});
+    });
+  }
 }
 
 void CatchUp::compare_buckets(const TableEntry& table) {

@@ -37,6 +37,7 @@ class CatchUp {
   };
 
   void begin_scan();
+  void sync_imported_symbols();
   void compare_buckets(const TableEntry& table);
   void compare_stripes(const TableEntry& table);
   void handle_repair_progress();
@@ -50,6 +51,7 @@ class CatchUp {
   std::unique_ptr<Timer> timer_;
   std::optional<Scan> scan_;
   Epoch durable_epoch_ = 0;
+  size_t import_sync_count_ = 0;
   size_t unsynced_repair_count_ = 0;  // Batches outside a scan.
 };
 

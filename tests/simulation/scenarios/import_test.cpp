@@ -84,6 +84,22 @@ TEST_F(PartialImport, IsRebuiltByAServerThatMissedIt) {
   wait_until([&] { return get_probe_count("catch_up.missed_import") == 1; });
 }
 
+// The server has every symbol, so its comparison with peers repairs nothing, but none of them is synced.
+TEST_F(PartialImport, IsSyncedByAServerThatMissedOnlyTheLastRequest) {
+  start_cluster({});
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    ImportRequest request;
+    const bool is_selected = decode_message(info.frame, request) && request.is_last && request.position == 3;
+    return is_selected ? FrameAction::kReset : FrameAction::kDeliver;
+  });
+  start_import();
+  finish_import();
+  run_for(1s);
+  EXPECT_EQ(get_probe_count("catch_up.missed_import"), 1);
+  restart_cluster_after_power_loss();
+  EXPECT_EQ(cluster_->servers[3].get_status().symbol_count, cluster_->servers[0].get_status().symbol_count);
+}
+
 TEST_F(PartialImport, CountsAgainstEvictionsUntilItIsRebuilt) {
   start_cluster({.code = "replica3"});
   withhold_table("server2");
