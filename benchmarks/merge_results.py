@@ -20,6 +20,7 @@ SUMMED_FIELDS = (
     *("workers", "offered_rate", "batches", "verified_rows", "written_rows", "requested_rows", "tokens"),
     *("cache_hits", "failed_batches", "failed_writes", "wrong_rows", "stale_rows", "unwritten_rows"),
     *("untracked_rows", "busy_replies", "hedged_reads", "decode_failures", "write_retries"),
+    "datagram_reads",
     "client_cpu_seconds",
 )
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}

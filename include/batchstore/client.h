@@ -41,6 +41,7 @@ struct ClientStatistics {
   uint64_t hedged_reads = 0;
   uint64_t decode_failures = 0;  // Decodes that failed verification and were read again.
   uint64_t write_retries = 0;
+  uint64_t datagram_reads = 0;  // Symbols requested over UDP instead of TCP.
 };
 
 // A call in progress. The call's buffers must stay valid until it completes or cancel() returns.

@@ -32,6 +32,7 @@ class Statistics:
     hedged_reads: int
     decode_failures: int
     write_retries: int
+    datagram_reads: int
 
 
 class _Connection:

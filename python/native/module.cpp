@@ -53,7 +53,8 @@ nb::tuple convert_info(const TableInfo& info) {
 nb::tuple get_statistics(const Client& client) {
   const ClientStatistics totals = client.get_statistics();
   return nb::make_tuple(totals.requested_rows, totals.cache_hits, totals.symbols_read, totals.busy_replies,
-                        totals.hedged_reads, totals.decode_failures, totals.write_retries);
+                        totals.hedged_reads, totals.decode_failures, totals.write_retries,
+                        totals.datagram_reads);
 }
 
 ProgressCallback make_cancel_check(const CancelFlag& cancel_flag) {

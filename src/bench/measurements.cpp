@@ -60,9 +60,10 @@ void Measurements::record_write(const CallOutcome& outcome) const {
 void Measurements::record_usage(const ClientStatistics& before, const ClientStatistics& after,
                                 Duration cpu_time) const {
   using Statistics = ClientStatistics;
-  for (const auto counter : {&Statistics::requested_rows, &Statistics::cache_hits, &Statistics::symbols_read,
-                             &Statistics::busy_replies, &Statistics::hedged_reads,
-                             &Statistics::decode_failures, &Statistics::write_retries}) {
+  for (const auto counter :
+       {&Statistics::requested_rows, &Statistics::cache_hits, &Statistics::symbols_read,
+        &Statistics::busy_replies, &Statistics::hedged_reads, &Statistics::decode_failures,
+        &Statistics::write_retries, &Statistics::datagram_reads}) {
     add_atomically(get_totals().client.*counter, after.*counter - before.*counter);
   }
   add_atomically(get_totals().cpu_nanoseconds, cpu_time.count());

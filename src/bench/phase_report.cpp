@@ -64,6 +64,7 @@ BenchReport describe_totals(const Totals& totals, double seconds) {
           {"hedged_reads", totals.client.hedged_reads},
           {"decode_failures", totals.client.decode_failures},
           {"write_retries", totals.client.write_retries},
+          {"datagram_reads", totals.client.datagram_reads},
           {"client_cpu_seconds", compute_ratio(totals.cpu_nanoseconds, 1e9)}};
 }
 

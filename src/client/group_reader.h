@@ -63,6 +63,7 @@ class GroupReader {
   void handle_server_failure(ReadBatch& batch, const SymbolRead& read);
   static void set_batch_timer(ReadBatch& batch, Duration deadline);
   void on_batch_timer(ReadBatch& batch);
+  void retry_lost_reads(ReadBatch& batch, Duration now);
   PositionSet find_late_positions(const ReadBatch& batch, Duration now) const;
   void hedge_late_reads(ReadBatch& batch, const PositionSet& late_positions, Duration now);
 

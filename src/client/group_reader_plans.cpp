@@ -169,7 +169,7 @@ void GroupReader::start_reads(ReadBatch& batch) {
 // Sends one ReadRequest per server.
 void GroupReader::send_reads(ReadBatch& batch) {
   PositionSet positions;
-
+  batch.datagram_positions = {};
   for (auto index = static_cast<uint32_t>(batch.reads.size()); index-- > 0;) {
     const Position position = batch.reads[index].grant.position;
     batch.reads[index].next_read = positions.contains(position) ? first_reads_[position] : index;
@@ -199,7 +199,9 @@ void GroupReader::send_reads(ReadBatch& batch) {
       request.items.push_back({batch.id << kReadIndexBits | index, attempt.target->item.stripe,
                                plan_.round + read.grant.round_offset});
     }
-    if (!request.items.empty()) server.send(request);
+    if (request.items.empty()) continue;
+    server.send_read(request, batch.part->call->get_reply_bytes());
+    if (request.is_datagram) batch.datagram_positions.insert(position);
   }
 }
 

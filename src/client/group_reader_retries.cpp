@@ -143,9 +143,31 @@ void GroupReader::on_batch_timer(ReadBatch& batch) {
   const Duration now = context_.runtime.get_time();
   const Duration delay = hedging_.get_hedge_delay(batch.reads.size());
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
-  if (now - batch.timer_deadline < delay) hedge_late_reads(batch, find_late_positions(batch, now), now);
+  if (now - batch.timer_deadline < delay) {
+    retry_lost_reads(batch, now);
+    if (batch.open_count == 0) return release_batch(batch);
+    hedge_late_reads(batch, find_late_positions(batch, now), now);
+  }
   const Duration overdue = std::min(now - batch.last_round_time, kMaxLateCheckDelay);
   set_batch_timer(batch, now + std::max(delay, overdue) / 2);
+}
+
+// A hedge normally covers a lost datagram sooner, but hedges have a budget and need another recovery set.
+void GroupReader::retry_lost_reads(ReadBatch& batch, Duration now) {
+  const Duration timeout =
+      hedging_.get_hedge_delay(batch.reads.size()) + context_.config.timing.eviction_timeout;
+  for (const SymbolRead& read : batch.reads) {
+    ReadAttempt& attempt = batch.attempts[read.attempt];
+    if (read.is_answered || !attempt.is_open || !batch.datagram_positions.contains(read.grant.position) ||
+        now < batch.plan_time + read.grant.round_offset * round_duration_ + timeout) {
+      continue;
+    }
+    BATCHSTORE_PROBE("client.retried_lost_datagram");
+    servers_.get_server_link(read.server).report_datagram_loss();
+    RetryState retry = batch.retry;
+    retry.cause = RetryCause::kTransient;
+    retry_attempt(batch, attempt, retry);
+  }
 }
 
 PositionSet GroupReader::find_late_positions(const ReadBatch& batch, Duration now) const {
@@ -194,6 +216,9 @@ void GroupReader::hedge_late_reads(ReadBatch& batch, const PositionSet& late_pos
       last_attempt = &attempt;
     }
     hedge->retry.excluded.insert(read.grant.position);
+    if (batch.datagram_positions.contains(read.grant.position)) {
+      servers_.get_server_link(read.server).report_datagram_loss();
+    }
     hedging_.add_suspect(read.grant.position, now + kSuspicionDuration);
   }
   for (ReadAttempt* attempt : replaced_attempts) {

@@ -1,5 +1,6 @@
 #include "client/peer_link.h"
 
+#include <absl/container/fixed_array.h>
 #include <fmt/core.h>
 
 #include <utility>
@@ -12,6 +13,9 @@ namespace {
 
 constexpr Duration kFirstReconnectDelay = std::chrono::milliseconds(40);
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
+// Replies may come in separate datagrams, and even the smallest takes this much of a receive buffer.
+constexpr size_t kMinReplyCost = 1024;
+constexpr size_t kInlineRequestBytes = 512;
 
 }  // namespace
 
@@ -32,6 +36,33 @@ bool PeerLink::connect() {
 void PeerLink::close() {
   if (connection_ != 0) context_.network.close(std::exchange(connection_, 0));
   silence_timer_.reset();
+  unanswered_read_count_ = 0;
+}
+
+void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes) {
+  Network& network = context_.network;
+  unanswered_read_count_ += request.items.size();
+  const size_t reply_bytes =
+      std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + symbol_bytes, kMinReplyCost);
+  request.is_datagram = context_.config.datagram_reads &&
+                        unanswered_read_count_ * reply_bytes <= network.get_datagram_capacity(connection_);
+  if (request.is_datagram) {
+    absl::FixedArray<std::byte, kInlineRequestBytes> encoding(
+        wire::get_encoded_size(ReadRequest::kType, request));
+    wire::encode_into(encoding.data(), ReadRequest::kType, request);
+    const SplitFrame frame{encoding};
+    if (network.try_send_datagram(connection_, {&frame, 1})) {
+      context_.statistics.datagram_reads += request.items.size();
+      return;
+    }
+    request.is_datagram = false;
+  }
+  send(request);
+}
+
+void PeerLink::report_datagram_loss() {
+  context_.network.suspend_datagrams(connection_);
+  unanswered_read_count_ = 0;
 }
 
 void PeerLink::report_silence() {
@@ -64,6 +95,8 @@ void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes f
         absl::InternalError(is_valid ? "protocol error: " + error.cause : "protocol error"));
   }
   silence_timer_.reset();
+  if (get_message_type(frame) == MessageType::kSymbolReply && unanswered_read_count_ > 0)
+    --unanswered_read_count_;
   if (failure_count_ != 0) {
     failure_count_ = 0;
     last_error_ = absl::OkStatus();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/client_context.h"
-#include "protocol/message.h"
+#include "protocol/read_messages.h"
 
 namespace batchstore::client {
 
@@ -35,6 +35,13 @@ class PeerLink final : private NetworkHandler {
     send_message(context_.network, connection_, message);
   }
 
+  // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if all the
+  // replies that the server then owes fit in one. That bounds the load on the network without congestion
+  // control.
+  void send_read(ReadRequest& request, size_t symbol_bytes);
+  // A read that was sent in a datagram is late. Reads use the stream for a while.
+  void report_datagram_loss();
+
   // A reply is overdue. Unless a frame arrives within a few seconds the connection fails: after a partition,
   // a new connection recovers sooner than TCP's retransmission backoff.
   void report_silence();
@@ -56,6 +63,7 @@ class PeerLink final : private NetworkHandler {
   ConnectionId connection_ = 0;
   uint32_t index_;
   uint32_t failure_count_ = 0;
+  size_t unanswered_read_count_ = 0;      // Approximate after losses and duplicates.
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   const NodeConfig& node_;
   Duration max_reconnect_delay_;

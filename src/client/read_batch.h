@@ -43,6 +43,7 @@ struct ReadBatch {
   size_t open_count = 0;
   std::vector<ReadAttempt> attempts;
   std::vector<SymbolRead> reads;
+  PositionSet datagram_positions;           // Those whose reads may be lost without a disconnection.
   std::vector<ReadTarget*> cached_targets;  // Expected hits, which the plan reply validates.
   std::vector<uint64_t> successors;         // The batches that collect its failed attempts.
   Buffer scratch;

@@ -34,9 +34,10 @@ bool is_port_free(uint16_t port) {
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
-  return bind_socket(
-      probe,
-      sockaddr_in{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}});
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return bind_socket(probe, address) &&
+         bind_socket(FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)), address);
 }
 
 }  // namespace

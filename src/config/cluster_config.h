@@ -71,6 +71,7 @@ struct ClusterConfig {
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;
   bool audit_log = false;
+  bool datagram_reads = true;
   Timing timing;
   Limits limits;
 

@@ -26,6 +26,7 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
   visitor.visit_value("audit_log", config.audit_log, Presence::kOptional);
+  visitor.visit_value("datagram_reads", config.datagram_reads, Presence::kOptional);
 }
 
 void visit_etcd_keys(auto& visitor, auto& etcd) {

@@ -1,6 +1,5 @@
 #include "io/connection.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
@@ -12,9 +11,6 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kWarningInterval = std::chrono::seconds(1);
-constexpr size_t kMaxFramesPerSend = 64;
-
-iovec make_iovec(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 Nonce generate_nonce() { return generate_node_secret().bytes; }
 
@@ -124,6 +120,8 @@ void Connection::advance_handshake(Bytes payload) {
   }
   if (!setup_->handshake.is_complete()) return;
   if (is_accepted_) peer_role_ = setup_->handshake.get_initiator_role();
+  context_.datagrams.add_channel(
+      {id_, &handler_, setup_->handshake.derive_datagram_keys(), socket_.get(), peer_role_, is_accepted_});
   setup_.reset();
   state_ = State::kOpen;
   if (!output_.empty()) schedule_flush();
@@ -136,6 +134,7 @@ std::byte* Connection::append_frame(size_t size) {
     abort_connection(status);
     return nullptr;
   }
+  context_.output_bytes += framed_size;
   if (is_accepted_) context_.accepted_output_bytes += framed_size;
   if (state_ == State::kOpen && !is_awaiting_writable_) schedule_flush();
   if (context_.accepted_output_bytes > context_.options.max_total_queued_bytes) {
@@ -150,15 +149,12 @@ std::byte* Connection::append_frame(size_t size) {
 size_t Connection::try_send_frames(std::span<const SplitFrame> frames) {
   // Merging with the replies to the remaining input saves more than avoiding the copy.
   if (state_ != State::kOpen || !output_.empty() || has_more_input_) return 0;
-  absl::InlinedVector<FrameHeader, kMaxFramesPerSend> headers;
-  absl::InlinedVector<iovec, 3 * kMaxFramesPerSend> pieces;
+  GatheredFrames gathered;
   for (const SplitFrame& frame : frames.first(std::min(frames.size(), kMaxFramesPerSend))) {
     if (!check_output_limits(frame.size(), 0, context_.options).ok()) break;
-    headers.push_back(static_cast<FrameHeader>(frame.size()));
-    pieces.push_back({&headers.back(), sizeof(FrameHeader)});
-    pieces.push_back(make_iovec(frame.head));
-    pieces.push_back(make_iovec(frame.body));
+    gathered.append_frame(frame);
   }
+  const std::span<iovec> pieces = gathered.get_pieces();
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   // After an error the frames are queued, and flush_output handles it.
   auto sent_size = static_cast<size_t>(std::max<ssize_t>(sendmsg(socket_.get(), &message, MSG_NOSIGNAL), 0));
@@ -202,6 +198,7 @@ void Connection::flush_output() {
 
 void Connection::discard_output(size_t size) {
   output_.discard_bytes(size);
+  context_.output_bytes -= size;
   if (is_accepted_) context_.accepted_output_bytes -= size;
   if (sent_bytes_) sent_bytes_->fetch_add(size, std::memory_order_relaxed);
 }
@@ -231,6 +228,7 @@ void Connection::report_failure(const absl::Status& cause) {
 void Connection::close_socket() {
   if (is_closed()) return;
   state_ = State::kClosed;
+  context_.datagrams.remove_channel(id_);
   setup_.reset();
   discard_output(output_.size());
   context_.buffered_input_bytes -= reader_.get_buffered_bytes();  // A handler may still be reading them.

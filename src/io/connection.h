@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/datagram_channels.h"
 #include "io/frame.h"
 #include "io/handshake.h"
 #include "io/output_queue.h"
@@ -20,7 +21,7 @@ using SentByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 
 // What the connections of one thread share.
 struct ConnectionContext {
-  static constexpr size_t kReadBufferBytes = size_t{256} << 10U;
+  static constexpr size_t kReadBufferBytes = DatagramSocket::kReadBufferBytes;
 
   EventLoop& loop;
   const Role role;
@@ -31,7 +32,9 @@ struct ConnectionContext {
   std::vector<std::pair<ConnectionId, absl::Status>> failures;
   ChunkPool pool;
   ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
+  DatagramChannels datagrams{loop, read_buffer->get_data()};
   size_t buffered_input_bytes = 0;
+  size_t output_bytes = 0;
   size_t accepted_output_bytes = 0;
   Duration next_warning_time{};
 };

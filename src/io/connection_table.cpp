@@ -40,6 +40,12 @@ void ConnectionTable::close_connection(ConnectionId id) {
   context_.flush_timer->set_deadline({});
 }
 
+size_t ConnectionTable::get_queued_bytes(ConnectionId id) {
+  // A read by datagram touches its connection nowhere else, so the lookup would miss the CPU's caches.
+  const Connection* connection = context_.output_bytes == 0 ? nullptr : find_connection(id);
+  return connection == nullptr ? 0 : connection->get_queued_bytes();
+}
+
 void ConnectionTable::finish_turn() {
   report_failures();
   for (Connection* connection : context_.unflushed_connections) connection->flush_output();

@@ -19,8 +19,10 @@ class ConnectionTable {
   Connection* find_connection(ConnectionId id);
   // Has the contract of Network::close.
   void close_connection(ConnectionId id);
+  size_t get_queued_bytes(ConnectionId id);
 
   size_t get_accepted_count() const { return accepted_count_; }
+  DatagramChannels& get_datagram_channels() { return context_.datagrams; }
 
  private:
   using MemoryGetter = size_t (*)(const Connection&);

@@ -1,15 +1,19 @@
 // Framing of a TCP stream: a 32-bit header, then the payload. See docs/formats/wire.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/status/statusor.h>
+#include <sys/uio.h>
 
 #include "io/chunk_pool.h"
+#include "io/network.h"
 
 namespace batchstore {
 
 // The payload's size, plus kErrorFrameFlag if the frame carries the cause for closing the connection.
 using FrameHeader = uint32_t;
 inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;
+static_assert(sizeof(FrameHeader) == kFrameOverheadBytes);
 
 // The payload limit of error frames, and of all frames before authentication.
 inline constexpr size_t kMaxControlFrameBytes = 256;
@@ -19,6 +23,24 @@ absl::Status make_frame_size_error(size_t size, size_t max_size);
 Buffer encode_frame(Bytes payload);
 // Truncates the message of `cause` to fit.
 Buffer encode_error_frame(const absl::Status& cause);
+
+// The argument of one sendmsg: at most kMaxFramesPerSend frames, whose memory must outlive this object.
+class GatheredFrames {
+ public:
+  void append_bytes(Bytes bytes) {
+    if (!bytes.empty()) pieces_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+  }
+  void append_frame(const SplitFrame& frame) {
+    append_bytes(std::as_bytes(std::span(&headers_.emplace_back(frame.size()), 1)));
+    append_bytes(frame.head);
+    append_bytes(frame.body);
+  }
+  std::span<iovec> get_pieces() { return {pieces_.data(), pieces_.size()}; }
+
+ private:
+  absl::InlinedVector<FrameHeader, kMaxFramesPerSend> headers_;
+  absl::InlinedVector<iovec, 3 * kMaxFramesPerSend + 1> pieces_;
+};
 
 // Splits a stream into frames. It copies, and holds memory for, only a frame that spans several inputs.
 class FrameReader {

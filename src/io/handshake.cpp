@@ -85,6 +85,13 @@ absl::StatusOr<Buffer> Handshake::handle_proof(Bytes payload) {
   return Buffer();
 }
 
+DatagramKeys Handshake::derive_datagram_keys() const {
+  DatagramKeys keys;
+  std::memcpy(static_cast<void*>(&keys), compute_proof(Prover::kDatagram).bytes.data(), sizeof keys);
+  if (!is_acceptor_) std::swap(keys.incoming, keys.outgoing);
+  return keys;
+}
+
 // `prover` keeps either side's proof from being reflected as the other's.
 Secret Handshake::compute_proof(Prover prover) const {
   return compute_hmac(secret_, wire::encode(prover, hello_, Challenge{.nonce = acceptor_nonce_}));

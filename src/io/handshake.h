@@ -13,7 +13,7 @@
 namespace batchstore {
 
 // Increase with every incompatible change to the framing, the handshake or a message in src/protocol.
-inline constexpr uint16_t kWireVersion = 1;
+inline constexpr uint16_t kWireVersion = 2;
 
 using Nonce = std::array<uint8_t, 32>;
 
@@ -22,6 +22,12 @@ struct Hello {
   uint16_t version = kWireVersion;
   uint16_t role = 0;
   Nonce nonce{};
+};
+
+// The values that start a connection's datagrams, and so prove that they belong to it.
+struct DatagramKeys {
+  uint64_t incoming = 0;
+  uint64_t outgoing = 0;
 };
 
 class Handshake {
@@ -38,12 +44,15 @@ class Handshake {
   bool is_complete() const { return step_ == Step::kComplete; }
   // The role that the initiator proved. Valid once the handshake is complete.
   Role get_initiator_role() const { return static_cast<Role>(hello_.role); }
+  // Requires a complete handshake.
+  DatagramKeys derive_datagram_keys() const;
 
  private:
   enum class Step : uint8_t { kAwaitHello, kAwaitChallenge, kAwaitProof, kComplete };
-  enum class Prover : uint8_t { kAcceptor = 'A', kInitiator = 'I' };
+  enum class Prover : uint8_t { kAcceptor = 'A', kInitiator = 'I', kDatagram = 'D' };
 
-  Handshake(Step step, const Secret& secret) : step_(step), secret_(secret) {}
+  Handshake(Step step, const Secret& secret)
+      : step_(step), is_acceptor_(step == Step::kAwaitHello), secret_(secret) {}
 
   absl::StatusOr<Buffer> handle_hello(Bytes payload);
   absl::StatusOr<Buffer> handle_challenge(Bytes payload);
@@ -52,6 +61,7 @@ class Handshake {
   absl::Status verify_proof(Prover prover, const Secret& proof);
 
   Step step_;
+  bool is_acceptor_;
   Secret secret_;
   Hello hello_;
   Nonce acceptor_nonce_{};

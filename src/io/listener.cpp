@@ -24,12 +24,8 @@ Listener::~Listener() {
   if (socket_.is_open()) loop_.unwatch_descriptor(socket_.get(), *this);
 }
 
-absl::Status Listener::start_listening(const std::string& address, Duration dead_peer_timeout) {
-  const absl::StatusOr<HostAndPort> parsed = parse_address(address);
-  if (!parsed.ok()) return parsed.status();
-  const absl::StatusOr<IpAddress> ip_address = resolve_host(parsed->host);
-  if (!ip_address.ok()) return ip_address.status();
-  absl::StatusOr<FileDescriptor> socket = open_listening_socket(*ip_address, parsed->port, dead_peer_timeout);
+absl::Status Listener::start_listening(const IpAddress& address, uint16_t port, Duration dead_peer_timeout) {
+  absl::StatusOr<FileDescriptor> socket = open_listening_socket(address, port, dead_peer_timeout);
   if (!socket.ok()) return socket.status();
   absl::Status status = loop_.watch_descriptor(socket->get(), EPOLLIN, *this);
   if (status.ok()) socket_ = *std::move(socket);

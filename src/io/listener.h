@@ -13,8 +13,8 @@ class Listener final : private DescriptorHandler {
   Listener(EventLoop& loop, AcceptCallback on_accept);
   ~Listener() override;
 
-  // Blocks while it resolves a host name. Call it once.
-  absl::Status start_listening(const std::string& address, Duration dead_peer_timeout);
+  // Call it once.
+  absl::Status start_listening(const IpAddress& address, uint16_t port, Duration dead_peer_timeout);
 
  private:
   void on_ready(uint32_t events) override;

@@ -14,6 +14,10 @@ namespace batchstore {
 using ConnectionId = uint64_t;  // Never reused; 0 is no connection.
 
 inline constexpr size_t kMaxFrameBytes = size_t{16} << 20U;
+// What a frame occupies on the wire beyond its content.
+inline constexpr size_t kFrameOverheadBytes = 4;
+// In one system call, and so in one datagram.
+inline constexpr size_t kMaxFramesPerSend = 64;
 
 // Which secret the connecting side proved. On an outgoing connection, the peer is reported as kNode.
 enum class Role : uint8_t { kClient, kNode };
@@ -58,6 +62,19 @@ class Network {
   virtual size_t get_queued_bytes(ConnectionId connection) = 0;
   // Makes one attempt to send the queued frames, then closes. Unknown ids are ignored.
   virtual void close(ConnectionId connection) = 0;
+
+  // A connection may also carry datagrams, which cost less CPU time but can be lost, duplicated and
+  // reordered, and have no congestion control. Their frames arrive through on_frame while it is open.
+  //
+  // Returns the bytes that one datagram holds, with kFrameOverheadBytes per frame, or 0 while datagrams are
+  // not known to pass. On an outgoing connection, a call that returns 0 may start a test of the path.
+  virtual size_t get_datagram_capacity(ConnectionId /*connection*/) { return 0; }
+  // Sends `frames` at once in one datagram, or sends nothing and returns false.
+  virtual bool try_send_datagram(ConnectionId /*connection*/, std::span<const SplitFrame> /*frames*/) {
+    return false;
+  }
+  // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay.
+  virtual void suspend_datagrams(ConnectionId /*connection*/) {}
 };
 
 }  // namespace batchstore

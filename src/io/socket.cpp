@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -17,6 +18,9 @@ namespace {
 // Long, because a large cluster has hundreds of thousands of idle connections to probe.
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kDatagramBufferBytes = 4 << 20;  // Linux doubles it, after applying rmem_max or wmem_max.
+constexpr uint32_t kMaxPacketBytes = 65535;
+constexpr uint32_t kPacketHeaderBytes = 48;  // IPv6 and UDP.
 
 absl::StatusOr<IpAddress> look_up_address(const std::string& host, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_family = AF_UNSPEC, .ai_socktype = SOCK_STREAM};
@@ -37,12 +41,15 @@ bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
 }
 
+void set_port(IpAddress& address, uint16_t port) {
+  (address.generic.sa_family == AF_INET ? address.ipv4.sin_port : address.ipv6.sin6_port) = htons(port);
+}
+
 // Also stores `port` in `address`.
 absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Duration dead_peer_timeout) {
-  const int family = address.generic.sa_family;
-  (family == AF_INET ? address.ipv4.sin_port : address.ipv6.sin6_port) = htons(port);
+  set_port(address, port);
   const auto timeout_ms = static_cast<int>(dead_peer_timeout / std::chrono::milliseconds(1));
-  FileDescriptor result(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor result(socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (result.is_open() && set_option(result, IPPROTO_TCP, TCP_NODELAY, 1) &&
       set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms) &&
       set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
@@ -54,6 +61,13 @@ absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Du
 }
 
 }  // namespace
+
+bool is_same_host(const IpAddress& left, const IpAddress& right) {
+  if (left.generic.sa_family != right.generic.sa_family) return false;
+  return left.generic.sa_family == AF_INET
+             ? left.ipv4.sin_addr.s_addr == right.ipv4.sin_addr.s_addr
+             : std::ranges::equal(left.ipv6.sin6_addr.s6_addr, right.ipv6.sin6_addr.s6_addr);
+}
 
 absl::StatusOr<HostAndPort> parse_address(const std::string& address) {
   const size_t colon = address.rfind(':');
@@ -92,6 +106,43 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_
     return make_socket_error("cannot connect", errno);
   }
   return socket;
+}
+
+absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port) {
+  set_port(address, port);
+  const int family = address.generic.sa_family;
+  FileDescriptor result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // An IPv6 socket may also have IPv4 peers.
+  if (result.is_open() && set_option(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) &&
+      (family == AF_INET || set_option(result, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)) &&
+      set_option(result, SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes) &&
+      set_option(result, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes) &&
+      bind(result.get(), &address.generic, sizeof address) == 0) {
+    return result;
+  }
+  return make_socket_error("cannot bind the UDP port", errno);
+}
+
+uint32_t get_socket_option(int socket, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return getsockopt(socket, level, name, &value, &size) == 0 ? static_cast<uint32_t>(value) : 0;
+}
+
+std::optional<NetworkPath> get_network_path(int socket) {
+  NetworkPath path;
+  socklen_t local_size = sizeof path.local;
+  socklen_t peer_size = sizeof path.peer;
+  if (getsockname(socket, &path.local.generic, &local_size) != 0 ||
+      getpeername(socket, &path.peer.generic, &peer_size) != 0) {
+    return std::nullopt;
+  }
+  const uint32_t mtu = path.local.generic.sa_family == AF_INET
+                           ? get_socket_option(socket, IPPROTO_IP, IP_MTU)
+                           : get_socket_option(socket, IPPROTO_IPV6, IPV6_MTU);
+  if (mtu == 0) return std::nullopt;
+  path.max_datagram_bytes = std::min(mtu, kMaxPacketBytes) - kPacketHeaderBytes;
+  return path;
 }
 
 std::string get_peer_host(int socket) {

@@ -1,4 +1,4 @@
-// Socket addresses, and non-blocking, close-on-exec TCP sockets.
+// Socket addresses, and non-blocking, close-on-exec TCP and UDP sockets.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -17,12 +17,22 @@ struct HostAndPort {
   uint16_t port = 0;
 };
 
-// An IPv4 or IPv6 address. The port is supplied separately.
+// An IPv4 or IPv6 address. Functions with a `port` parameter ignore the port in it.
 union IpAddress {
   sockaddr_in6 ipv6;
   sockaddr_in ipv4;
   sockaddr generic;
 };
+
+// The ends of a connected socket, with their ports.
+struct NetworkPath {
+  IpAddress local{};
+  IpAddress peer{};
+  uint32_t max_datagram_bytes = 0;  // The largest UDP payload that is not fragmented.
+};
+
+// Ignores the ports.
+bool is_same_host(const IpAddress& left, const IpAddress& right);
 
 // Accepts "host:port" and "[IPv6 address]:port".
 absl::StatusOr<HostAndPort> parse_address(const std::string& address);
@@ -38,6 +48,14 @@ absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t
 absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_t port,
                                                       Duration dead_peer_timeout);
 
+// The socket's datagrams are never fragmented, and its buffers are as large as the system permits, up to 8
+// MiB.
+absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port);
+
+// Returns 0 on failure.
+uint32_t get_socket_option(int socket, int level, int name);
+// Returns nothing if `socket` is no longer connected.
+std::optional<NetworkPath> get_network_path(int socket);
 // Returns the IP address of the peer as text, or "an unknown host".
 std::string get_peer_host(int socket);
 

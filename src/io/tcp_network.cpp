@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
+#include "common/errors.h"
 #include "io/connection_table.h"
 #include "io/io_thread.h"
 #include "io/listener.h"
@@ -28,12 +29,8 @@ class TcpNetwork final : public Network {
   absl::Status listen(const std::string& address, NetworkHandler& handler) override {
     if (role_ != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
     if (absl::Status status = start_io_threads(); !status.ok()) return status;
-    auto listener = std::make_unique<Listener>(
-        loop_, [this, &handler](FileDescriptor socket) { admit_connection(std::move(socket), handler); });
-    const absl::Status status = listener->start_listening(address, options_.dead_peer_timeout);
-    if (!status.ok()) return prefix_with_address(address, status);
-    listeners_.push_back(std::move(listener));
-    return absl::OkStatus();
+    const absl::Status status = start_listening(address, handler);
+    return status.ok() ? status : prefix_with_address(address, status);
   }
 
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
@@ -74,8 +71,7 @@ class TcpNetwork final : public Network {
 
   size_t get_queued_bytes(ConnectionId id) override {
     if (const IoThread* thread = find_io_thread(id)) return thread->get_queued_bytes(id);
-    const Connection* connection = connections_.find_connection(id);
-    return connection == nullptr ? 0 : connection->get_queued_bytes();
+    return connections_.get_queued_bytes(id);
   }
 
   void close(ConnectionId id) override {
@@ -83,7 +79,35 @@ class TcpNetwork final : public Network {
     connections_.close_connection(id);
   }
 
+  size_t get_datagram_capacity(ConnectionId id) override {
+    return connections_.get_datagram_channels().get_datagram_capacity(id);
+  }
+
+  bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames) override {
+    return connections_.get_datagram_channels().try_send_datagram(id, frames);
+  }
+
+  void suspend_datagrams(ConnectionId id) override {
+    connections_.get_datagram_channels().suspend_datagrams(id);
+  }
+
  private:
+  // Blocks while it resolves a host name.
+  absl::Status start_listening(const std::string& address, NetworkHandler& handler) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const HostAndPort parsed, parse_address(address));
+    BATCHSTORE_ASSIGN_OR_RETURN(const IpAddress ip_address, resolve_host(parsed.host));
+    auto listener = std::make_unique<Listener>(
+        loop_, [this, &handler](FileDescriptor socket) { admit_connection(std::move(socket), handler); });
+    BATCHSTORE_RETURN_IF_ERROR(
+        listener->start_listening(ip_address, parsed.port, options_.dead_peer_timeout));
+    if (options_.accepts_datagrams) {
+      BATCHSTORE_RETURN_IF_ERROR(
+          connections_.get_datagram_channels().start_listening(ip_address, parsed.port));
+    }
+    listeners_.push_back(std::move(listener));
+    return absl::OkStatus();
+  }
+
   IoThread* find_io_thread(ConnectionId id) const {
     const size_t number = id >> kThreadShift;
     return number == 0 || number > io_threads_.size() ? nullptr : io_threads_[number - 1].get();

@@ -1,4 +1,5 @@
-// The production Network: TCP with a mutual challenge-response handshake. See docs/formats/wire.md.
+// The production Network: TCP with a mutual challenge-response handshake, and UDP beside it. See
+// docs/formats/wire.md.
 #pragma once
 
 #include <memory>
@@ -27,6 +28,8 @@ struct TcpOptions {
   // Raises the message rate beyond what one core can send. Off by default because each message then
   // crosses threads twice; turn it on for a coordinator with spare cores. See journal/transport.md.
   uint32_t io_thread_count = 0;
+  // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
+  bool accepts_datagrams = false;
 };
 
 // `secret` is the secret of `role`. Only Role::kNode can listen; it accepts both roles. The network must be

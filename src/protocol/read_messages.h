@@ -96,11 +96,12 @@ struct ReadRequest {
   TableId table = 0;
   Position position = 0;
   bool with_versions = false;
+  bool is_datagram = false;  // The request was sent in a datagram, and its replies may be.
   Epoch term = 0;
   CommitIndex snapshot = 0;
   std::vector<ReadItem> items;
   std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
-  BATCHSTORE_FIELDS(table, position, with_versions, term, snapshot, items, pins)
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, term, snapshot, items, pins)
 };
 
 // Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has
@@ -115,5 +116,9 @@ struct SymbolReply {
   Bytes symbol;
   BATCHSTORE_FIELDS(tag, code, symbol)
 };
+
+// The size of a SymbolReply's frame up to the symbol's bytes.
+inline constexpr size_t kSymbolReplyHeadBytes =
+    sizeof(MessageType) + sizeof(SymbolReply::tag) + sizeof(ReplyCode) + sizeof(uint32_t);
 
 }  // namespace batchstore

@@ -4,6 +4,17 @@
 #include "server/symbol_loader.h"
 
 namespace batchstore {
+namespace {
+
+using ReplyHead = std::array<std::byte, kSymbolReplyHeadBytes>;
+
+ReplyHead encode_reply_head(uint64_t tag, ReplyCode code, size_t symbol_bytes) {
+  ReplyHead head{};
+  wire::encode_into(head.data(), SymbolReply::kType, tag, code, static_cast<uint32_t>(symbol_bytes));
+  return head;
+}
+
+}  // namespace
 
 bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, request_) || request_.items.size() > kMaxPlanItems) return false;
@@ -15,7 +26,7 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
     Read read{connection, item.tag,          {request_.table, item.stripe}, request_.snapshot,
-              now,        request_.position, request_.with_versions};
+              now,        request_.position, request_.with_versions,        request_.is_datagram};
     const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, item.stripe);
     for (; pin != request_.pins.end() && pin->item <= index; ++pin) {
       if (pin->item != index || pin->slot >= kMaxSlots) return false;
@@ -42,23 +53,23 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
     return false;
   }
   SymbolStore& store = context_.replica.get_store();
-  reply_heads_.resize(request_.items.size());
-  replies_.clear();
+  absl::InlinedVector<ReplyHead, kMaxFramesPerSend> heads(request_.items.size());
+  absl::InlinedVector<SplitFrame, kMaxFramesPerSend> replies;
   for (const ReadItem& item : request_.items) {
     if (!context_.is_own_stripe(table, item.stripe)) return false;
     const Bytes symbol = store.find_cached_symbol(request_.table, item.stripe, ReadMode::kCached);
     if (symbol.empty() || context_.state.get_ledger().has_deltas({request_.table, item.stripe})) return false;
-    ReplyHead& head = reply_heads_[replies_.size()];
-    wire::encode_into(head.data(), SymbolReply::kType, item.tag, ReplyCode::kOk,
-                      static_cast<uint32_t>(table.record_bytes));
-    replies_.push_back({head, symbol.first(table.record_bytes)});
+    heads[replies.size()] = encode_reply_head(item.tag, ReplyCode::kOk, table.record_bytes);
+    replies.push_back({heads[replies.size()], symbol.first(table.record_bytes)});
   }
   const Duration latency = context_.get_time() - arrival_time;
   for (const ReadItem& item : request_.items) {
     context_.gate.admit_read(request_.term, item.round, {request_.table, item.stripe});
     context_.status.read_latency.add_sample(latency);
   }
-  network.send_frames(connection, replies_);
+  if (!request_.is_datagram || !network.try_send_datagram(connection, replies)) {
+    network.send_frames(connection, replies);
+  }
   return true;
 }
 
@@ -117,13 +128,21 @@ void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes s
     symbol = symbol_;
   }
   if (!read.with_versions) symbol = symbol.first(table.record_bytes);
-  context_.send(read.connection, SymbolReply{read.tag, ReplyCode::kOk, symbol});
+  send_reply(read, ReplyCode::kOk, symbol);
   context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
 }
 
 void ReadService::send_error(const Read& read, ReplyCode code) {
   if (code == ReplyCode::kBusy) ++context_.status.busy_replies;
-  context_.send(read.connection, SymbolReply{read.tag, code, {}});
+  send_reply(read, code, {});
+}
+
+void ReadService::send_reply(const Read& read, ReplyCode code, Bytes symbol) {
+  Network& network = context_.environment.network;
+  const ReplyHead head = encode_reply_head(read.tag, code, symbol.size());
+  const SplitFrame reply{head, symbol};
+  if (read.is_datagram && network.try_send_datagram(read.connection, {&reply, 1})) return;
+  reply.copy_to(network.append_frame(read.connection, reply.size()));
 }
 
 }  // namespace batchstore

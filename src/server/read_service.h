@@ -23,12 +23,9 @@ class ReadService {
     Duration arrival_time{};
     Position position = 0;
     bool with_versions = false;
+    bool is_datagram = false;
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
   };
-
-  // The encoding of a SymbolReply up to the symbol's bytes.
-  using ReplyHead = std::array<std::byte, sizeof(MessageType) + sizeof(SymbolReply::tag) + sizeof(ReplyCode) +
-                                              sizeof(uint32_t)>;
 
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
   ReplyCode check_access(TableId table_id, Position position) const;
@@ -36,12 +33,11 @@ class ReadService {
   void load_and_reply(Read read);
   void send_symbol(const Read& read, const TableEntry& table, Bytes stored);
   void send_error(const Read& read, ReplyCode code);
+  void send_reply(const Read& read, ReplyCode code, Bytes symbol);
 
   const ServerContext& context_;
   Repairer& repairer_;
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
-  std::vector<ReplyHead> reply_heads_;
-  std::vector<SplitFrame> replies_;
   Buffer symbol_;
   size_t device_read_count_ = 0;
 };

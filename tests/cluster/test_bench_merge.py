@@ -10,7 +10,8 @@ MERGE_SCRIPT = Path(__file__).parents[2] / "benchmarks" / "merge_results.py"
 COUNTERS = (
     *("workers", "offered_rate", "batches", "written_rows", "requested_rows", "tokens", "cache_hits"),
     *("failed_batches", "failed_writes", "wrong_rows", "stale_rows", "unwritten_rows", "untracked_rows"),
-    *("busy_replies", "hedged_reads", "decode_failures", "write_retries", "client_cpu_seconds"),
+    *("busy_replies", "hedged_reads", "decode_failures", "write_retries", "datagram_reads"),
+    "client_cpu_seconds",
 )
 
 

@@ -1,0 +1,143 @@
+#include "io/datagram_channels.h"
+
+#include "common/errors.h"
+#include "common/wire.h"
+#include "io/frame.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
+
+// Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
+size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
+
+}  // namespace
+
+absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_t port) {
+  auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
+  BATCHSTORE_RETURN_IF_ERROR(socket->bind_address(address, port));
+  listening_sockets_.push_back(std::move(socket));
+  return absl::OkStatus();
+}
+
+void DatagramChannels::add_channel(const Endpoint& endpoint) {
+  last_channel_ = nullptr;
+  if (channels_.emplace(endpoint.keys.incoming, Channel{endpoint}).second) {
+    incoming_keys_.emplace(endpoint.id, endpoint.keys.incoming);
+  }
+}
+
+void DatagramChannels::remove_channel(ConnectionId id) {
+  const auto key = incoming_keys_.extract(id);
+  if (key.empty()) return;
+  last_channel_ = nullptr;
+  const Channel channel = channels_.extract(key.mapped()).mapped();
+  for (OutgoingSocket& outgoing : outgoing_sockets_) {
+    if (outgoing.socket.get() == channel.socket) {
+      outgoing.unreserved_bytes += get_reserved_bytes(channel.capacity);
+    }
+  }
+}
+
+DatagramChannels::Channel* DatagramChannels::find_channel(ConnectionId id) {
+  if (last_channel_ != nullptr && last_channel_->endpoint.id == id) return last_channel_;
+  const auto key = incoming_keys_.find(id);
+  return last_channel_ = key == incoming_keys_.end() ? nullptr : &channels_.at(key->second);
+}
+
+size_t DatagramChannels::get_datagram_capacity(ConnectionId id) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr) return 0;
+  if (channel->is_confirmed) return channel->capacity;
+  if (!channel->endpoint.is_accepted && loop_.get_time() >= channel->next_probe_time) send_probe(*channel);
+  return 0;
+}
+
+bool DatagramChannels::try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames) {
+  const Channel* channel = find_channel(id);
+  return channel != nullptr && channel->is_confirmed && send_frames(*channel, frames);
+}
+
+void DatagramChannels::suspend_datagrams(ConnectionId id) {
+  Channel* channel = find_channel(id);
+  if (channel != nullptr && std::exchange(channel->is_confirmed, false)) postpone_probe(*channel);
+}
+
+// The interval doubles with each probe and suspension, until the channel has had none for a while.
+void DatagramChannels::postpone_probe(Channel& channel) {
+  const Duration now = loop_.get_time();
+  if (now > channel.next_probe_time + kMaxProbeInterval) channel.probe_interval = kMinProbeInterval;
+  channel.next_probe_time = now + channel.probe_interval;
+  channel.probe_interval = std::min(2 * channel.probe_interval, kMaxProbeInterval);
+}
+
+void DatagramChannels::send_probe(Channel& channel) {
+  postpone_probe(channel);
+  if (channel.socket == nullptr) {
+    const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
+    if (!path) return;
+    channel.peer = path->peer;
+    channel.capacity = path->max_datagram_bytes - sizeof(DatagramKeys::outgoing);
+    channel.socket = reserve_socket(path->local, get_reserved_bytes(channel.capacity));
+  }
+  if (channel.socket != nullptr) send_frames(channel, {});
+}
+
+// Channels share a socket only as far as its receive buffer holds a full datagram for each of them. Returns
+// null if no socket can be opened.
+DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_t buffer_bytes) {
+  auto outgoing = std::ranges::find_if(outgoing_sockets_, [&](const OutgoingSocket& candidate) {
+    return candidate.unreserved_bytes >= buffer_bytes && is_same_host(candidate.address, address);
+  });
+  if (outgoing == outgoing_sockets_.end()) {
+    auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
+    if (!socket->bind_address(address, 0).ok()) return nullptr;
+    const size_t total_bytes = std::max(socket->get_receive_buffer_bytes(), buffer_bytes);
+    outgoing = outgoing_sockets_.insert(outgoing, {std::move(socket), address, total_bytes});
+  }
+  outgoing->unreserved_bytes -= buffer_bytes;
+  return outgoing->socket.get();
+}
+
+bool DatagramChannels::send_frames(const Channel& channel, std::span<const SplitFrame> frames) {
+  if (frames.size() > kMaxFramesPerSend) return false;
+  GatheredFrames datagram;
+  datagram.append_bytes(std::as_bytes(std::span(&channel.endpoint.keys.outgoing, 1)));
+  size_t size = 0;
+  for (const SplitFrame& frame : frames) {
+    datagram.append_frame(frame);
+    size += kFrameOverheadBytes + frame.size();
+  }
+  return size <= channel.capacity && channel.socket->try_send_datagram(channel.peer, datagram.get_pieces());
+}
+
+// Anyone can send to the port, so whatever is unknown or malformed is dropped without an answer.
+void DatagramChannels::on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) {
+  uint64_t key = 0;
+  if (!wire::consume_value(datagram, key)) return;
+  const auto entry = channels_.find(key);
+  if (entry == channels_.end()) return;
+  last_channel_ = &entry->second;
+  if (datagram.empty()) return handle_probe(entry->second, socket, source);
+  const Endpoint endpoint = entry->second.endpoint;
+  // The handler may close the connection.
+  for (Bytes frame; wire::consume_value(datagram, frame) && !frame.empty() && find_channel(endpoint.id);) {
+    endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
+  }
+}
+
+void DatagramChannels::handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source) {
+  if (channel.endpoint.is_accepted) {
+    // Replies go only to the host that authenticated, so that a peer cannot direct them at another.
+    const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
+    if (!path || !is_same_host(path->peer, source)) return;
+    channel.socket = &socket;
+    channel.peer = source;
+    channel.capacity = path->max_datagram_bytes - sizeof(DatagramKeys::outgoing);
+    send_frames(channel, {});
+  }
+  channel.is_confirmed = channel.socket == &socket;
+}
+
+}  // namespace batchstore

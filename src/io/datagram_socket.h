@@ -1,0 +1,45 @@
+// One bound UDP socket on an event loop.
+#pragma once
+
+#include <sys/uio.h>
+
+#include "io/event_loop.h"
+#include "io/socket.h"
+
+namespace batchstore {
+
+class DatagramSocket final : private DescriptorHandler {
+ public:
+  static constexpr size_t kMaxDatagramBytes = size_t{64} << 10U;
+  static constexpr size_t kDatagramsPerRead = 4;
+  static constexpr size_t kReadBufferBytes = kDatagramsPerRead * kMaxDatagramBytes;
+
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // `datagram` is valid until the call returns. The call must not destroy `socket`.
+    virtual void on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) = 0;
+  };
+
+  // `read_buffer` has kReadBufferBytes, and is used only while the loop dispatches this socket.
+  DatagramSocket(EventLoop& loop, std::byte* read_buffer, Receiver& receiver)
+      : loop_(loop), read_buffer_(read_buffer), receiver_(receiver) {}
+  ~DatagramSocket() override;
+
+  // With `port` 0 the kernel chooses the port. Call it once.
+  absl::Status bind_address(const IpAddress& address, uint16_t port);
+  // Returns false if the kernel refuses the datagram: its send buffer is full, or the path's MTU too small.
+  bool try_send_datagram(const IpAddress& destination, std::span<iovec> pieces);
+  // Includes the kernel's overhead.
+  size_t get_receive_buffer_bytes() const;
+
+ private:
+  void on_ready(uint32_t events) override;
+
+  EventLoop& loop_;
+  std::byte* read_buffer_;
+  Receiver& receiver_;
+  FileDescriptor socket_;
+};
+
+}  // namespace batchstore
