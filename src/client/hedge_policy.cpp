@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
 constexpr int kMinHedgeRounds = 4;
 constexpr size_t kMaxSmallBatchReads = 256;
+constexpr int kQueueingDelayFactor = 4;
+constexpr Duration kMaxLatencySample = std::chrono::seconds(1);
 
 // Hedges add at most a tenth to a sustained load. The refill by time lets a stalled client make progress.
 constexpr double kHedgesPerRead = 0.1;
@@ -27,12 +29,16 @@ HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& la
 
 Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
   const LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
-  return std::clamp(2 * estimate.mean + 4 * estimate.deviation, min_delay_, max_delay_);
+  // If batches are usually slower than max_delay_, the cause is queueing, which hedges would add to.
+  return std::clamp(2 * estimate.mean + 4 * estimate.deviation, min_delay_,
+                    std::max(max_delay_, kQueueingDelayFactor * estimate.mean));
 }
 
 void HedgePolicy::record_batch(size_t read_count, Duration latency) {
   LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
-  const Duration error = std::clamp(latency, Duration{}, max_delay_) - estimate.mean;
+  const Duration error =
+      std::clamp(latency, Duration{}, std::min(get_hedge_delay(read_count), kMaxLatencySample)) -
+      estimate.mean;
   estimate.mean += error / 8;
   estimate.deviation += (std::chrono::abs(error) - estimate.deviation) / 4;
   hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
