@@ -179,6 +179,8 @@ void GroupReader::send_reads(ReadBatch& batch) {
   ReadRequest& request = read_request_;
   request.table = batch.part->call->get_table().spec.id;
   request.with_versions = batch.part->call->get_repaired_position().has_value();
+  request.delay_tolerance_us = static_cast<uint16_t>(std::min<int64_t>(
+      hedging_.get_delay_tolerance(batch.reads.size()) / std::chrono::microseconds(1), UINT16_MAX));
   request.term = plan_.term;
   request.snapshot = plan_.snapshot;
   for (const Position position : positions) {

@@ -9,6 +9,7 @@ constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
 constexpr int kMinHedgeRounds = 4;
 constexpr size_t kMaxSmallBatchReads = 256;
 constexpr int kQueueingDelayFactor = 4;
+constexpr int kToleranceDivisor = 4;
 constexpr Duration kMaxLatencySample = std::chrono::seconds(1);
 
 // Hedges add at most a tenth to a sustained load. The refill by time lets a stalled client make progress.
@@ -16,6 +17,8 @@ constexpr double kHedgesPerRead = 0.1;
 constexpr double kHedgesPerSecond = 20;
 constexpr double kInitialHedgeBudget = 64;
 constexpr double kMaxHedgeBudget = 1024;
+
+size_t get_size_class(size_t read_count) { return read_count > kMaxSmallBatchReads ? 1 : 0; }
 
 }  // namespace
 
@@ -28,17 +31,22 @@ HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& la
       suspect_expiries_(layout.position_count) {}
 
 Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
-  const LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
+  const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
   // If batches are usually slower than max_delay_, the cause is queueing, which hedges would add to.
   return std::clamp(2 * estimate.mean + 4 * estimate.deviation, min_delay_,
                     std::max(max_delay_, kQueueingDelayFactor * estimate.mean));
 }
 
+Duration HedgePolicy::get_delay_tolerance(size_t read_count) const {
+  const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
+  return std::min(estimate.mean, estimate.last_sample) / kToleranceDivisor;
+}
+
 void HedgePolicy::record_batch(size_t read_count, Duration latency) {
-  LatencyEstimate& estimate = estimates_[read_count > kMaxSmallBatchReads ? 1 : 0];
-  const Duration error =
-      std::clamp(latency, Duration{}, std::min(get_hedge_delay(read_count), kMaxLatencySample)) -
-      estimate.mean;
+  LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
+  estimate.last_sample =
+      std::clamp(latency, Duration{}, std::min(get_hedge_delay(read_count), kMaxLatencySample));
+  const Duration error = estimate.last_sample - estimate.mean;
   estimate.mean += error / 8;
   estimate.deviation += (std::chrono::abs(error) - estimate.deviation) / 4;
   hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead * static_cast<double>(read_count), kMaxHedgeBudget);

@@ -14,6 +14,8 @@ class HedgePolicy {
 
   // Returns how long after its granted round a read of a batch with `read_count` reads is late.
   Duration get_hedge_delay(size_t read_count) const;
+  // Returns a delay that is small beside the present latency of such a batch.
+  Duration get_delay_tolerance(size_t read_count) const;
   // `latency` runs from the batch's last granted round to its completion.
   void record_batch(size_t read_count, Duration latency);
 
@@ -32,6 +34,7 @@ class HedgePolicy {
   struct LatencyEstimate {
     Duration mean = std::chrono::milliseconds(10);
     Duration deviation = std::chrono::milliseconds(10);
+    Duration last_sample{};
   };
 
   Duration min_delay_;

@@ -19,6 +19,11 @@ namespace {
 
 constexpr size_t kMaxEventsPerTurn = 256;
 
+timespec make_timespec(Duration time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), (time - seconds).count()};
+}
+
 class EpollLoop final : public EventLoop {
  public:
   absl::Status initialize() {
@@ -103,14 +108,14 @@ class EpollLoop final : public EventLoop {
     const Duration deadline = std::min(timers_.find_next_deadline(), flush_timers_.find_next_deadline());
     const Duration now = get_time();
     if (deadline <= now || is_stopping_.load()) return 0;
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline);
-    const itimerspec setting{.it_value = {seconds.count(), (deadline - seconds).count()}};
-    if (deadline <= input_deadline_) {
-      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &setting.it_value, nullptr);
+    if (now < input_deadline_) {
+      const timespec wake_time = make_timespec(std::min(deadline, input_deadline_));
+      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake_time, nullptr);
       return 0;
     }
     if (alarm_time_ <= now) alarm_time_ = TimerQueue::kNever;
     if (deadline < alarm_time_) {
+      const itimerspec setting{.it_value = make_timespec(deadline)};
       BATCHSTORE_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
       alarm_time_ = deadline;
     }

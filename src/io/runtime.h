@@ -29,7 +29,7 @@ class Runtime {
   // Reads a monotonic clock that keeps running while the process is paused or the machine suspended.
   virtual Duration get_time() = 0;
   virtual std::unique_ptr<Timer> create_timer(Callback callback) = 0;
-  // A hint that input may wait until `deadline`, for which a timer is set, so that one wake-up serves both.
+  // A hint that input may wait until `deadline` or the next timer, so that one wake-up does more work.
   virtual void defer_input_until(Duration /*deadline*/) {}
   // Differs between processes, forked ones included. Not for secrets.
   virtual uint64_t generate_random() = 0;

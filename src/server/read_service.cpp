@@ -21,7 +21,11 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   const ReplyCode access = check_access(request_.table, request_.position);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
   const Duration now = context_.get_time();
-  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
+  moderator_.record_request(now, std::chrono::microseconds(request_.delay_tolerance_us));
+  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) {
+    moderate_input(now);
+    return true;
+  }
   auto pin = request_.pins.begin();
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
@@ -41,6 +45,12 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
     }
   }
   return pin == request_.pins.end();
+}
+
+// Deferring the input also defers the rest of a long reply, and the completions of device reads.
+void ReadService::moderate_input(Duration now) {
+  if (!request_.is_datagram || device_read_count_ != 0) return;
+  context_.environment.runtime.defer_input_until(now + moderator_.get_delay());
 }
 
 // Answers the whole request from the symbol cache's memory, or else does nothing and returns false.

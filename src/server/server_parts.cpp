@@ -11,6 +11,7 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kReadRequest:
       return reads_.handle_frame(connection, frame);
     case MessageType::kWriteRequest:
+      reads_.record_write();
       return dispatch_message<WriteRequest>(frame,
                                             [&](auto& write) { primary_.handle_write(connection, write); });
     case MessageType::kImportRequest:
@@ -29,6 +30,7 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
         if (guard_.accept_heartbeat(connection, heartbeat)) handle_heartbeat(heartbeat);
       });
     case MessageType::kPrepare:
+      reads_.record_write();
       return dispatch_message<Prepare>(
           frame, [&](auto& prepare) { return replicator_.handle_prepare(connection, prepare); });
     case MessageType::kCommitReply:
