@@ -63,6 +63,7 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
     return false;
   }
   SymbolStore& store = context_.replica.get_store();
+  for (const ReadItem& item : request_.items) store.prefetch_cached_symbol(request_.table, item.stripe);
   absl::InlinedVector<ReplyHead, kMaxFramesPerSend> heads(request_.items.size());
   absl::InlinedVector<SplitFrame, kMaxFramesPerSend> replies;
   for (const ReadItem& item : request_.items) {

@@ -1,4 +1,4 @@
-// A bounded cache of verified symbols. A hit touches one hash map slot and the entry, and nothing else.
+// A bounded cache of verified symbols. A hit touches one hash map slot and nothing else.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,6 +23,8 @@ class SymbolCache {
   // Fails if `capacity_bytes` of address space cannot be reserved.
   static absl::StatusOr<SymbolCache> create(uint64_t capacity_bytes);
 
+  // Starts to load what find_symbol needs into the CPU's cache.
+  void prefetch_symbol(TableId table, StripeId stripe) const { entries_.prefetch({table, stripe}); }
   // `is_use` protects the symbol from eviction for one more sweep.
   std::optional<CachedSymbol> find_symbol(TableId table, StripeId stripe, bool is_use);
   // Does nothing if the symbol is cached or too large, or if all eviction candidates are in use.
@@ -35,14 +37,18 @@ class SymbolCache {
  private:
   using Key = std::pair<TableId, StripeId>;
   // Precedes each symbol and each free range.
-  struct Entry {
+  struct Header {
     Key key;
+    uint64_t range_bytes = 0;  // The distance to the next header.
+    bool is_free = true;
+  };
+  struct Entry {
+    Header* header = nullptr;
     uint64_t tag = 0;
-    uint64_t entry_bytes = 0;   // The distance to the next entry.
-    uint32_t symbol_bytes = 0;  // 0 for a free range.
+    uint32_t symbol_bytes = 0;
     uint32_t use_count = 0;
 
-    MutableBytes get_symbol() { return {reinterpret_cast<std::byte*>(this + 1), symbol_bytes}; }
+    MutableBytes get_symbol() const { return {reinterpret_cast<std::byte*>(header + 1), symbol_bytes}; }
   };
   struct Unmapper {
     void operator()(std::byte* address) const;
@@ -51,13 +57,15 @@ class SymbolCache {
 
   SymbolCache(std::byte* arena, uint64_t capacity_bytes);
   uint64_t get_capacity_bytes() const { return arena_.get_deleter().size; }
-  Entry& get_entry(uint64_t offset) { return *std::launder(reinterpret_cast<Entry*>(arena_.get() + offset)); }
+  Header& get_header(uint64_t offset) {
+    return *std::launder(reinterpret_cast<Header*>(arena_.get() + offset));
+  }
   void mark_free(uint64_t offset, uint64_t size);
   void advance_hand(uint64_t size) { hand_ = (hand_ + size) % get_capacity_bytes(); }
   // Evicts unused entries at the hand until `size` bytes are free, and returns the number of free bytes.
   uint64_t evict_at_hand(uint64_t size);
 
-  absl::flat_hash_map<Key, Entry*> entries_;
+  absl::flat_hash_map<Key, Entry> entries_;
   std::unique_ptr<std::byte, Unmapper> arena_;
   uint64_t hand_ = 0;
 };

@@ -62,6 +62,10 @@ class FileSymbolStore final : public SymbolStore {
     reader_.read_symbol(table, stripe, mode, std::move(on_symbol));
   }
 
+  void prefetch_cached_symbol(TableId table, StripeId stripe) const override {
+    cache_.prefetch_symbol(table, stripe);
+  }
+
   Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) override {
     return reader_.find_cached_symbol(table, stripe, mode);
   }

@@ -93,6 +93,8 @@ class SymbolStore {
   // Returns what read_symbol would yield from the symbol cache, or else no bytes. Saves building a callback.
   // The bytes stay valid during further calls of this method.
   virtual Bytes find_cached_symbol(TableId table, StripeId stripe, ReadMode mode) = 0;
+  // A hint that find_cached_symbol follows. Hints for several symbols let their memory accesses overlap.
+  virtual void prefetch_cached_symbol(TableId table, StripeId stripe) const = 0;
 
   // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the
   // symbol. This needs the old tag: unless the symbol is absent, call it soon after reading the symbol or
