@@ -93,7 +93,11 @@ class SymbolAudit {
       for (auto& [position, batch] : items) {
         // Snapshot 0 applies no retained delta, so the reply is the stored symbol.
         reader.send(cluster_.config.servers[view.members[position].server].address,
-                    ReadRequest{table_.spec.id, position, true, view.term, 0, std::move(batch)});
+                    ReadRequest{.table = table_.spec.id,
+                                .position = position,
+                                .with_versions = true,
+                                .term = view.term,
+                                .items = std::move(batch)});
       }
     }
   }

@@ -71,6 +71,7 @@ void FaultInjector::choose_faults() {
                 {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk});
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
+  permit_faults(cluster_.world.links.get_options().datagram_capacity != 0, {&Self::disturb_datagrams});
   permit_faults(mode_ == FaultMode::kUnlimited,
                 {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
                  &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,

@@ -66,6 +66,7 @@ class FaultInjector {
   void split_cluster();
   void delay_node();
   void delay_random_frames();
+  void disturb_datagrams();
   void reset_connections();
   void hold_message_type();
   // In disk_faults.cpp.

@@ -76,6 +76,16 @@ void FaultInjector::delay_random_frames() {
                 [&options] { options.spike_probability = 0; });
 }
 
+void FaultInjector::disturb_datagrams() {
+  NetworkOptions& options = cluster_.world.links.get_options();
+  options.datagram_loss_probability = random_.draw_element({0.0, 0.02, 0.3, 1.0});
+  options.datagram_duplicate_probability = random_.draw_element({0.02, 0.3});
+  schedule_undo(
+      fmt::format("lose a fraction {} of datagrams and duplicate {}", options.datagram_loss_probability,
+                  options.datagram_duplicate_probability),
+      [&options] { options.datagram_loss_probability = options.datagram_duplicate_probability = 0; });
+}
+
 void FaultInjector::reset_connections() {
   Node& node = mode_ == FaultMode::kSurvivable ? cluster_.servers[draw_server(faulty_servers_)] : draw_node();
   if (node.get_process() == nullptr) return;

@@ -91,6 +91,7 @@ void draw_environment(SimulatedCluster& cluster) {
   NetworkOptions& network = cluster.world.links.get_options();
   network.max_delay = random.draw_log_duration(50us, 3ms);
   network.reset_probability = random.draw_element({0.0, 0.3, 1.0});
+  network.datagram_capacity = random.draw_element({0, 1444, 8944, 65479});
   network.stall_timeout = random.draw_element({1s, 10s});
   network.socket_buffer_bytes = random.draw_element({4096, 262144});
   cluster.world.metadata.max_processing_delay = random.draw_log_duration(100us, 20ms);

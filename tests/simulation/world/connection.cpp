@@ -140,11 +140,44 @@ bool Connection::deliver_first_segment(size_t side) {
   const Buffer frame = std::move(sender.segments.front().frame);
   sender.segments.pop_front();
   sender.unsent_bytes -= frame.size();
+  deliver_frame(side, frame);
+  return true;
+}
+
+void Connection::send_datagram(size_t side, const std::vector<Buffer>& frames) {
+  EventQueue& events = links_->get_events();
+  const NetworkOptions& options = links_->get_options();
+  do {
+    if (events.get_random().draw_boolean(options.datagram_loss_probability)) continue;
+    events.schedule_after(
+        links_->draw_delay(*endpoints_[side].host, *endpoints_[1 - side].host),
+        [self = shared_from_this(), side, frames] { self->deliver_datagram(side, frames); });
+  } while (events.get_random().draw_boolean(options.datagram_duplicate_probability));
+}
+
+void Connection::deliver_datagram(size_t side, const std::vector<Buffer>& frames) {
+  const Endpoint& sender = endpoints_[side];
+  const Endpoint& receiver = endpoints_[1 - side];
+  if (receiver.network == nullptr || !links_->can_reach(*sender.host, *receiver.host)) return;
+  if (receiver.network->runtime_->is_paused()) {
+    return receiver.network->runtime_->schedule_after(
+        {}, [self = shared_from_this(), side, frames] { self->deliver_datagram(side, frames); });
+  }
+  for (const Buffer& frame : frames) {
+    if (receiver.network != nullptr &&
+        links_->inspect_frame({sender.host->name, receiver.host->name, frame}) == FrameAction::kDeliver) {
+      deliver_frame(side, frame);
+    }
+  }
+}
+
+void Connection::deliver_frame(size_t side, Bytes frame) {
+  Endpoint& receiver = endpoints_[1 - side];
+  const std::shared_ptr<SimulatedRuntime> runtime = receiver.network->runtime_;
   links_->get_events().update_digest(hash_bytes(frame));
   receiver.is_known_to_handler = true;
   runtime->try_run(
       [&] { receiver.handler->on_frame(receiver.id, side == 0 ? client_role_ : Role::kNode, frame); });
-  return true;
 }
 
 void Connection::hold_segments(size_t side, bool is_partitioned) {

@@ -15,6 +15,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::byte* append_frame(size_t side, size_t size);
   size_t get_unsent_bytes(size_t side) const { return endpoints_[side].unsent_bytes; }
+  bool is_established() const { return is_established_; }
+  // The datagram is lost in a partition, and a frame that the hook does not deliver is dropped.
+  void send_datagram(size_t side, const std::vector<Buffer>& frames);
 
   // The peer sees on_disconnect after the frames that fit in the socket buffer.
   void close(size_t side);
@@ -51,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void deliver_segments(size_t side);
   // Returns false if delivery in this direction is suspended or over.
   bool deliver_first_segment(size_t side);
+  void deliver_datagram(size_t side, const std::vector<Buffer>& frames);
+  void deliver_frame(size_t side, Bytes frame);
   void hold_segments(size_t side, bool is_partitioned);
   void start_stall_timeout(size_t side);
   void abandon_stalled_side(size_t side);

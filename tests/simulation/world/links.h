@@ -35,6 +35,9 @@ struct NetworkOptions {
   Duration stall_timeout = std::chrono::seconds(10);
   size_t socket_buffer_bytes = size_t{256} << 10U;  // Not counted by Network::get_queued_bytes.
   size_t max_queued_bytes = size_t{64} << 20U;      // A connection that exceeds it is reset.
+  size_t datagram_capacity = 0;
+  double datagram_loss_probability = 0;
+  double datagram_duplicate_probability = 0;
 };
 
 enum class FrameAction : uint8_t {

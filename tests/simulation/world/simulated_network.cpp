@@ -38,6 +38,32 @@ void SimulatedNetwork::close(ConnectionId connection) {
   if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);
 }
 
+size_t SimulatedNetwork::get_datagram_capacity(ConnectionId connection) {
+  const auto socket = sockets_.find(connection);
+  const bool is_usable = socket != sockets_.end() && socket->second.connection->is_established() &&
+                         links_.get_events().get_time() >= socket->second.datagram_resume_time;
+  return is_usable ? links_.get_options().datagram_capacity : 0;
+}
+
+bool SimulatedNetwork::try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) {
+  std::vector<Buffer> datagram;
+  size_t size = 0;
+  for (const SplitFrame& frame : frames) {
+    frame.copy_to(datagram.emplace_back(frame.size()).data());
+    size += kFrameOverheadBytes + frame.size();
+  }
+  if (size > get_datagram_capacity(connection)) return false;
+  const Socket& socket = sockets_.at(connection);
+  socket.connection->send_datagram(socket.side, datagram);
+  return true;
+}
+
+void SimulatedNetwork::suspend_datagrams(ConnectionId connection) {
+  const auto socket = sockets_.find(connection);
+  if (socket == sockets_.end()) return;
+  socket->second.datagram_resume_time = links_.get_events().get_time() + std::chrono::seconds(1);
+}
+
 void SimulatedNetwork::abort_connections(bool is_silent) {
   for (const auto& [address, handler] : std::exchange(listen_handlers_, {})) host_.listeners.erase(address);
   for (const auto& [id, socket] : std::exchange(sockets_, {})) {

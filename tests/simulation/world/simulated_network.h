@@ -1,5 +1,5 @@
 // One process's connections, with the semantics of TCP: frames arrive in order, and the receiver gets a
-// prefix of what was sent.
+// prefix of what was sent. Datagrams can be lost, duplicated and reordered.
 #pragma once
 
 #include <map>
@@ -24,6 +24,9 @@ class SimulatedNetwork final : public Network {
   std::byte* append_frame(ConnectionId connection, size_t size) override;
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;
+  size_t get_datagram_capacity(ConnectionId connection) override;
+  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) override;
+  void suspend_datagrams(ConnectionId connection) override;
 
   // Ends all connections after a crash of the runtime. Each peer receives a random prefix of the frames in
   // transit and then a reset; with `is_silent`, it gets the reset only in response to a later frame.
@@ -37,6 +40,7 @@ class SimulatedNetwork final : public Network {
   struct Socket {
     std::shared_ptr<Connection> connection;
     size_t side = 0;
+    Duration datagram_resume_time{};
   };
 
   ConnectionId add_socket(Socket socket);

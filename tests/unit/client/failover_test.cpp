@@ -84,6 +84,23 @@ TEST_F(Hedge, DoesNotAmplifyAGeneralDelay) {
   EXPECT_THAT(core_->get_statistics().hedged_reads, ::testing::AllOf(::testing::Gt(0), ::testing::Le(100)));
 }
 
+TEST_F(Hedge, StopsOnceEveryBatchIsSlow) {
+  start_client();
+  const auto count_hedges = [&](int lookup_count) {
+    const uint64_t initial_count = core_->get_statistics().hedged_reads;
+    for (int index = 0; index < lookup_count; ++index) {
+      start_lookup({kRow});
+      const auto reads = answer_plan(take_message<PlanRequest>());
+      run_for(200ms);
+      answer_reads(reads);
+      for (const auto& hedge : network_.take_messages<PlanRequest>()) answer_plan(hedge);
+    }
+    return core_->get_statistics().hedged_reads - initial_count;
+  };
+  EXPECT_GT(count_hedges(20), 0);
+  EXPECT_EQ(count_hedges(20), 0);
+}
+
 TEST_F(Hedge, IsNotSentBecauseTheClientWasPaused) {
   start_client();
   start_lookup({kRow});

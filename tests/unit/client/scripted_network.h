@@ -34,6 +34,12 @@ class ScriptedNetwork final : public Network {
   }
   size_t get_queued_bytes(ConnectionId /*connection*/) override { return 0; }
   void close(ConnectionId connection) override { peers_.erase(connection); }
+  size_t get_datagram_capacity(ConnectionId /*connection*/) override { return datagram_capacity; }
+  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) override {
+    send_frames(connection, frames);
+    return true;
+  }
+  void suspend_datagrams(ConnectionId /*connection*/) override { datagram_capacity = 0; }
 
   // Removes and returns the frames of one type, in the order sent.
   template <typename Message>
@@ -65,6 +71,7 @@ class ScriptedNetwork final : public Network {
   }
 
   std::map<std::string, size_t> connect_counts;
+  size_t datagram_capacity = 0;
 
  private:
   struct Peer {

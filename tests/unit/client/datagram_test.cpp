@@ -1,0 +1,57 @@
+#include "unit/client/scripted_cluster.h"
+
+namespace batchstore::client {
+namespace {
+
+class DatagramRead : public ScriptedCluster {
+ protected:
+  void SetUp() override {
+    network_.datagram_capacity = 1452;
+    start_client();
+  }
+
+  Sent<ReadRequest> request_row() {
+    start_lookup({kRow});
+    return answer_plan(take_message<PlanRequest>()).at(0);
+  }
+};
+
+TEST_F(DatagramRead, UsesTheStreamWhileTheOwedRepliesFillADatagram) {
+  const auto first = request_row();
+  const auto second = request_row();
+  EXPECT_TRUE(first.message.is_datagram);
+  EXPECT_FALSE(second.message.is_datagram);
+  answer_reads({first, second});
+  EXPECT_TRUE(request_row().message.is_datagram);
+  EXPECT_EQ(core_->get_statistics().datagram_reads, 2);
+}
+
+TEST_F(DatagramRead, IsRepeatedOnTheStreamIfNoHedgeCanReplaceIt) {
+  request_row();
+  for (Member& member : view_.members) member.state = MemberState::kOut;
+  view_.members[get_plain_position(kRow)].state = MemberState::kInSync;
+  const Duration start_time = get_time();
+  serve_until_complete(calls_.back());
+  expect_rows(calls_.back());
+  EXPECT_LT(get_time() - start_time, 500ms);
+  EXPECT_EQ(core_->get_statistics().datagram_reads, 1);
+}
+
+TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
+  config_.datagram_reads = false;
+  EXPECT_FALSE(request_row().message.is_datagram);
+}
+
+TEST_F(DatagramRead, ToleratesADelayOnlyWhileLookupsAreSlow) {
+  const auto slow = request_row();
+  EXPECT_EQ(slow.message.delay_tolerance_us, 0);
+  run_for(8ms);
+  answer_reads({slow});
+  const auto fast = request_row();
+  EXPECT_NEAR(fast.message.delay_tolerance_us, 2000, 100);
+  answer_reads({fast});
+  EXPECT_LT(request_row().message.delay_tolerance_us, 100);
+}
+
+}  // namespace
+}  // namespace batchstore::client

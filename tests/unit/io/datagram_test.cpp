@@ -1,0 +1,140 @@
+#include "common/wire.h"
+#include "io/datagram_channels.h"
+#include "unit/io/network_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+
+bool try_send_texts(Network& network, ConnectionId connection, const std::vector<std::string>& texts) {
+  std::vector<SplitFrame> frames;
+  frames.reserve(texts.size());
+  for (const std::string& text : texts) frames.push_back({std::as_bytes(std::span(text))});
+  return network.try_send_datagram(connection, frames);
+}
+
+class DatagramTest : public NetworkTest {
+ protected:
+  void open_channel() {
+    start_node({.accepts_datagrams = true});
+    accepted_ = introduce_connection(outgoing_ = connect_client());
+    EXPECT_FALSE(try_send_texts(*client_, outgoing_, {"before the probe"}));
+    ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(outgoing_) != 0; }));
+    node_handler_.frames.clear();
+  }
+
+  ConnectionId outgoing_ = 0;
+  ConnectionId accepted_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(NoIoThreads, DatagramTest, testing::Values(0));
+
+TEST_P(DatagramTest, CarriesFramesOfTheConnectionUpToTheCapacity) {
+  open_channel();
+  ASSERT_TRUE(try_send_texts(*client_, outgoing_, {"one", "two"}));
+  ASSERT_TRUE(run_until([&] { return node_handler_.frames.size() == 2; }));
+  EXPECT_EQ(node_handler_.frames[1].text, "two");
+  EXPECT_EQ(node_handler_.frames[1].connection, accepted_);
+  EXPECT_EQ(node_handler_.frames[1].peer_role, Role::kClient);
+
+  const std::string largest(node_->get_datagram_capacity(accepted_) - kFrameOverheadBytes, 'x');
+  EXPECT_FALSE(try_send_texts(*node_, accepted_, {largest + "x"}));
+  EXPECT_FALSE(try_send_texts(*node_, accepted_, std::vector<std::string>(kMaxFramesPerSend + 1, "x")));
+  ASSERT_TRUE(try_send_texts(*node_, accepted_, {largest}));
+  ASSERT_TRUE(run_until([&] { return !client_handler_.frames.empty(); }));
+  EXPECT_THAT(client_handler_.frames, ElementsAre(Field(&ReceivedFrame::text, largest)));
+}
+
+TEST_P(DatagramTest, HasNoCapacityIfTheProbeIsNotAnswered) {
+  start_node();
+  introduce_connection(outgoing_ = connect_client());
+  EXPECT_EQ(client_->get_datagram_capacity(outgoing_), 0);
+  introduce_connection(outgoing_);
+  EXPECT_EQ(client_->get_datagram_capacity(outgoing_), 0);
+  EXPECT_FALSE(try_send_texts(*client_, outgoing_, {"text"}));
+}
+
+TEST_P(DatagramTest, ResumesAfterASuspension) {
+  open_channel();
+  const Duration suspension_time = loop_->get_time();
+  client_->suspend_datagrams(outgoing_);
+  EXPECT_FALSE(try_send_texts(*client_, outgoing_, {"text"}));
+  ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(outgoing_) != 0; }));
+  EXPECT_GE(loop_->get_time() - suspension_time, std::chrono::seconds(1));
+}
+
+TEST_P(DatagramTest, DeliversNoFrameAfterTheConnectionIsClosed) {
+  open_channel();
+  node_handler_.after_frame = [&](const ReceivedFrame& frame) { node_->close(frame.connection); };
+  ASSERT_TRUE(try_send_texts(*client_, outgoing_, {"one", "two"}));
+  ASSERT_TRUE(try_send_texts(*client_, outgoing_, {"three"}));
+  EXPECT_FALSE(wait_for_disconnect(client_handler_, outgoing_).ok());
+  EXPECT_THAT(node_handler_.frames, ElementsAre(Field(&ReceivedFrame::text, "one")));
+  EXPECT_EQ(client_->get_datagram_capacity(outgoing_), 0);
+}
+
+TEST_P(DatagramTest, LosesNothingIfEveryChannelReceivesAFullDatagramAtOnce) {
+  constexpr size_t kConnectionCount = 200;  // More than the largest receive buffer holds.
+  start_node({.accepts_datagrams = true});
+  std::vector<ConnectionId> accepted_connections;
+  while (accepted_connections.size() < kConnectionCount) {
+    accepted_connections.push_back(introduce_connection(outgoing_ = connect_client()));
+    ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(outgoing_) != 0; }));
+  }
+  const std::string largest(client_->get_datagram_capacity(outgoing_) - kFrameOverheadBytes, 'x');
+  for (const ConnectionId id : accepted_connections) ASSERT_TRUE(try_send_texts(*node_, id, {largest}));
+  EXPECT_TRUE(run_until([&] { return client_handler_.frames.size() == kConnectionCount; }));
+}
+
+// One accepted channel with known keys, whose peer is played by plain sockets.
+class DatagramInputTest : public LoopTest {
+ protected:
+  static constexpr DatagramKeys kKeys{.incoming = 7, .outgoing = 8};
+
+  void SetUp() override {
+    port_.start_listening();
+    stream_ = port_.connect_socket();
+    ASSERT_TRUE(channels_.start_listening(resolve_host("127.0.0.1").value(), port_.get_port()).ok());
+    channels_.add_channel({1, &handler_, kKeys, stream_.get(), Role::kClient, true});
+  }
+
+  FileDescriptor send_from(const std::string& host, const Buffer& datagram) const {
+    FileDescriptor socket = open_datagram_socket(resolve_host(host).value(), 0).value();
+    const IpAddress node = get_network_path(stream_.get()).value_or(NetworkPath{}).peer;
+    EXPECT_EQ(sendto(socket.get(), datagram.data(), datagram.size(), 0, &node.generic, sizeof node),
+              datagram.size());
+    return socket;
+  }
+
+  const ReservedPort port_;
+  FileDescriptor stream_;
+  RecordingHandler handler_;
+  Buffer read_buffer_ = Buffer(DatagramSocket::kReadBufferBytes);
+  DatagramChannels channels_{*loop_, read_buffer_.data()};
+};
+
+TEST_F(DatagramInputTest, DropsUnknownAndMalformedDatagrams) {
+  const std::string text = "text";
+  for (const Buffer& datagram :
+       {Buffer(), Buffer(3), wire::encode(kKeys.outgoing, text), wire::encode(kKeys.incoming, uint32_t{0}),
+        wire::encode(kKeys.incoming, uint32_t{100}, text),
+        wire::encode(kKeys.incoming, std::string("valid"))}) {
+    send_from("127.0.0.1", datagram);
+  }
+  ASSERT_TRUE(run_until([&] { return !handler_.frames.empty(); }));
+  EXPECT_THAT(handler_.frames, ElementsAre(Field(&ReceivedFrame::text, "valid")));
+}
+
+TEST_F(DatagramInputTest, AnswersProbesOnlyFromTheHostOfTheConnection) {
+  const FileDescriptor other_host = send_from("127.0.0.2", wire::encode(kKeys.incoming));
+  const FileDescriptor same_host = send_from("127.0.0.1", wire::encode(kKeys.incoming));
+  uint64_t key = 0;
+  ASSERT_TRUE(run_until([&] { return recv(same_host.get(), &key, sizeof key, 0) > 0; }));
+  EXPECT_EQ(key, kKeys.outgoing);
+  EXPECT_EQ(recv(other_host.get(), &key, sizeof key, 0), -1);
+}
+
+}  // namespace
+}  // namespace batchstore
