@@ -51,9 +51,9 @@ struct NodeProcess {
     BATCHSTORE_ASSIGN_OR_RETURN(layout, make_cluster_layout(config));
     BATCHSTORE_ASSIGN_OR_RETURN(const Secret secret, read_secret_file(config.node_secret_file));
     BATCHSTORE_ASSIGN_OR_RETURN(loop, EventLoop::create());
-    network = create_tcp_network(*loop, Role::kNode, secret,
-                                 {.io_thread_count = options.io_thread_count,
-                                  .accepts_datagrams = role == NodeRole::kServer && config.datagram_reads});
+    network = create_tcp_network(
+        *loop, Role::kNode, secret,
+        {.io_thread_count = options.io_thread_count, .accepts_datagrams = role == NodeRole::kServer});
     signalled_loop = loop.get();
     std::signal(SIGPIPE, SIG_IGN);
     for (const int number : {SIGINT, SIGTERM}) {

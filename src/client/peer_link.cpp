@@ -44,8 +44,9 @@ void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes) {
   unanswered_read_count_ += request.items.size();
   const size_t reply_bytes =
       std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + symbol_bytes, kMinReplyCost);
-  request.is_datagram = context_.config.datagram_reads &&
-                        unanswered_read_count_ * reply_bytes <= network.get_datagram_capacity(connection_);
+  const size_t owed_bytes = unanswered_read_count_ * reply_bytes;
+  request.is_datagram = owed_bytes <= context_.config.limits.datagram_bytes &&
+                        owed_bytes <= network.get_datagram_capacity(connection_);
   if (request.is_datagram) {
     absl::FixedArray<std::byte, kInlineRequestBytes> encoding(
         wire::get_encoded_size(ReadRequest::kType, request));

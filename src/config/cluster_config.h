@@ -55,6 +55,7 @@ struct Limits {
   uint32_t remembered_changes = 65536;       // Cache invalidations per group.
   uint64_t checkpoint_log_bytes = 16 << 20;
   uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
+  uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.
 };
 
 struct ClusterConfig {
@@ -71,7 +72,6 @@ struct ClusterConfig {
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;
   bool audit_log = false;
-  bool datagram_reads = true;
   Timing timing;
   Limits limits;
 

@@ -26,7 +26,6 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
   visitor.visit_value("audit_log", config.audit_log, Presence::kOptional);
-  visitor.visit_value("datagram_reads", config.datagram_reads, Presence::kOptional);
 }
 
 void visit_etcd_keys(auto& visitor, auto& etcd) {
@@ -62,6 +61,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
   visitor.visit_number("remembered_changes", limits.remembered_changes, kCountRange);
   visitor.visit_number("checkpoint_log_bytes", limits.checkpoint_log_bytes, kByteRange);
   visitor.visit_number("symbol_cache_bytes", limits.symbol_cache_bytes, kByteRange);
+  visitor.visit_number("datagram_bytes", limits.datagram_bytes, {0, 65535});
 }
 
 void visit_node_keys(auto& visitor, auto& node, NodeRole role) {

@@ -38,7 +38,7 @@ TEST_F(DatagramRead, IsRepeatedOnTheStreamIfNoHedgeCanReplaceIt) {
 }
 
 TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
-  config_.datagram_reads = false;
+  config_.limits.datagram_bytes = 0;
   EXPECT_FALSE(request_row().message.is_datagram);
 }
 
