@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cluster/listen_address.h"
 #include "common/errors.h"
 
@@ -25,9 +27,13 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
                      "--snapshot-count=10000", "--pre-vote=true",
                      "--logger=zap",  // At the level warn, etcd 3.4 logs a line for every gateway request.
                      "--log-level=error"};
-  // A single member has no peer to hear from, so its election timeout only delays the start.
-  if (etcd.members.size() == 1)
-    command.insert(command.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
+  // A takeover waits for the election if etcd's leader failed together with the group's. A single member has
+  // no peer to hear from, so its timeout only delays the start.
+  const int64_t election_milliseconds =
+      std::clamp<int64_t>(config.timing.eviction_timeout / std::chrono::milliseconds(1), 100,
+                          etcd.members.size() == 1 ? 100 : 5000);
+  command.push_back(fmt::format("--election-timeout={}", election_milliseconds));
+  command.push_back(fmt::format("--heartbeat-interval={}", election_milliseconds / 10));
   for (const std::string prefix : {"--", "--peer-"}) {
     command.push_back(prefix + "client-cert-auth=true");
     command.push_back(prefix + "trusted-ca-file=" + etcd.ca_file.string());

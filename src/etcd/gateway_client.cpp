@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "common/check.h"
 #include "io/background_thread.h"
@@ -16,7 +17,9 @@ namespace {
 // etcd's default limit on a value is 1.5 MiB, which base64 makes 2 MiB.
 constexpr size_t kMaxResponseBytes = size_t{16} << 20U;
 constexpr size_t kMaxQuotedResponseBytes = 200;
-constexpr int kIdlePollMilliseconds = 60'000;
+constexpr Duration kIdlePollTimeout = std::chrono::seconds(60);
+
+using Clock = std::chrono::steady_clock;
 
 size_t append_to_response(const char* data, size_t /*element_size*/, size_t size, void* context) {
   auto& response = *static_cast<std::string*>(context);
@@ -50,14 +53,26 @@ void set_tls_options(CURL* handle, const EtcdConfig& config) {
 
 }  // namespace
 
-struct GatewayClient::Transfer {
-  GatewayRequest request;
-  size_t endpoint = 0;
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{nullptr, curl_easy_cleanup};
+struct GatewayClient::Attempt {
+  Attempt(CURLM* owner, size_t endpoint_index) : multi_handle(owner), endpoint(endpoint_index) {}
+  ~Attempt() { curl_multi_remove_handle(multi_handle, handle.get()); }
+
+  CURLM* multi_handle;
+  size_t endpoint;
   bool is_sent = false;
   std::string response;
   std::array<char, CURL_ERROR_SIZE> error_text{};
-  std::vector<std::string> failures;  // One per attempt.
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
+};
+
+struct GatewayClient::Transfer {
+  GatewayRequest request;
+  size_t next_endpoint = 0;
+  size_t attempt_count = 0;
+  Clock::time_point start_time = Clock::now();
+  Clock::time_point hedge_time;
+  std::list<Attempt> attempts;                  // In progress; at most one per endpoint.
+  std::map<std::string, std::string> failures;  // The last cause, by endpoint.
 };
 
 GatewayClient::GatewayClient(EtcdConfig config) : config_(std::move(config)) {
@@ -78,7 +93,6 @@ GatewayClient::~GatewayClient() {
   }
   curl_multi_wakeup(multi_handle_);
   thread_.join();
-  for (const Transfer& transfer : transfers_) curl_multi_remove_handle(multi_handle_, transfer.handle.get());
   transfers_.clear();
   curl_multi_cleanup(multi_handle_);
   curl_slist_free_all(headers_);
@@ -97,7 +111,8 @@ void GatewayClient::run_transfers() {
     while (const CURLMsg* message = curl_multi_info_read(multi_handle_, &count)) {
       finish_attempt(message->easy_handle, message->data.result);
     }
-    curl_multi_poll(multi_handle_, nullptr, 0, kIdlePollMilliseconds, nullptr);
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(start_hedges());
+    curl_multi_poll(multi_handle_, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
   }
 }
 
@@ -110,62 +125,84 @@ bool GatewayClient::start_submitted_requests() {
   return !is_stopping_;
 }
 
+// Returns the time until the next hedge is due.
+Duration GatewayClient::start_hedges() {
+  const Clock::time_point now = Clock::now();
+  Duration delay = kIdlePollTimeout;
+  for (Transfer& transfer : transfers_) {
+    if (!transfer.request.is_idempotent || now - transfer.start_time >= kAttemptTimeout) continue;
+    if (now >= transfer.hedge_time) start_attempt(transfer);
+    delay = std::min(delay, transfer.hedge_time - now);
+  }
+  return delay;
+}
+
 void GatewayClient::start_attempt(Transfer& transfer) {
-  transfer.handle.reset(curl_easy_init());
-  transfer.is_sent = false;
-  transfer.response.clear();
-  CURL* handle = transfer.handle.get();
-  set_option(handle, CURLOPT_URL, (config_.endpoints[transfer.endpoint] + transfer.request.path).c_str());
-  set_option(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
+  transfer.hedge_time = Clock::now() + kHedgeInterval;
+  const size_t endpoint_count = config_.endpoints.size();
+  if (transfer.attempts.size() == endpoint_count) return;
+  size_t endpoint = transfer.next_endpoint;
+  while (std::ranges::count(transfer.attempts, endpoint, &Attempt::endpoint) != 0) {
+    endpoint = (endpoint + 1) % endpoint_count;
+  }
+  transfer.next_endpoint = (endpoint + 1) % endpoint_count;
+  ++transfer.attempt_count;
+  Attempt& attempt = transfer.attempts.emplace_back(multi_handle_, endpoint);
+  configure_attempt(attempt, transfer.request);
+  BATCHSTORE_CHECK(curl_multi_add_handle(multi_handle_, attempt.handle.get()) == CURLM_OK);
+}
+
+void GatewayClient::configure_attempt(Attempt& attempt, const GatewayRequest& request) const {
+  CURL* handle = attempt.handle.get();
+  set_option(handle, CURLOPT_URL, (config_.endpoints[attempt.endpoint] + request.path).c_str());
+  set_option(handle, CURLOPT_POSTFIELDS, request.body.c_str());
   set_option(handle, CURLOPT_HTTPHEADER, headers_);
   set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
   set_option(handle, CURLOPT_PROXY, "");  // Overrides http_proxy and its relatives.
   set_option(handle, CURLOPT_NOSIGNAL, 1L);
-  const bool can_skip_endpoint =
-      transfer.request.is_idempotent && transfer.failures.empty() && config_.endpoints.size() >= 3;
-  const Duration timeout = can_skip_endpoint ? kFirstAttemptTimeout : kAttemptTimeout;
-  set_option(handle, CURLOPT_TIMEOUT_MS, timeout / std::chrono::milliseconds(1));
-  set_option(handle, CURLOPT_ERRORBUFFER, transfer.error_text.data());
+  set_option(handle, CURLOPT_TIMEOUT_MS, kAttemptTimeout / std::chrono::milliseconds(1));
+  set_option(handle, CURLOPT_ERRORBUFFER, attempt.error_text.data());
   set_option(handle, CURLOPT_WRITEFUNCTION, append_to_response);
-  set_option(handle, CURLOPT_WRITEDATA, &transfer.response);
+  set_option(handle, CURLOPT_WRITEDATA, &attempt.response);
   set_option(handle, CURLOPT_PREREQFUNCTION, mark_as_sent);
-  set_option(handle, CURLOPT_PREREQDATA, &transfer.is_sent);
-  if (!transfer.request.is_idempotent) {
+  set_option(handle, CURLOPT_PREREQDATA, &attempt.is_sent);
+  if (!request.is_idempotent) {
     // libcurl silently sends a request again when a reused connection closes without a response. A swap
     // that had been applied would then be reported as a conflict.
     set_option(handle, CURLOPT_FRESH_CONNECT, 1L);
     set_option(handle, CURLOPT_FORBID_REUSE, 1L);
   }
   set_tls_options(handle, config_);
-  BATCHSTORE_CHECK(curl_multi_add_handle(multi_handle_, handle) == CURLM_OK);
 }
 
 void GatewayClient::finish_attempt(CURL* handle, CURLcode result) {
-  const auto transfer =
-      std::ranges::find(transfers_, handle, [](const Transfer& candidate) { return candidate.handle.get(); });
+  const auto has_handle = [&](const Attempt& attempt) { return attempt.handle.get() == handle; };
+  const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& candidate) {
+    return std::ranges::any_of(candidate.attempts, has_handle);
+  });
+  const auto attempt = std::ranges::find_if(transfer->attempts, has_handle);
   int64_t http_status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &http_status);
-  curl_multi_remove_handle(multi_handle_, handle);
   if (result == CURLE_OK && http_status == 200) {
-    transfer->request.on_response(std::move(transfer->response));
+    preferred_endpoint_ = attempt->endpoint;
+    transfer->request.on_response(std::move(attempt->response));
     transfers_.erase(transfer);
     return;
   }
-  const std::string cause =
+  transfer->failures[config_.endpoints[attempt->endpoint]] =
       result == CURLE_OK
           ? absl::StrCat("HTTP status ", http_status, ": ",
-                         absl::CHexEscape(transfer->response.substr(0, kMaxQuotedResponseBytes)))
-          : absl::StrCat(curl_easy_strerror(result), " (", transfer->error_text.data(), ")");
-  transfer->failures.push_back(absl::StrCat(config_.endpoints[transfer->endpoint], ": ", cause));
-  const size_t next_endpoint = (transfer->endpoint + 1) % config_.endpoints.size();
-  if (preferred_endpoint_ == transfer->endpoint) preferred_endpoint_ = next_endpoint;
-  transfer->endpoint = next_endpoint;
-  if (transfer->failures.size() < config_.endpoints.size() &&
-      (transfer->request.is_idempotent || !transfer->is_sent)) {
-    return start_attempt(*transfer);
+                         absl::CHexEscape(attempt->response.substr(0, kMaxQuotedResponseBytes)))
+          : absl::StrCat(curl_easy_strerror(result), " (", attempt->error_text.data(), ")");
+  if (preferred_endpoint_ == attempt->endpoint) {
+    preferred_endpoint_ = (attempt->endpoint + 1) % config_.endpoints.size();
   }
-  transfer->request.on_response(
-      absl::UnavailableError("etcd request failed: " + absl::StrJoin(transfer->failures, "; ")));
+  const bool can_repeat = transfer->request.is_idempotent || !attempt->is_sent;
+  transfer->attempts.erase(attempt);
+  if (can_repeat && transfer->attempt_count < config_.endpoints.size()) return start_attempt(*transfer);
+  if (!transfer->attempts.empty()) return;
+  transfer->request.on_response(absl::UnavailableError(
+      "etcd request failed: " + absl::StrJoin(transfer->failures, "; ", absl::PairFormatter(": "))));
   transfers_.erase(transfer);
 }
 

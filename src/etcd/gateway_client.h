@@ -23,14 +23,15 @@ struct GatewayRequest {
   absl::AnyInvocable<void(absl::StatusOr<std::string>)> on_response;
 };
 
-// Tries each endpoint at most once per request, starting with the one after the last that failed.
+// A request starts at the endpoint that answered last. It fails once every endpoint has failed it and no
+// attempt is in progress.
 class GatewayClient {
  public:
   static constexpr Duration kAttemptTimeout = std::chrono::seconds(1);
-  // For the first attempt of an idempotent request with three or more endpoints. A takeover starts with a
-  // read, and the preferred endpoint may have failed with the old leader's machine. A quorum always includes
-  // one of the other endpoints, which get kAttemptTimeout. See journal/promise-check.md.
-  static constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(200);
+  // During its first kAttemptTimeout, an idempotent request starts a further attempt at this interval, on the
+  // next endpoint that has none in progress. A takeover starts with a read, while one endpoint may be silent
+  // and the others refuse until their election ends. See journal/failover.md.
+  static constexpr Duration kHedgeInterval = std::chrono::milliseconds(50);
 
   explicit GatewayClient(EtcdConfig config);
   // Abandons the requests in progress without running their callbacks.
@@ -40,11 +41,14 @@ class GatewayClient {
   void send_request(GatewayRequest request);
 
  private:
+  struct Attempt;
   struct Transfer;
 
   void run_transfers();
   bool start_submitted_requests();
+  Duration start_hedges();
   void start_attempt(Transfer& transfer);
+  void configure_attempt(Attempt& attempt, const GatewayRequest& request) const;
   void finish_attempt(CURL* handle, CURLcode result);
 
   const EtcdConfig config_;

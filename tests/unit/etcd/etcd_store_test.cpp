@@ -16,7 +16,9 @@ using testing::HasSubstr;
 // Answers each read with `read_body` on a persistent connection, and drops the connection on each swap.
 class FakeGateway {
  public:
-  explicit FakeGateway(std::string read_body) : read_body_(std::move(read_body)) {}
+  // The first `refusal_count` reads get HTTP status 503, as during an election.
+  explicit FakeGateway(std::string read_body, int refusal_count = 0)
+      : read_body_(std::move(read_body)), refusal_count_(refusal_count) {}
   ~FakeGateway() {
     shutdown(listener_, SHUT_RDWR);
     acceptor_.join();
@@ -42,13 +44,16 @@ class FakeGateway {
         return;
       }
       if (byte != '}') continue;
-      const std::string response =
-          "HTTP/1.1 200 OK\r\nContent-Length: " + std::to_string(read_body_.size()) + "\r\n\r\n" + read_body_;
+      const std::string status = refusal_count_-- > 0 ? "503 Service Unavailable" : "200 OK";
+      const std::string response = "HTTP/1.1 " + status +
+                                   "\r\nContent-Length: " + std::to_string(read_body_.size()) + "\r\n\r\n" +
+                                   read_body_;
       send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
     }
   }
 
   const std::string read_body_;
+  std::atomic<int> refusal_count_;
   const ReservedPort port_;
   const int listener_ = port_.start_listening();
   std::atomic<int> swap_count_ = 0;
@@ -198,6 +203,15 @@ TEST_F(EtcdStoreTest, ReadPassesASilentEndpointAndIgnoresTheProxyVariable) {
   const FakeGateway gateway(kEmptyRangeBody);
   open_store({{"http://" + silent_port.get_address(), gateway.get_endpoint() + "/"}});
   EXPECT_EQ(read_entry().revision, 0);
+  store_.reset();
+}
+
+TEST_F(EtcdStoreTest, ReadRepeatsARefusedAttemptWhileAnotherEndpointIsSilent) {
+  const ReservedPort silent_port;
+  silent_port.start_listening();
+  const FakeGateway gateway(kEmptyRangeBody, /*refusal_count=*/1);
+  open_store({{gateway.get_endpoint(), "http://" + silent_port.get_address()}});
+  EXPECT_TRUE(read_once().ok());
   store_.reset();
 }
 
