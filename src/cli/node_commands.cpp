@@ -130,10 +130,13 @@ absl::Status run_coordinator(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto coordinator,
                               Coordinator::start({config, process.layout, process.node.index, *process.loop,
                                                   *process.network, *metadata}));
-  return process.run_loop([&] {
+  BATCHSTORE_RETURN_IF_ERROR(process.run_loop([&] {
     return make_coordinator_metrics(config, *process.node.config, process.layout->get_parameters(),
                                     coordinator->get_status());
-  });
+  }));
+  coordinator->begin_shutdown([&] { process.loop->stop(); });
+  process.loop->run();
+  return absl::OkStatus();
 }
 
 absl::Status run_etcd(const NodeOptions& options) {

@@ -59,16 +59,21 @@ NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
 void summarize_groups(const LayoutParameters& parameters, ClusterStatus& status) {
   std::vector<NodeConfigs> members(status.groups.size());
   std::vector<NodeConfigs> coordinators(status.groups.size());
+  std::vector<uint32_t> planned_counts(status.groups.size());
   for (const NodeStatus& node : status.nodes) {
     const NodeConfig* config = node.node.config;
-    if (node.state == NodeState::kInSync) members[config->group].push_back(config);
+    if (node.state == NodeState::kInSync) {
+      members[config->group].push_back(config);
+      const PositionSet& slow = status.groups[config->group].leader_status.slow;
+      if (node.position && !slow.contains(*node.position)) ++planned_counts[config->group];
+    }
     if (node.get_coordinator_status() != nullptr) coordinators[config->group].push_back(config);
   }
   for (GroupId id = 0; id < status.groups.size(); ++id) {
     GroupStatus& group = status.groups[id];
     group.in_sync_count = static_cast<uint32_t>(members[id].size());
     if (group.leader_status.accepts_reads) {
-      group.current_batch_size = get_current_batch_size(parameters, group.in_sync_count);
+      group.current_batch_size = get_current_batch_size(parameters, planned_counts[id]);
     }
     group.tolerance = compute_group_tolerance(parameters, members[id], coordinators[id]);
   }

@@ -32,7 +32,7 @@ struct GroupStatus {
   CoordinatorStatus leader_status;  // Default values without a leader.
   std::vector<ServerId> members;    // By position. Without a leader, the initial members.
   uint32_t in_sync_count = 0;
-  uint32_t current_batch_size = 0;  // t minus the positions that are not in sync; 0 while reads are refused.
+  uint32_t current_batch_size = 0;  // t minus the positions not in sync or slow; 0 while reads are refused.
   GroupTolerance tolerance;
 
   bool is_serving() const { return leader_status.accepts_reads && leader_status.accepts_writes; }

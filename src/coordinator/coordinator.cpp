@@ -10,19 +10,26 @@
 namespace batchstore {
 namespace {
 
+constexpr int kHandoverHeartbeats = 10;
+
 // Routes messages, and switches between standby and leader.
 class CoordinatorProcess final : public Coordinator, private NetworkHandler {
  public:
   explicit CoordinatorProcess(CoordinatorEnvironment environment)
-      : environment_(std::move(environment)), cleanup_timer_(environment_.runtime.create_timer([this] {
-          deposed_leader_.reset();
-          imports_.reset();
-          standby_.start_watching();
-        })) {}
+      : environment_(std::move(environment)),
+        cleanup_timer_(environment_.runtime.create_timer([this] { finish_term(); })) {}
 
   absl::Status open() {
     standby_.start_watching();
     return environment_.network.listen(environment_.config.coordinators[environment_.index].address, *this);
+  }
+
+  void begin_shutdown(Callback on_stopped) override {
+    if (stop_timer_) return;
+    stop_timer_ = environment_.runtime.create_timer(std::move(on_stopped));
+    if (!leader_) return stop_timer_->set_deadline({});
+    leader_->begin_handover(context_.get_time() +
+                            kHandoverHeartbeats * context_.get_timing().heartbeat_interval);
   }
 
   CoordinatorStatus get_status() const override {
@@ -40,6 +47,14 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       if (leader_) deposed_leader_ = std::move(leader_);
       cleanup_timer_->set_deadline({});
     });
+  }
+
+  void finish_term() {
+    deposed_leader_.reset();
+    imports_.reset();
+    if (!stop_timer_) return standby_.start_watching();
+    // An immediate exit could reset the connections before the servers have read their LeaseRelease.
+    stop_timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
   }
 
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
@@ -118,6 +133,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> deposed_leader_;
   std::unique_ptr<Timer> cleanup_timer_;
+  std::unique_ptr<Timer> stop_timer_;  // Null until the shutdown begins.
 };
 
 }  // namespace

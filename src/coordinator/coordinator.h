@@ -31,6 +31,9 @@ class Coordinator {
   static absl::StatusOr<std::unique_ptr<Coordinator>> start(CoordinatorEnvironment environment);
 
   virtual ~Coordinator() = default;
+  // A leader first hands its group over to a standby. `on_stopped` runs within 11 heartbeat intervals, and
+  // never inside this call.
+  virtual void begin_shutdown(Callback on_stopped) = 0;
   virtual CoordinatorStatus get_status() const = 0;
 };
 

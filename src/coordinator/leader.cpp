@@ -10,7 +10,6 @@ namespace {
 // Heartbeats leave in slices, so that planning never waits for hundreds of system calls.
 constexpr size_t kServersPerSlice = 12;
 constexpr uint64_t kTicksPerCatalogRefresh = 4;
-constexpr int kBlockedTimeouts = 12;
 constexpr uint32_t kMaxIdleRounds = 1024;
 
 }  // namespace
@@ -48,11 +47,16 @@ void Leader::step_down() {
   spdlog::info("term {} is over", group_.view.term);
   timer_->cancel();
   plans_.refuse_waiting_requests(ReplyCode::kNotLeader);
+  for (Position position = 0; position < group_.followers.size(); ++position) {
+    group_.discard_promise(position);
+    if (group_.is_fenced(position)) context_.send(group_.get_link(position).connection, LeaseRelease{});
+  }
   on_deposed_();
 }
 
 void Leader::run_slice() {
   const Duration now = context_.get_time();
+  if (handover_deadline_ && now >= *handover_deadline_) return step_down();
   const Duration interval = context_.get_timing().heartbeat_interval;
   if (now - slice_time_ > interval) {
     context_.links.discount_pause(now - slice_time_);
@@ -69,13 +73,19 @@ void Leader::run_slice() {
 void Leader::run_tick() {
   detector_.update_verdicts();
   update_readable_positions();
-  is_healthy_ = group_.count_responsive_members() >= context_.get_majority() &&
-                views_.get_blocked_duration() < kBlockedTimeouts * context_.get_timing().eviction_timeout;
+  health_ = judge_health();
   advance_stable_index();
   accept_commits();
   update_write_admission();
   views_.propose_if_needed();
   if (slice_index_ / slice_count_ % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
+}
+
+LeaderHealth Leader::judge_health() const {
+  if (group_.count_responsive_members() < context_.get_majority()) return LeaderHealth::kIsolated;
+  if (handover_deadline_) return LeaderHealth::kStopping;
+  return views_.get_blocked_duration() > context_.get_timing().eviction_timeout ? LeaderHealth::kBlocked
+                                                                                : LeaderHealth::kHealthy;
 }
 
 void Leader::update_readable_positions() {
@@ -87,7 +97,8 @@ void Leader::update_readable_positions() {
                              !detector_.get_suspected().contains(position);
     (is_readable ? group_.readable : down).insert(position);
   }
-  plans_.get_scheduler().set_down_positions(down | detector_.find_slow_members(group_.readable));
+  slow_members_ = detector_.find_slow_members(group_.readable);
+  plans_.get_scheduler().set_down_positions(down | slow_members_);
 }
 
 bool Leader::update_write_admission() {
@@ -111,7 +122,7 @@ std::optional<Position> Leader::find_fenced_position(ServerId server) const {
 void Leader::contact_server(ServerId server) {
   if (!context_.links.prepare_link(server)) return;
   if (const std::optional<Position> position = find_fenced_position(server)) return send_heartbeat(*position);
-  context_.links.send_request(server, LeaderProbe{group_.view.term, is_healthy_});
+  context_.links.send_request(server, LeaderProbe{group_.view.term, health_});
 }
 
 void Leader::send_all_heartbeats() {
@@ -122,7 +133,7 @@ void Leader::send_all_heartbeats() {
 
 void Leader::send_heartbeat(Position position) {
   Follower& follower = group_.followers[position];
-  Heartbeat heartbeat{group_.view.epoch, context_.get_time().count(), is_healthy_, group_.is_resolved};
+  Heartbeat heartbeat{group_.view.epoch, context_.get_time().count(), health_, group_.is_resolved};
   if (group_.is_resolved) {
     heartbeat.accepts_writes = accepts_writes_;
     group_.commits.list_commits(position, follower.sent_index, heartbeat.commits);
@@ -249,6 +260,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.accepts_writes = accepts_writes_ && status.accepts_reads;
   status.view = group_.view;
   status.readable = group_.readable;
+  status.slow = slow_members_;
   status.unstable_commits = group_.commits.get_unstable_commits().size();
   const Round round = plans_.get_round(context_.get_time());
   for (Position position = 0; position < group_.followers.size(); ++position) {

@@ -18,11 +18,15 @@ class Leader {
   void handle_probe_reply(const LeaderProbeReply& reply);
   void update_readable_positions();
 
+  // Asks the standbys to take over, and serves until one has. Steps down at `deadline` at the latest.
+  void begin_handover(Duration deadline) { handover_deadline_ = deadline; }
+
   void fill_status(CoordinatorStatus& status);
 
  private:
   void run_slice();
   void run_tick();
+  LeaderHealth judge_health() const;
   void contact_server(ServerId server);
   void send_heartbeat(Position position);
   void send_all_heartbeats();
@@ -47,7 +51,9 @@ class Leader {
   size_t slice_count_;
   uint64_t slice_index_ = 0;
   Duration slice_time_{};
-  bool is_healthy_ = true;
+  std::optional<Duration> handover_deadline_;
+  PositionSet slow_members_;
+  LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;
 };
 

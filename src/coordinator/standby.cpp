@@ -26,18 +26,35 @@ Standby::Standby(const CoordinatorContext& context,
 
 void Standby::start_watching() {
   is_campaigning_ = false;
-  was_leader_missing_ = false;
+  missing_since_.reset();
+  metadata_monitor_.reset_history();
   timer_->set_deadline({});
 }
 
 void Standby::run_tick() {
-  timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+  const Duration now = context_.get_time();
+  const Duration interval = context_.get_timing().heartbeat_interval;
   observe_term();
-  // Two ticks in a row: after a pause of the whole machine, the leader's next heartbeat is on its way.
-  const bool is_missing = is_leader_missing();
-  const bool should_campaign = std::exchange(was_leader_missing_, is_missing) && is_missing;
-  probe_servers();
-  if (should_campaign && !is_campaigning_ && context_.get_time() >= next_campaign_time_) read_view();
+  monitor_metadata_store();
+  const bool is_suspicious = count_replies([&](const LeaderProbeReply& reply) {
+                               return Duration(reply.leader_silence_nanoseconds) > silence_threshold_ / 2 ||
+                                      is_successor_requested(reply);
+                             }) != 0;
+  timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
+  missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
+  probe_servers(is_suspicious);
+  // After a pause of the whole machine, the leader's next heartbeat is on its way.
+  if (missing_since_ && now - *missing_since_ >= interval && !is_campaigning_ && now >= next_campaign_time_) {
+    read_view();
+  }
+}
+
+// A blocked leader still serves reads, which a successor cannot until its own view changes succeed.
+void Standby::monitor_metadata_store() {
+  const auto is_blocked = [](const LeaderProbeReply& reply) {
+    return reply.leader_health == LeaderHealth::kBlocked;
+  };
+  count_replies(is_blocked) != 0 ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
 }
 
 void Standby::observe_term() {
@@ -48,20 +65,14 @@ void Standby::observe_term() {
   backoff_.record_term(term, context_.get_time());
 }
 
-void Standby::probe_servers() {
+void Standby::probe_servers(bool probes_all) {
   const std::vector<ServerId>& servers = context_.links.get_servers();
-  const Duration now = context_.get_time();
-  const bool is_suspicious = std::any_of(servers.begin(), servers.end(), [&](ServerId server) {
-    const ServerLink& link = context_.links.get_link(server);
-    return now - link.probe_reply_time < context_.get_timing().lease_duration &&
-           Duration(link.probe_reply.leader_silence_nanoseconds) > silence_threshold_ / 2;
-  });
   size_t sample_count = 0;
   for (size_t step = 0; step < servers.size(); ++step) {
     const ServerId server = servers[(probe_cursor_ + step) % servers.size()];
     const ServerLink& link = context_.links.get_link(server);
     // A server that has not answered does not count as a sample.
-    const bool is_due = is_suspicious || !link.has_replied || sample_count < kSampledServerCount;
+    const bool is_due = probes_all || !link.has_replied || sample_count < kSampledServerCount;
     if (!is_due || !context_.links.prepare_link(server)) continue;
     if (!link.silent_since) ++sample_count;
     context_.links.send_request(server, LeaderProbe{});
@@ -69,19 +80,28 @@ void Standby::probe_servers() {
   probe_cursor_ += kSampledServerCount;
 }
 
-bool Standby::is_leader_missing() const {
-  const Duration now = context_.get_time();
-  size_t silent_count = 0;
-  size_t led_count = 0;
-  for (const ServerId server : context_.links.get_servers()) {
+size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const {
+  const Duration oldest_time = context_.get_time() - context_.get_timing().lease_duration;
+  return static_cast<size_t>(std::ranges::count_if(context_.links.get_servers(), [&](ServerId server) {
     const ServerLink& link = context_.links.get_link(server);
-    if (!link.has_replied || now - link.probe_reply_time > context_.get_timing().lease_duration) continue;
+    return link.has_replied && link.probe_reply_time >= oldest_time && predicate(link.probe_reply);
+  }));
+}
+
+bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
+  return reply.leader_health == LeaderHealth::kStopping ||
+         (reply.leader_health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable());
+}
+
+bool Standby::is_leader_missing() const {
+  const Duration delay = backoff_.get_delay(context_.get_time());
+  const auto is_missing = [&](const LeaderProbeReply& reply) {
     // A leader that is merely slow keeps its connections open.
-    const Duration threshold =
-        silence_threshold_ + (link.probe_reply.is_leader_connected ? backoff_.get_delay(now) : Duration{});
-    ++(Duration(link.probe_reply.leader_silence_nanoseconds) >= threshold ? silent_count : led_count);
-  }
-  return silent_count >= context_.get_majority() && silent_count > led_count;
+    const Duration threshold = silence_threshold_ + (reply.is_leader_connected ? delay : Duration{});
+    return Duration(reply.leader_silence_nanoseconds) >= threshold || is_successor_requested(reply);
+  };
+  const size_t missing_count = count_replies(is_missing);
+  return missing_count >= context_.get_majority() && missing_count > count_replies(std::not_fn(is_missing));
 }
 
 void Standby::read_view() {
@@ -150,7 +170,10 @@ void Standby::abandon_campaign(const absl::Status& cause) {
   if (std::exchange(last_failure_, cause) != cause)
     spdlog::warn("not taking over: {}", std::string(cause.message()));
   is_campaigning_ = false;
-  next_campaign_time_ = context_.get_time() + context_.get_timing().lease_duration / 2;
+  // A rival gets time to fence the servers, whereas etcd may just be finishing an election.
+  const Timing& timing = context_.get_timing();
+  next_campaign_time_ = context_.get_time() +
+                        (absl::IsUnavailable(cause) ? timing.heartbeat_interval : timing.lease_duration / 2);
 }
 
 }  // namespace batchstore

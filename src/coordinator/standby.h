@@ -1,8 +1,10 @@
-// Watches a group through its servers, and takes over when a majority has not heard from a healthy leader.
+// Watches a group through its servers, and takes over when a majority says that it needs a new leader.
 // Asking the servers rather than the leader keeps a standby with a bad link from deposing a good leader.
 #pragma once
 
-#include "coordinator/coordinator_context.h"
+#include <absl/functional/function_ref.h>
+
+#include "coordinator/metadata_monitor.h"
 #include "coordinator/takeover_backoff.h"
 
 namespace batchstore {
@@ -16,8 +18,12 @@ class Standby {
 
  private:
   void run_tick();
-  void probe_servers();
+  void probe_servers(bool probes_all);
+  void monitor_metadata_store();
   void observe_term();
+  // Counts the servers whose reply is at most `lease_duration` old and satisfies `predicate`.
+  size_t count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const;
+  bool is_successor_requested(const LeaderProbeReply& reply) const;
   bool is_leader_missing() const;
   void read_view();
   absl::Status check_view(const GroupView& view, Epoch server_epoch) const;
@@ -29,8 +35,9 @@ class Standby {
   std::unique_ptr<Timer> timer_;
   Duration silence_threshold_;
   TakeoverBackoff backoff_{context_.get_timing().lease_duration};
+  MetadataMonitor metadata_monitor_{context_};
   size_t probe_cursor_ = 0;
-  bool was_leader_missing_ = false;
+  std::optional<Duration> missing_since_;
   bool is_campaigning_ = false;
   Duration next_campaign_time_{};
   Epoch awaited_epoch_ = 0;  // Another coordinator wrote it, and has been given time to fence the servers.

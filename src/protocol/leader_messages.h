@@ -6,12 +6,20 @@
 
 namespace batchstore {
 
+// What a leader says of itself. Standbys learn it from the servers.
+enum class LeaderHealth : uint8_t {
+  kIsolated,  // It hears from no majority. Servers count such a message as silence.
+  kHealthy,
+  kBlocked,   // A view change is failing at etcd. A standby with reliable access to etcd should take over.
+  kStopping,  // It serves until a standby has taken over.
+};
+
 // Standbys ask whether the group has a leader. Leaders ask whether a server that is not fenced is alive.
 struct LeaderProbe {
   static constexpr MessageType kType = MessageType::kLeaderProbe;
-  Epoch term = 0;           // 0 from a standby.
-  bool is_healthy = false;  // See Heartbeat::is_healthy.
-  BATCHSTORE_FIELDS(term, is_healthy)
+  Epoch term = 0;  // 0 unless from a leader.
+  LeaderHealth health = LeaderHealth::kIsolated;
+  BATCHSTORE_FIELDS(term, health)
 };
 
 // Also the reply to a Fence or Heartbeat that the server refuses.
@@ -19,11 +27,13 @@ struct LeaderProbeReply {
   static constexpr MessageType kType = MessageType::kLeaderProbeReply;
   ServerId server = 0;
   Epoch highest_epoch = 0;
-  int64_t leader_silence_nanoseconds = 0;  // Since the last message from a healthy leader.
+  int64_t leader_silence_nanoseconds = 0;  // Since the last message from a leader that is not isolated.
   bool is_ready = false;                   // It would answer a Fence of the probe's term without delay.
   Epoch term = 0;                          // Of the server's view.
   bool is_leader_connected = false;        // The connection of that last message is still open.
-  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected)
+  LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.
+  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected,
+                    leader_health)
 };
 
 // Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any
@@ -65,9 +75,7 @@ struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Epoch epoch = 0;
   int64_t leader_nanoseconds = 0;
-  // False while the leader lacks a majority or cannot reach etcd for a view change, so that a standby with
-  // better connectivity takes over.
-  bool is_healthy = false;
+  LeaderHealth health = LeaderHealth::kIsolated;
   // All active members have answered this epoch's Fence and passed the disk check. The fields from
   // `accepts_writes` to `readable` are valid only then.
   bool is_resolved = false;
@@ -79,7 +87,7 @@ struct Heartbeat {
   PositionSet readable;
   std::vector<Round> idle_rounds;
   std::vector<Round> reserved_rounds;
-  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, is_healthy, is_resolved, accepts_writes, commits, commit_index,
+  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
                     stable_index, roll_forwards, readable, idle_rounds, reserved_rounds)
 };
 
@@ -103,6 +111,12 @@ struct HeartbeatReply {
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
                     idle_round_demand, reserved_round_demand, lacks_table)
+};
+
+// The sender has stopped leading, and relies on no promise that was made on this connection.
+struct LeaseRelease {
+  static constexpr MessageType kType = MessageType::kLeaseRelease;
+  BATCHSTORE_FIELDS()
 };
 
 // The low half of a version or commit index must stay below 2^32; a new epoch resets it.

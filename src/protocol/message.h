@@ -43,6 +43,7 @@ enum class MessageType : uint8_t {
   kDrainReply,
   kHistoryRequest,
   kHistoryReply,
+  kLeaseRelease,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

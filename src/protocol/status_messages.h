@@ -60,6 +60,7 @@ struct CoordinatorStatus {
   bool accepts_writes = false;  // No view change is in progress.
   GroupView view;               // The fields from here to `backlog_rounds` are set on a leader only.
   PositionSet readable;         // The positions that plans may name.
+  PositionSet slow;             // Those of `readable` that plans avoid.
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.
   uint64_t plan_requests = 0;
@@ -72,7 +73,7 @@ struct CoordinatorStatus {
   uint64_t evictions = 0;
   uint64_t metadata_errors = 0;
   LatencyHistogram planning_time;  // Of one round's requests together.
-  BATCHSTORE_FIELDS(is_leader, accepts_reads, accepts_writes, view, readable, unstable_commits,
+  BATCHSTORE_FIELDS(is_leader, accepts_reads, accepts_writes, view, readable, slow, unstable_commits,
                     backlog_rounds, plan_requests, direct_reads, coded_reads, granted_tokens, busy_replies,
                     commits, view_changes, evictions, metadata_errors, planning_time)
 };

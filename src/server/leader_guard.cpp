@@ -16,9 +16,19 @@ bool LeaderGuard::can_adopt(Epoch term) const {
   return term == context_.state.get_view().term || context_.get_time() >= promise_end_time_;
 }
 
-void LeaderGuard::record_leader_message(ConnectionId connection) {
+void LeaderGuard::record_leader_message(ConnectionId connection, LeaderHealth health) {
+  if (health == LeaderHealth::kIsolated) return;
+  last_leader_health_ = health;
   last_leader_time_ = context_.get_time();
   last_leader_connection_ = connection;
+}
+
+void LeaderGuard::handle_release(ConnectionId connection) {
+  if (connection != context_.session.leader_connection) return;  // The promise is to another coordinator.
+  promise_end_time_ = context_.get_time();
+  if (!waiting_fence_) return;
+  BATCHSTORE_PROBE("server.fence_adopted_on_release");
+  adopt_waiting_fence();
 }
 
 void LeaderGuard::handle_disconnect(ConnectionId connection) {
@@ -26,7 +36,7 @@ void LeaderGuard::handle_disconnect(ConnectionId connection) {
 }
 
 void LeaderGuard::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
-  if (probe.is_healthy && probe.term >= context_.state.get_view().term) record_leader_message(connection);
+  if (probe.term >= context_.state.get_view().term) record_leader_message(connection, probe.health);
   send_probe_reply(connection, probe.term);
 }
 
@@ -34,7 +44,8 @@ void LeaderGuard::send_probe_reply(ConnectionId connection, Epoch term) {
   context_.send(connection, LeaderProbeReply{context_.environment.id, highest_epoch_,
                                              (context_.get_time() - last_leader_time_).count(),
                                              can_adopt(term) && !context_.session.is_stopping,
-                                             context_.state.get_view().term, last_leader_connection_ != 0});
+                                             context_.state.get_view().term, last_leader_connection_ != 0,
+                                             last_leader_health_});
 }
 
 bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
@@ -53,7 +64,7 @@ bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
     return true;
   }
   highest_epoch_ = fence.view.epoch;
-  record_leader_message(connection);
+  record_leader_message(connection, LeaderHealth::kHealthy);
   const bool must_wait = !fence.has_fenced_majority && !can_adopt(fence.view.term);
   waiting_fence_.emplace(connection, std::move(fence));
   if (must_wait) {
@@ -73,7 +84,7 @@ void LeaderGuard::adopt_waiting_fence() {
 }
 
 bool LeaderGuard::accept_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
-  if (heartbeat.is_healthy && heartbeat.epoch >= highest_epoch_) record_leader_message(connection);
+  if (heartbeat.epoch >= highest_epoch_) record_leader_message(connection, heartbeat.health);
   if (waiting_fence_ || connection != context_.session.leader_connection ||
       heartbeat.epoch != context_.get_epoch()) {
     send_probe_reply(connection, 0);

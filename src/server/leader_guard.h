@@ -18,10 +18,11 @@ class LeaderGuard {
   bool handle_fence(ConnectionId connection, Fence fence);
   // Returns whether the server follows this heartbeat. If so, the promise is renewed.
   bool accept_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
+  void handle_release(ConnectionId connection);
   void handle_disconnect(ConnectionId connection);
 
  private:
-  void record_leader_message(ConnectionId connection);
+  void record_leader_message(ConnectionId connection, LeaderHealth health);
   bool can_adopt(Epoch term) const;
   void adopt_waiting_fence();
   void send_probe_reply(ConnectionId connection, Epoch term);
@@ -32,6 +33,7 @@ class LeaderGuard {
   Epoch highest_epoch_;
   Duration last_leader_time_;
   ConnectionId last_leader_connection_ = 0;  // 0 once it is closed.
+  LeaderHealth last_leader_health_ = LeaderHealth::kHealthy;
   Duration promise_end_time_;
   std::optional<std::pair<ConnectionId, Fence>> waiting_fence_;
 };

@@ -29,6 +29,8 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
       return dispatch_message<Heartbeat>(frame, [&](auto& heartbeat) {
         if (guard_.accept_heartbeat(connection, heartbeat)) handle_heartbeat(heartbeat);
       });
+    case MessageType::kLeaseRelease:
+      return dispatch_message<LeaseRelease>(frame, [&](auto&) { guard_.handle_release(connection); });
     case MessageType::kPrepare:
       reads_.record_write();
       return dispatch_message<Prepare>(

@@ -63,6 +63,7 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(DrainReply)
     BATCHSTORE_MESSAGE_CASE(HistoryRequest)
     BATCHSTORE_MESSAGE_CASE(HistoryReply)
+    BATCHSTORE_MESSAGE_CASE(LeaseRelease)
   }
 }
 

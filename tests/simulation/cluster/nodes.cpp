@@ -92,6 +92,14 @@ void ServerNode::destroy_program() {
   files_.reset();
 }
 
+void CoordinatorNode::begin_shutdown() {
+  if (!coordinator_) return;
+  get_process()->get_runtime().schedule_after({}, [this] {
+    coordinator_->begin_shutdown(
+        [this] { get_process()->get_runtime().schedule_after({}, [this] { crash(); }); });
+  });
+}
+
 absl::Status CoordinatorNode::start_program(Process& process) {
   auto coordinator =
       Coordinator::start({get_context().config, get_context().layout, index_, process.get_runtime(),

@@ -27,6 +27,8 @@ class Node {
   void start();
   void crash();
   virtual void lose_power();
+  // As on SIGTERM. The process ends by itself once its program has stopped.
+  virtual void begin_shutdown() { crash(); }
   void pause();
   void resume();
 
@@ -55,8 +57,7 @@ class ServerNode final : public Node {
   ~ServerNode() override { crash(); }
 
   void lose_power() override;
-  // The process ends by itself once the server has stopped.
-  void begin_shutdown();
+  void begin_shutdown() override;
   // Starts the server, and crashes it after `operation_count` file operations of its recovery.
   void crash_during_recovery(uint64_t operation_count);
 
@@ -80,6 +81,8 @@ class CoordinatorNode final : public Node {
   CoordinatorNode(const NodeContext& context, uint32_t index)
       : Node(context, context.config.coordinators[index].name, Role::kNode), index_(index) {}
   ~CoordinatorNode() override { crash(); }
+
+  void begin_shutdown() override;
 
   CoordinatorStatus get_status() const {
     return coordinator_ ? coordinator_->get_status() : CoordinatorStatus{};

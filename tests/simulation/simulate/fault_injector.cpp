@@ -64,7 +64,7 @@ void FaultInjector::choose_faults() {
   };
   permit_faults(!faulty_servers_.empty(),
                 {&Self::crash_node, &Self::crash_node, &Self::crash_servers, &Self::cut_node_power,
-                 &Self::cut_node_power, &Self::pause_node, &Self::shut_down_server, &Self::drain_server,
+                 &Self::cut_node_power, &Self::pause_node, &Self::shut_down_node, &Self::drain_server,
                  &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::fill_disk,
                  &Self::stall_disk});
   permit_faults(!damaged_servers_.empty(),

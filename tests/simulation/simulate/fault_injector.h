@@ -56,7 +56,7 @@ class FaultInjector {
   void cut_cluster_power();
   void pause_node();
   void pause_cluster();
-  void shut_down_server();
+  void shut_down_node();
   void drain_server();
   void disturb_client();
   void fail_metadata_store();

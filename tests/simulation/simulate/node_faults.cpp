@@ -62,13 +62,13 @@ void FaultInjector::pause_cluster() {
   std::ranges::for_each(list_nodes(), &Node::pause);
 }
 
-void FaultInjector::shut_down_server() {
-  ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
-  schedule_undo("shut down " + server.get_name(), [&server] {
-    server.crash();
-    server.start();
+void FaultInjector::shut_down_node() {
+  Node& node = draw_node();
+  schedule_undo("shut down " + node.get_name(), [&node] {
+    node.crash();
+    node.start();
   });
-  server.begin_shutdown();
+  node.begin_shutdown();
 }
 
 void FaultInjector::drain_server() {

@@ -52,6 +52,14 @@ TEST_F(ClusterStatusTest, AServerIsInSyncOnlyIfItAndTheLeaderAgree) {
   EXPECT_EQ(status.groups[0].current_batch_size, 3);
 }
 
+TEST_F(ClusterStatusTest, ASlowServerLowersTheBatchSizeOnce) {
+  for (const Position position : {0, 1}) leader.slow.insert(position);
+  down_servers = {1};
+  const ClusterStatus status = derive_status();
+  EXPECT_EQ(status.groups[0].in_sync_count, 14);
+  EXPECT_EQ(status.groups[0].current_batch_size, 6);
+}
+
 TEST_F(ClusterStatusTest, TheHighestEpochDecidesBetweenTwoLeaders) {
   standby = leader;
   standby.view.epoch = 6;

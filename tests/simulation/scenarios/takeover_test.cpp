@@ -1,0 +1,82 @@
+// Takeovers from a leader that still serves: one that is shutting down, and one that etcd blocks.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class Takeover : public Scenario {
+ protected:
+  // Reads a row repeatedly for `duration`, and returns the highest latency.
+  Duration measure_slowest_read(Duration duration) {
+    const EventQueue& events = cluster_->world.events;
+    Duration slowest{};
+    for (const Duration end_time = events.get_time() + duration; events.get_time() < end_time; run_for(2ms)) {
+      const Duration start_time = events.get_time();
+      read_row(kRow);
+      slowest = std::max(slowest, events.get_time() - start_time);
+    }
+    return slowest;
+  }
+};
+
+TEST_F(Takeover, FromAStoppingLeaderWaitsForNoLease) {
+  start_cluster({.coordinators_per_group = 3});
+  write_row(WriteKind::kPut, kRow);
+  CoordinatorNode* leader = cluster_->find_leader(0);
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  leader->begin_shutdown();
+  EXPECT_LT(measure_slowest_read(1s), 50ms);
+  EXPECT_EQ(cluster_->get_view(0).term, epoch + 1);
+  EXPECT_EQ(leader->get_process(), nullptr);
+}
+
+TEST_F(Takeover, IsNotAwaitedForeverByAStoppingLeader) {
+  start_cluster({.coordinators_per_group = 1});
+  cluster_->coordinators[0].begin_shutdown();
+  run_for(1s);
+  EXPECT_EQ(cluster_->coordinators[0].get_process(), nullptr);
+}
+
+TEST_F(Takeover, WaitsForTheLeaseDespiteAnEarlierLeadersRelease) {
+  start_cluster({.coordinators_per_group = 3, .timing = {.lease_duration = 2s}});
+  CoordinatorNode* first = cluster_->find_leader(0);
+  first->pause();
+  read_row(kRow);
+  CoordinatorNode* second = cluster_->find_leader(0);
+  const Epoch term = cluster_->get_view(0).term;
+  // The second leader does not learn of its successor, so it keeps its lease.
+  intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold, second->get_name());
+  second->begin_shutdown();
+  wait_until([&] { return cluster_->get_view(0).term != term; });
+  run_for(10ms);
+  first->resume();
+  run_for(100ms);
+  ASSERT_FALSE(first->get_status().is_leader);
+  ASSERT_TRUE(second->get_status().accepts_reads);
+  EXPECT_FALSE(cluster_->find_leader(0)->get_status().accepts_reads);
+}
+
+TEST_F(Takeover, IsNotAttemptedWhileEtcdFlaps) {
+  start_cluster({});
+  MetadataService& etcd = cluster_->world.metadata;
+  const Epoch term = cluster_->get_view(0).term;
+  cluster_->world.links.block_link(cluster_->find_leader(0)->get_name(), kMetadataHost);
+  cluster_->servers[0].crash();
+  for (int count = 0; count < 10; ++count) {
+    etcd.is_available = !etcd.is_available;
+    EXPECT_LT(measure_slowest_read(1500ms), 100ms);
+  }
+  EXPECT_EQ(cluster_->get_view(0).term, term);
+}
+
+TEST_F(Takeover, ReplacesALeaderThatAloneCannotReachEtcd) {
+  start_cluster({});
+  CoordinatorNode* leader = cluster_->find_leader(0);
+  cluster_->world.links.block_link(leader->get_name(), kMetadataHost);
+  cluster_->servers[get_plain_server(kRow)].crash();
+  write_row(WriteKind::kPut, kRow);
+  EXPECT_NE(cluster_->find_leader(0), leader);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
