@@ -37,7 +37,9 @@ class TokenModel {
   RunResult run_rounds() {
     for (; round_ < scenario_.round_count + kTimeoutRounds; ++round_) {
       submit_arrivals();
-      for (const auto& [batch, group] : retries_[round_]) submit_batch(batch, group, group + 1);
+      for (const auto& [batch, group, refusal_count] : retries_[round_]) {
+        submit_batch(batch, group, group + 1, refusal_count);
+      }
       retries_.erase(round_);
       for (GroupId group = 0; group < groups_.size(); ++group) {
         if (round_ % scenario_.heartbeat_rounds == 0) grant_maintenance(groups_[group]);
@@ -74,7 +76,7 @@ class TokenModel {
   }
 
   // Adds the batch's reads to one job in each group from `first_group` up to `end_group`.
-  void submit_batch(size_t batch, GroupId first_group, GroupId end_group) {
+  void submit_batch(size_t batch, GroupId first_group, GroupId end_group, uint32_t refusal_count = 0) {
     for (const TraceRead read : trace_.get_batch(batch)) {
       if (read.group < first_group || read.group >= end_group) continue;
       Group& group = groups_[read.group];
@@ -83,6 +85,7 @@ class TokenModel {
         group.batches.push_back(batch);
         if (group.jobs.size() < group.batches.size()) group.jobs.emplace_back();
         group.jobs[group.batches.size() - 1].requests.clear();
+        group.jobs[group.batches.size() - 1].refusal_count = refusal_count;
       }
       group.jobs[group.batches.size() - 1].requests.push_back({read.pattern, read.position});
     }
@@ -137,7 +140,7 @@ class TokenModel {
       ++refused_count_;
       const Round retry_round = round_ + job.retry_after_rounds;
       if (static_cast<double>(retry_round) < batch.arrival + kTimeoutRounds) {
-        retries_[retry_round].emplace_back(batch_index, group);
+        retries_[retry_round].emplace_back(batch_index, group, job.refusal_count + 1);
       } else {
         batch.end = INFINITY;
       }
@@ -180,7 +183,7 @@ class TokenModel {
   Round round_ = 0;
   double next_arrival_ = 0;
   std::vector<Batch> batches_;
-  std::map<Round, std::vector<std::pair<size_t, GroupId>>> retries_;
+  std::map<Round, std::vector<std::tuple<size_t, GroupId, uint32_t>>> retries_;
   std::vector<PlanJob*> job_pointers_;
   std::vector<float> plan_latencies_;
   double read_count_ = 0;

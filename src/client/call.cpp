@@ -20,6 +20,8 @@ CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline) {
   Call& started = *call;
   started.registry_ = this;
   started.id_ = next_id_++;
+  started.start_time_ = runtime_.get_time();
+  started.deadline_ = deadline;
   calls_.emplace_hint(calls_.end(), started.id_, std::move(call));
   if (deadline != kNoDeadline) {
     started.deadline_timer_ =

@@ -20,6 +20,8 @@ class Call {
   virtual ~Call() = default;
 
   CallId get_id() const { return id_; }
+  Duration get_start_time() const { return start_time_; }
+  Duration get_deadline() const { return deadline_; }
   bool is_finished() const { return result_.has_value(); }
 
   // Stops the call's work at once. The callback runs, and the call is destroyed, later in this turn of the
@@ -44,6 +46,8 @@ class Call {
 
   CallRegistry* registry_ = nullptr;
   CallId id_ = 0;
+  Duration start_time_{};
+  Duration deadline_{};
   StatusCallback on_complete_;
   std::optional<Status> result_;
   std::unique_ptr<Timer> deadline_timer_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/lookup_queue.h"
 #include "client/row_cache.h"
 #include "placement/placement.h"
 #include "protocol/row_record.h"
@@ -16,6 +17,7 @@ struct ClientContext {
   ClientOptions options;
   ClientStatistics statistics;
   RowCache cached_rows{options.cache_bytes};
+  LookupQueue lookup_queue{runtime, config.group_count};
   CallRegistry calls{runtime};
 };
 

@@ -38,9 +38,8 @@ void GroupReader::remove_part(ReadPart& part) {
   }
 }
 
-Status GroupReader::describe_delay(const ReadPart& part) const {
+Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const {
   if (Status status = leader_.check_leader(); !status.ok()) return status;
-  RetryCause cause = RetryCause::kNone;
   for (const ReadBatch* batch : part.batches) cause = std::max(cause, batch->retry.cause);
   switch (cause) {
     case RetryCause::kUndecodable:
@@ -72,6 +71,7 @@ ReadBatch& GroupReader::create_batch(ReadPart& part) {
   batch.is_hedge = false;
   batch.retry = {};
   batch.open_count = 0;
+  batch.new_target_count = 0;
   batch.attempts.clear();
   batch.reads.clear();
   batch.cached_targets.clear();
@@ -142,6 +142,7 @@ bool GroupReader::admit_batch(ReadPart& part) {
     for (ReadTarget& target : targets) add_attempt(batch, target);
   }
   part.admitted_count += row_count;
+  batch.new_target_count = row_count;
   if (part.admitted_count == part.targets.size()) waiting_parts_.erase(part.call->get_id());
   request_plan(batch);
   return true;

@@ -21,7 +21,9 @@ class GroupReader {
   void add_part(ReadPart& part);
   void remove_part(ReadPart& part);
   // Explains why `part` is incomplete, as kUnavailable, kBusy or kTimeout.
-  Status describe_delay(const ReadPart& part) const;
+  // `cause` applies unless one of its batches has a more specific one.
+  Status describe_delay(const ReadPart& part, RetryCause cause = RetryCause::kNone) const;
+  bool is_cached(const ReadPart& part) const;
 
   void schedule_admission();
   // Returns false if the reply is malformed.
@@ -55,7 +57,9 @@ class GroupReader {
 
   // group_reader_retries.cpp: failures, backoff and hedges.
   void delay_batch(ReadBatch& batch, Duration min_delay);
+  void withdraw_plan(ReadBatch& batch, RetryCause cause);
   void repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_delay);
+  void repeat_refused_plan(ReadBatch& batch, Duration delay);
   void retry_attempt(ReadBatch& batch, ReadAttempt& attempt, RetryState retry);
   void handle_undecodable_attempt(ReadBatch& batch, ReadAttempt& attempt);
   void handle_verification_failure(ReadBatch& batch, ReadAttempt& attempt);

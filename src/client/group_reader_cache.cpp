@@ -15,6 +15,12 @@ bool GroupReader::uses_cache(const ReadPart& part) const {
   return context_.options.cache_bytes != 0 && !part.call->get_repaired_position();
 }
 
+bool GroupReader::is_cached(const ReadPart& part) const {
+  return std::ranges::all_of(part.targets, [&](const ReadTarget& target) {
+    return cache_.find_row(get_row_key(part, target)) != nullptr;
+  });
+}
+
 void GroupReader::add_targets_through_cache(ReadBatch& batch, std::span<ReadTarget> targets) {
   for (size_t index = 0; index < targets.size(); ++index) {
     if (index + kPrefetchDistance < targets.size()) {

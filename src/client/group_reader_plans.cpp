@@ -28,6 +28,11 @@ constexpr size_t kCacheLineBytes = 64;
   }
 }
 
+uint32_t count_rounds(Duration duration, Duration round_duration) {
+  if (round_duration == Duration{}) return UINT32_MAX;
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration / round_duration, 0, UINT32_MAX));
+}
+
 }  // namespace
 
 void GroupReader::request_plan(ReadBatch& batch) {
@@ -38,15 +43,17 @@ void GroupReader::request_plan(ReadBatch& batch) {
   std::erase_if(batch.attempts, [](const ReadAttempt& attempt) { return !attempt.is_open; });
 
   const ReadCall& call = *batch.part->call;
-  const PositionSet suspects =
-      batch.retry.ignores_suspects ? PositionSet{} : hedging_.get_suspects(context_.runtime.get_time());
+  const Duration now = context_.runtime.get_time();
+  const PositionSet suspects = batch.retry.ignores_suspects ? PositionSet{} : hedging_.get_suspects(now);
   batch.excluded_suspects = !suspects.empty();
   PositionSet excluded = suspects | batch.retry.excluded;
   if (const std::optional<Position> position = call.get_repaired_position()) excluded.insert(*position);
 
   plan_request_.table = call.get_table().spec.id;
   plan_request_.is_background = call.get_repaired_position().has_value();
-  const bool is_cached = uses_cache(*batch.part);
+  plan_request_.refusal_count = batch.retry.refusal_count;
+  plan_request_.remaining_rounds = count_rounds(call.get_deadline() - now, round_duration_);
+  const bool fills_cache = uses_cache(*batch.part);
   plan_request_.cache_term = cache_.get_cursor().term;
   plan_request_.cache_cursor = cache_.get_cursor().index;
   plan_request_.excluded.clear();
@@ -54,7 +61,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   plan_request_.items.clear();
   for (const ReadAttempt& attempt : batch.attempts) {
     const PlanItem& item = plan_request_.items.emplace_back(attempt.target->item);
-    if (is_cached && attempt.target->attempt_count == 1) {
+    if (fills_cache && attempt.target->attempt_count == 1) {
       cache_.begin_fetch(get_row_key(*batch.part, *attempt.target), *attempt.target);
     }
     // Most reads are direct, so a new connection's handshake can overlap the plan's round trip.
@@ -64,7 +71,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   }
   batch.phase = ReadBatch::Phase::kPlanning;
   open_cost_ += batch.open_count * get_row_cost(*batch.part);
-  plan_send_times_.push_back(context_.runtime.get_time());
+  plan_send_times_.push_back(now);
   leader_.send_request(plan_request_,
                        [this, id = batch.id](Bytes frame) { return handle_plan_frame(id, frame); });
 }
@@ -121,11 +128,12 @@ void GroupReader::handle_plan(ReadBatch& batch) {
   validated_targets_.swap(batch.cached_targets);
   if (plan_.code == ReplyCode::kOk) {
     window_.record_plan(plan_, batch.attempts.size() + validated_targets_.size());
+    context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
     start_reads(batch);
   } else {
     ++context_.statistics.busy_replies;
     window_.record_busy();
-    repeat_plan(batch, RetryCause::kBusy, plan_.retry_after_rounds * round_duration_);
+    repeat_refused_plan(batch, plan_.retry_after_rounds * round_duration_);
   }
   resolve_cached_targets(part, validated_targets_);
 }

@@ -31,14 +31,28 @@ void GroupReader::delay_batch(ReadBatch& batch, Duration min_delay) {
   set_batch_timer(batch, runtime.get_time() + delay);
 }
 
-void GroupReader::repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_delay) {
+void GroupReader::withdraw_plan(ReadBatch& batch, RetryCause cause) {
   open_cost_ -= batch.open_count * get_row_cost(*batch.part);
   for (const ReadAttempt& attempt : batch.attempts) {
     if (attempt.target->attempt_count == 1) abandon_fetch(*batch.part, *attempt.target);
   }
   batch.retry.cause = cause;
+  batch.phase = ReadBatch::Phase::kDelayed;
+}
+
+void GroupReader::repeat_plan(ReadBatch& batch, RetryCause cause, Duration min_delay) {
+  withdraw_plan(batch, cause);
   ++batch.retry.retry_count;
   delay_batch(batch, min_delay);
+}
+
+// The leader spaces the retries of lookups itself, so backoff or jitter would only reorder them.
+void GroupReader::repeat_refused_plan(ReadBatch& batch, Duration delay) {
+  if (batch.part->call->get_repaired_position()) return repeat_plan(batch, RetryCause::kBusy, delay);
+  context_.lookup_queue.record_refusal(*batch.part);
+  withdraw_plan(batch, RetryCause::kBusy);
+  ++batch.retry.refusal_count;
+  set_batch_timer(batch, context_.runtime.get_time() + delay);
 }
 
 // Moves the target to a delayed batch, which it shares with the attempts that failed in the same way.

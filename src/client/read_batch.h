@@ -15,6 +15,7 @@ struct RetryState {
   uint8_t verification_failure_count = 0;
   RetryCause cause = RetryCause::kNone;
   uint32_t retry_count = 0;
+  uint32_t refusal_count = 0;  // Of a lookup's plan requests, which retry_count omits.
   bool operator==(const RetryState&) const = default;
 };
 
@@ -41,6 +42,7 @@ struct ReadBatch {
   bool excluded_suspects = false;  // In its plan request.
   RetryState retry;
   size_t open_count = 0;
+  size_t new_target_count = 0;  // The targets for which it is the first batch.
   std::vector<ReadAttempt> attempts;
   std::vector<SymbolRead> reads;
   PositionSet datagram_positions;           // Those whose reads may be lost without a disconnection.

@@ -17,7 +17,10 @@ ReadCall::ReadCall(ClientContext& context, std::span<const std::unique_ptr<Group
       reply_bytes_(get_symbol_bytes(table_->row_bytes,
                                     repaired_position ? context.layout->get_parameters().slot_count : 0)),
       parts_(groups.size()) {
-  for (ReadPart& part : parts_) part.call = this;
+  for (GroupId group = 0; group < parts_.size(); ++group) {
+    parts_[group].call = this;
+    parts_[group].group = group;
+  }
 }
 
 void ReadCall::reserve_targets(size_t target_count) {
@@ -27,12 +30,22 @@ void ReadCall::reserve_targets(size_t target_count) {
 }
 
 void ReadCall::submit_targets() {
-  for (GroupId group = 0; group < parts_.size(); ++group) {
-    if (parts_[group].targets.empty()) continue;
-    target_count_ += parts_[group].targets.size();
-    groups_[group]->get_reader().add_part(parts_[group]);
+  for (const ReadPart& part : parts_) target_count_ += part.targets.size();
+  if (target_count_ == 0) return finish({});
+  if (repaired_position_) return start_parts();
+  context_.lookup_queue.add_call(*this);
+}
+
+bool ReadCall::is_cached() const {
+  return std::ranges::all_of(
+      parts_, [&](const ReadPart& part) { return groups_[part.group]->get_reader().is_cached(part); });
+}
+
+void ReadCall::start_parts() {
+  has_started_parts_ = true;
+  for (ReadPart& part : parts_) {
+    if (!part.targets.empty()) groups_[part.group]->get_reader().add_part(part);
   }
-  if (target_count_ == 0) finish({});
 }
 
 void ReadCall::complete_target(ReadPart& part, ReadTarget& target) {
@@ -42,6 +55,7 @@ void ReadCall::complete_target(ReadPart& part, ReadTarget& target) {
 }
 
 void ReadCall::stop() {
+  context_.lookup_queue.remove_call(*this);
   for (GroupId group = 0; group < parts_.size(); ++group) {
     if (!parts_[group].targets.empty()) groups_[group]->get_reader().remove_part(parts_[group]);
   }
@@ -49,6 +63,10 @@ void ReadCall::stop() {
 
 Status ReadCall::describe_timeout() const {
   Status status{ErrorCode::kTimeout, ""};
+  if (!has_started_parts_) {
+    const GroupId group = context_.lookup_queue.find_limiting_group(*this);
+    status = groups_[group]->get_reader().describe_delay(parts_[group], RetryCause::kBusy);
+  }
   for (GroupId group = 0; group < parts_.size() && status.code == ErrorCode::kTimeout; ++group) {
     const ReadPart& part = parts_[group];
     if (part.done_count < part.targets.size()) status = groups_[group]->get_reader().describe_delay(part);

@@ -38,7 +38,10 @@ struct ReadAttempt {
 // A call's targets in one group.
 struct ReadPart {
   ReadCall* call = nullptr;
+  GroupId group = 0;
+  bool was_refused = false;  // By the leader, at least once.
   std::vector<ReadTarget> targets;
+  size_t pending_count = 0;  // See LookupQueue.
   size_t admitted_count = 0;
   size_t done_count = 0;
   absl::InlinedVector<ReadBatch*, 2> batches;
@@ -50,6 +53,13 @@ class ReadCall : public Call {
   // The position that is decoded from the others at background priority, or nullopt for a lookup.
   std::optional<Position> get_repaired_position() const { return repaired_position_; }
   size_t get_reply_bytes() const { return reply_bytes_; }
+  size_t get_target_count() const { return target_count_; }
+  std::span<ReadPart> get_parts() { return parts_; }
+  std::span<const ReadPart> get_parts() const { return parts_; }
+  // Returns whether every target is expected to be a cache hit.
+  bool is_cached() const;
+  // Hands each part to its group's reader.
+  void start_parts();
 
   // Returns the scratch memory that an attempt needs, or 0 if it decodes at get_output_address.
   virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
@@ -87,6 +97,7 @@ class ReadCall : public Call {
   std::vector<ReadPart> parts_;  // By group.
   size_t target_count_ = 0;
   size_t done_count_ = 0;
+  bool has_started_parts_ = false;
 };
 
 inline RowKey get_row_key(const ReadPart& part, const ReadTarget& target) {

@@ -64,6 +64,8 @@ bool PlanService::build_job(Request& request) const {
   job.grants.clear();
   job.retry_after_rounds = 0;
   job.is_background = message.is_background;
+  job.refusal_count = message.refusal_count;
+  job.remaining_rounds = message.remaining_rounds;
   job.excluded = {};
   for (const Position position : message.excluded) {
     if (position >= parameters.position_count) return false;

@@ -27,12 +27,15 @@ struct PlanRequest {
   uint64_t request_id = 0;
   TableId table = 0;
   bool is_background = false;
+  uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
+  uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
   // From the newest PlanReply that the cache has applied, or 0 for a client without a cache.
   Epoch cache_term = 0;
   uint64_t cache_cursor = 0;
   std::vector<PlanItem> items;  // Empty to validate cache hits only; that is answered at once.
   std::vector<Position> excluded;
-  BATCHSTORE_FIELDS(request_id, table, is_background, cache_term, cache_cursor, items, excluded)
+  BATCHSTORE_FIELDS(request_id, table, is_background, refusal_count, remaining_rounds, cache_term,
+                    cache_cursor, items, excluded)
 };
 
 struct Grant {

@@ -11,8 +11,12 @@ namespace {
 // the backlog is at most kShortBacklogRounds, and otherwise rarely enough to stay out of the 99th percentile.
 constexpr uint32_t kShortBacklogRounds = 10;
 constexpr uint64_t kJobsPerOversizedJob = 256;
+// The wait for the planning round, the last grant's own round, and one for the messages.
+constexpr uint32_t kTransitRounds = 3;
 // Unused background share accumulates for this long.
 constexpr double kMaxCreditRounds = 32;
+
+uint32_t get_aging_rounds(const PlanJob& job) { return std::min(job.refusal_count, kMaxAgingRounds); }
 
 }  // namespace
 
@@ -25,18 +29,27 @@ void AdmissionControl::start_round(Round round, uint32_t max_backlog) {
 }
 
 uint32_t AdmissionControl::get_offset_limit(const PlanJob& job) const {
+  // A later grant would be spent on a lookup that has timed out. A short backlog is not overload, though.
+  const uint32_t last_useful_offset =
+      std::max(job.remaining_rounds, kShortBacklogRounds + kTransitRounds) - kTransitRounds;
+  return std::min(get_horizon(job), last_useful_offset);
+}
+
+uint32_t AdmissionControl::get_horizon(const PlanJob& job) const {
   if (job.is_background && !has_background_credit() && max_backlog_ > 0) return kBackgroundHorizonRounds;
-  if (round_ < extension_end_) return kHorizonRounds;
+  if (round_ < extension_end_) return kHorizonRounds + get_aging_rounds(job);
   const bool admits_oversized =
       max_backlog_ <= kShortBacklogRounds || jobs_since_oversized_ >= kJobsPerOversizedJob;
-  return admits_oversized ? Calendar::kMaxOffset : kExtendedHorizonRounds;
+  return admits_oversized ? Calendar::kMaxOffset : kExtendedHorizonRounds + get_aging_rounds(job);
 }
 
 void AdmissionControl::record_admission(const PlanJob& job, uint32_t last_offset) {
   if (job.is_background && has_background_credit())
     background_credit_ -= static_cast<double>(job.grants.size());
-  if (last_offset > kHorizonRounds) extension_end_ = round_ + last_offset - kHorizonRounds;
-  jobs_since_oversized_ = last_offset > kExtendedHorizonRounds ? 0 : jobs_since_oversized_ + 1;
+  const uint32_t horizon = kHorizonRounds + get_aging_rounds(job);
+  if (last_offset > horizon) extension_end_ = round_ + last_offset - horizon;
+  const bool is_oversized = last_offset > kExtendedHorizonRounds + get_aging_rounds(job);
+  jobs_since_oversized_ = is_oversized ? 0 : jobs_since_oversized_ + 1;
   max_backlog_ = std::max(max_backlog_, last_offset + 1);
 }
 

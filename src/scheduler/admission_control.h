@@ -10,6 +10,8 @@ inline constexpr uint32_t kHorizonRounds = 42;
 // One job at a time may pass the horizon up to this offset, so that small jobs cannot starve large ones.
 // With the wait for its planning round and the last grant's own round, it still ends within 50 rounds.
 inline constexpr uint32_t kExtendedHorizonRounds = 47;
+// Each refusal of a job adds a round to both of its horizons, up to this many.
+inline constexpr uint32_t kMaxAgingRounds = 16;
 // The horizon of background jobs that have used up their share.
 inline constexpr uint32_t kBackgroundHorizonRounds = 8;
 // The fraction of the group's tokens for which background jobs go before lookups.
@@ -29,6 +31,8 @@ class AdmissionControl {
   void record_admission(const PlanJob& job, uint32_t last_offset);
 
  private:
+  uint32_t get_horizon(const PlanJob& job) const;
+
   uint32_t position_count_;
   Round round_ = 0;
   uint32_t max_backlog_ = 0;

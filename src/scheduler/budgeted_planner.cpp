@@ -15,13 +15,15 @@ BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)),
       selector_(layout_),
       prices_(layout_->get_parameters().position_count),
-      admission_(layout_->get_parameters().position_count) {}
+      admission_(layout_->get_parameters().position_count),
+      retry_pacer_(layout_->get_parameters().position_count) {}
 
 void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs) {
   if (jobs.empty()) return;
   const uint32_t max_backlog = find_max_backlog(calendar);
   const BatchGuarantee guarantee = find_guarantee(calendar, jobs, max_backlog);
   admission_.start_round(calendar.get_round(), max_backlog);
+  if (max_backlog == 0) retry_pacer_.clear_queue();  // The queued lookups were abandoned.
   prices_.start_round(calendar, down_, guarantee.deadline);
 
   uint32_t last_offset = 0;
@@ -35,9 +37,14 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   visit_jobs([&](PlanJob* job) {
     if (job->is_background) admission_.has_background_credit() ? plan(job) : deferred_jobs_.push_back(job);
   });
+  lookup_jobs_.clear();
   visit_jobs([&](PlanJob* job) {
-    if (!job->is_background) plan(job);
+    if (!job->is_background) lookup_jobs_.push_back(job);
   });
+  if (!std::ranges::is_sorted(lookup_jobs_, std::greater(), &PlanJob::refusal_count)) {
+    std::ranges::stable_sort(lookup_jobs_, std::greater(), &PlanJob::refusal_count);
+  }
+  std::ranges::for_each(lookup_jobs_, plan);
   std::ranges::for_each(deferred_jobs_, plan);
 
   if (last_offset > guarantee.deadline) replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
@@ -88,6 +95,10 @@ uint32_t BudgetedPlanner::plan_job(Calendar& calendar, PlanJob& job) {
   }
   release_grants(calendar, job);
   job.retry_after_rounds = kMinRetryRounds + last_offset - std::min(last_offset, kHorizonRounds + 1);
+  if (!job.is_background) {
+    job.retry_after_rounds =
+        std::max(job.retry_after_rounds, retry_pacer_.assign_delay(calendar.get_round(), job));
+  }
   return 0;
 }
 

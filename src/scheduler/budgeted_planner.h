@@ -9,6 +9,7 @@
 #include "scheduler/calendar.h"
 #include "scheduler/plan_job.h"
 #include "scheduler/price_table.h"
+#include "scheduler/retry_pacer.h"
 #include "scheduler/set_selector.h"
 
 namespace batchstore {
@@ -45,7 +46,9 @@ class BudgetedPlanner {
   SetSelector selector_;
   PriceTable prices_;
   AdmissionControl admission_;
+  RetryPacer retry_pacer_;
   PositionSet down_;
+  std::vector<PlanJob*> lookup_jobs_;
   std::vector<PlanJob*> deferred_jobs_;
 };
 

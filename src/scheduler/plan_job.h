@@ -13,6 +13,8 @@ struct PlanJob {
   std::vector<SymbolRequest> requests;  // Patterns and positions must be valid for the layout.
   PositionSet excluded;                 // Avoided for this job only.
   bool is_background = false;  // Repair: refused at a shorter backlog than lookups, but never starved.
+  uint32_t refusal_count = 0;  // Each refusal moves it forward in its round, and extends its horizon.
+  uint32_t remaining_rounds = UINT32_MAX;  // Until its lookup times out.
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;

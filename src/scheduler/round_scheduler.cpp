@@ -62,7 +62,7 @@ void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t cou
   const uint64_t phase = mix_bits(mix_bits(start) + position) % interval;
   for (uint64_t i = 0; i < count; ++i) {
     const Round reserved = calendar_.find_free_round(position, start + (i * interval + phase) / count);
-    if (reserved > start + interval + kExtendedHorizonRounds) break;
+    if (reserved > start + interval + kExtendedHorizonRounds + kMaxAgingRounds) break;
     calendar_.try_take_round(position, reserved);
     rounds.push_back(reserved);
   }

@@ -120,15 +120,51 @@ TEST_F(Lookup, LateReplyReachesNeitherACancelledBufferNorTheNextCall) {
   expect_rows(next);
 }
 
-TEST_F(Lookup, BacksOffOnBusyAndReportsItAtTheDeadline) {
+TEST_F(Lookup, RetriesAfterTheLeadersDelayAndReportsBusyAtTheDeadline) {
   start_client({.cache_bytes = 0}, 500);
   const PendingCall& call = start_lookup({kRow}, 1s);
+  uint32_t refusal_count = 0;
   while (!call.result) {
-    for (const auto& plan : network_.take_messages<PlanRequest>()) refuse_plan(plan, ReplyCode::kBusy);
+    for (const auto& plan : network_.take_messages<PlanRequest>()) {
+      EXPECT_EQ(plan.message.refusal_count, refusal_count++);
+      refuse_plan(plan, ReplyCode::kBusy, /*retry_after_rounds=*/50);
+    }
     run_for(1ms);
   }
   expect_failure(call, ErrorCode::kBusy, "BUSY");
-  EXPECT_THAT(core_->get_statistics().busy_replies, ::testing::AllOf(::testing::Gt(5), ::testing::Lt(20)));
+  EXPECT_EQ(core_->get_statistics().busy_replies, 10);
+}
+
+TEST_F(Lookup, WaitsForARefusedLookupUnlessAllItsRowsAreCached) {
+  start_client({}, 500);
+  serve_until_complete(start_lookup({kRow}));
+  start_lookup({kRow + 1});
+  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy, /*retry_after_rounds=*/500);
+  const PendingCall& held = start_lookup({kRow, kRow + 2}, 100ms);
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  const PendingCall& cached = start_lookup({kRow});
+  answer_plan(take_message<PlanRequest>(1ms));
+  expect_rows(cached);
+  run_for(100ms);
+  expect_failure(held, ErrorCode::kBusy, "group 0 is overloaded");
+}
+
+TEST_F(Lookup, HeldLookupsStartInOrderExceptThosePastHalfTheirTimeout) {
+  start_client({.cache_bytes = 0}, 500);
+  start_lookup({kRow});
+  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy, /*retry_after_rounds=*/50);
+  start_lookup(make_id_range(4), 150ms);
+  start_lookup(make_id_range(2), 10s);
+  start_lookup(make_id_range(3), 1s);
+  std::vector<size_t> plan_sizes;
+  for (Duration elapsed{}; elapsed < 150ms; elapsed += 1ms) {
+    for (const auto& plan : network_.take_messages<PlanRequest>()) {
+      plan_sizes.push_back(plan.message.items.size());
+      answer_reads(answer_plan(plan));
+    }
+    run_for(1ms);
+  }
+  EXPECT_THAT(plan_sizes, ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(Lookup, ReportsTooManyFailuresAsUnavailable) {

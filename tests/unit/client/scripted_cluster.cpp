@@ -67,10 +67,11 @@ std::vector<Sent<ReadRequest>> ScriptedCluster::answer_plan(const Sent<PlanReque
   return network_.take_messages<ReadRequest>();
 }
 
-void ScriptedCluster::refuse_plan(const Sent<PlanRequest>& request, ReplyCode code) {
+void ScriptedCluster::refuse_plan(const Sent<PlanRequest>& request, ReplyCode code,
+                                  uint32_t retry_after_rounds) {
   PlanReply reply = make_plan(request.message);
   reply.code = code;
-  reply.retry_after_rounds = 5;
+  reply.retry_after_rounds = retry_after_rounds;
   network_.deliver_message(request.connection, reply);
 }
 

@@ -50,7 +50,7 @@ class ScriptedCluster : public ::testing::Test {
   PlanReply make_plan(const PlanRequest& request) const;
   // Returns the resulting ReadRequests.
   std::vector<Sent<ReadRequest>> answer_plan(const Sent<PlanRequest>& request);
-  void refuse_plan(const Sent<PlanRequest>& request, ReplyCode code);
+  void refuse_plan(const Sent<PlanRequest>& request, ReplyCode code, uint32_t retry_after_rounds = 5);
   Buffer make_symbol(StripeId stripe, Position position, bool with_versions) const;
   // Serves the rows as they are in `versions_`.
   void answer_reads(const std::vector<Sent<ReadRequest>>& requests);

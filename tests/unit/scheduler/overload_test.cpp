@@ -16,7 +16,7 @@ struct OverloadResult {
 
 // Offers lookups of `job_size` requests at 3x capacity, and `extra_job` again whenever its retry delay
 // allows.
-OverloadResult run_overload(CheckedScheduler& scheduler, size_t job_size, const PlanJob& extra_job = {},
+OverloadResult run_overload(CheckedScheduler& scheduler, size_t job_size, PlanJob extra_job = {},
                             uint32_t hot_percent = 0) {
   OverloadResult result;
   size_t admitted_count = 0;
@@ -24,7 +24,10 @@ OverloadResult run_overload(CheckedScheduler& scheduler, size_t job_size, const 
   Round retry_round = kWarmUpRounds;
   for (Round round = 0; round < kWarmUpRounds + kMeasuredRounds; ++round) {
     std::vector<PlanJob> jobs(3 * scheduler.get_parameters().position_count / job_size + 1);
-    for (PlanJob& job : jobs) job = scheduler.draw_job(job_size, extra_job.requests, hot_percent);
+    for (PlanJob& job : jobs) {
+      job = scheduler.draw_job(job_size, extra_job.requests, hot_percent);
+      job.remaining_rounds = 50;  // They are never retried.
+    }
     const size_t lookup_count = jobs.size();
     if (round >= retry_round) jobs.push_back(extra_job);
     scheduler.plan_round(round, jobs);
@@ -36,6 +39,7 @@ OverloadResult run_overload(CheckedScheduler& scheduler, size_t job_size, const 
     if (jobs.size() == lookup_count) continue;
     retry_round = round + jobs.back().retry_after_rounds;
     result.extra_admissions += is_admitted(jobs.back()) ? 1 : 0;
+    extra_job.refusal_count = is_admitted(jobs.back()) ? 0 : extra_job.refusal_count + 1;
     result.extra_tokens += jobs.back().grants.size();
   }
   result.lookup_reads_per_round = static_cast<double>(admitted_count * job_size) / kMeasuredRounds;
@@ -82,6 +86,42 @@ TEST(OverloadTest, JobLongerThanTheHorizonIsAdmittedAtOnceWhenIdle) {
   ASSERT_EQ(std::ranges::count_if(jobs, is_admitted), 1);
   EXPECT_EQ(get_last_offset(jobs), 85);
   EXPECT_GT(std::max(jobs[0].retry_after_rounds, jobs[1].retry_after_rounds), 85 - kHorizonRounds);
+}
+
+// Returns a scheduler whose three replicas each have a backlog of `round_count` in round 0.
+std::unique_ptr<CheckedScheduler> make_backlog(size_t round_count) {
+  auto scheduler = std::make_unique<CheckedScheduler>("replica3", 3);
+  std::vector jobs = {scheduler->draw_job(3 * round_count)};
+  scheduler->plan_round(0, jobs);
+  return scheduler;
+}
+
+TEST(OverloadTest, RefusedJobGoesFirstAndPassesTheHorizon) {
+  const auto scheduler = make_backlog(kHorizonRounds + 3);
+  std::vector jobs(10, scheduler->draw_job(3));
+  for (PlanJob& job : std::span(jobs).first(5)) job.refusal_count = 2;
+  jobs[7].refusal_count = 3;
+  scheduler->plan_round(1, jobs);
+  EXPECT_TRUE(is_admitted(jobs[7]));
+  EXPECT_EQ(std::ranges::count_if(jobs, is_admitted), 1);
+}
+
+TEST(OverloadTest, JobThatCannotMeetItsDeadlineIsRefused) {
+  const auto scheduler = make_backlog(30);
+  std::vector jobs(2, scheduler->draw_job(3));
+  jobs[0].remaining_rounds = 25;
+  jobs[1].remaining_rounds = 35;
+  scheduler->plan_round(1, jobs);
+  EXPECT_FALSE(is_admitted(jobs[0]));
+  EXPECT_TRUE(is_admitted(jobs[1]));
+}
+
+TEST(OverloadTest, RetriesAreSpacedBySlightlyLessThanTheirTokens) {
+  const auto scheduler = make_backlog(80);
+  std::vector jobs(50, scheduler->draw_job(15));
+  scheduler->plan_round(1, jobs);
+  std::ranges::sort(jobs, {}, &PlanJob::retry_after_rounds);
+  for (size_t index = 20; index < jobs.size(); ++index) EXPECT_EQ(jobs[index].retry_after_rounds, 4 * index);
 }
 
 TEST(OverloadTest, BackgroundJobsKeepTheirShareAndNoMore) {

@@ -94,7 +94,8 @@ TEST(MaintenanceTest, SpreadsReservationsAndLetsLookupsUseTheGaps) {
 
 TEST(MaintenanceTest, ReservationsAreBounded) {
   CheckedScheduler scheduler(kDefaultSpec);
-  EXPECT_EQ(scheduler.reserve_rounds(0, 100, UINT32_MAX, 25).size(), 25 + kExtendedHorizonRounds + 1);
+  EXPECT_EQ(scheduler.reserve_rounds(0, 100, UINT32_MAX, 25).size(),
+            25 + kExtendedHorizonRounds + kMaxAgingRounds + 1);
   EXPECT_TRUE(scheduler.reserve_rounds(0, 100, 1, 25).empty());
 }
 
