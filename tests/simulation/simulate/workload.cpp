@@ -75,18 +75,23 @@ std::vector<int64_t> Workload::draw_ids(const Target& target, size_t count) {
 }
 
 void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
-  const size_t count = random_.draw_boolean(0.03) ? random_.draw_integer(9, 100) : random_.draw_integer(1, 4);
+  // A burst overloads a small group, so that its leader answers BUSY.
+  const bool is_burst = cluster_.config.read_budget != 0 && random_.draw_boolean(0.0005);
+  const size_t lookup_count = is_burst ? 24 : 1;
+  const size_t count =
+      is_burst || random_.draw_boolean(0.03) ? random_.draw_integer(9, 100) : random_.draw_integer(1, 4);
   const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
-  worker.call = worker.client->start_read(
-      *target.table, draw_ids(target, count), timeout,
-      [this, &worker, &target, is_dropped](const Status& status) {
-        if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
-        const bool is_permitted =
-            status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
-        if (!status.ok() && !is_permitted)
-          cluster_.monitor.report_violation("a read failed: " + status.message);
-        schedule_call(worker);
-      });
+  const auto on_complete = [this, &worker, &target, is_dropped,
+                            open_count = std::make_shared<size_t>(lookup_count)](const Status& status) {
+    if (status.ok() && is_dropped) cluster_.monitor.report_violation("a dropped table was read");
+    const bool is_permitted =
+        status.code == ErrorCode::kNotFound ? target.table->may_be_dropped : !options_.must_reads_succeed;
+    if (!status.ok() && !is_permitted) cluster_.monitor.report_violation("a read failed: " + status.message);
+    if (--*open_count == 0) schedule_call(worker);
+  };
+  for (size_t index = 0; index < lookup_count; ++index) {
+    worker.call = worker.client->start_read(*target.table, draw_ids(target, count), timeout, on_complete);
+  }
 }
 
 void Workload::start_write(Worker& worker, Target& target, Duration timeout) {
