@@ -62,7 +62,7 @@ void ImportStream::send_last_request(uint64_t symbol_count) {
 void ImportStream::send_request() {
   request_.symbols = Bytes(symbols_).first(buffered_count_ * shape_.record_bytes);
   request_.symbols_hash = hash_bytes(request_.symbols);
-  peer_.send(request_);
+  peer_.send_with_body(request_, request_.symbols);
   request_.runs.clear();
   buffered_count_ = 0;
   ++unanswered_count_;

@@ -42,6 +42,17 @@ class PeerLink final : private NetworkHandler {
   // A read that was sent in a datagram is late. Reads use the stream for a while.
   void report_datagram_loss();
 
+  // Like send, but does not copy `body` if the socket accepts it. `body` is the last field of `message`, and
+  // is empty afterwards.
+  template <typename Message>
+  void send_with_body(Message& message, Bytes& body) {
+    const Bytes content = std::exchange(body, {});
+    Buffer head = wire::encode(Message::kType, message);
+    wire::encode_into(&head[head.size() - sizeof(uint32_t)], static_cast<uint32_t>(content.size()));
+    const SplitFrame frame{head, content};
+    context_.network.send_frames(connection_, {&frame, 1});
+  }
+
   // A reply is overdue. Unless a frame arrives within a few seconds the connection fails: after a partition,
   // a new connection recovers sooner than TCP's retransmission backoff.
   void report_silence();

@@ -54,7 +54,7 @@ struct ImportRequest {
   // it stores total_stripe_count symbols of it.
   bool is_last = false;
   uint64_t total_stripe_count = 0;
-  BATCHSTORE_FIELDS(table, position, runs, symbols, symbols_hash, is_last, total_stripe_count)
+  BATCHSTORE_FIELDS(table, position, runs, symbols_hash, is_last, total_stripe_count, symbols)
 };
 
 inline constexpr size_t kMaxImportWindowBytes = size_t{4} << 20U;
