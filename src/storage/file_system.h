@@ -37,8 +37,8 @@ class File {
   // thread at a time may call this.
   virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
   virtual absl::Status truncate(uint64_t size) = 0;
-  // Starts to write dirty pages to the device, without making them durable.
-  virtual void start_writeback() = 0;
+  // Starts to write dirty pages to the device, without making them durable. A `size` of 0 means to the end.
+  virtual void start_writeback(uint64_t offset, uint64_t size) = 0;
   // Makes the content and size durable, but not the directory entry.
   virtual absl::Status sync() = 0;
 };

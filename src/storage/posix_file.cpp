@@ -86,7 +86,10 @@ class PosixFile final : public File {
   }
 
   // A failed writeback is reported by the next sync.
-  void start_writeback() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+  void start_writeback(uint64_t offset, uint64_t size) override {
+    ::sync_file_range(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                      SYNC_FILE_RANGE_WRITE);
+  }
 
   absl::Status sync() override {
     return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", path_);

@@ -6,7 +6,7 @@ namespace batchstore::storage {
 namespace {
 
 FileLocation locate_in_bucket(const CreateTableEntry& table, StripeId stripe, uint64_t offset_in_bucket) {
-  const uint64_t bucket_bytes = table.shape.bucket_stripes * (sizeof(uint64_t) + get_slot_bytes(table.shape));
+  const uint64_t bucket_bytes = get_bucket_bytes(table.shape);
   const uint64_t segment_buckets = kMaxSegmentBytes / bucket_bytes;
   const uint64_t bucket = stripe / table.shape.bucket_stripes;
   return {{table.instance, bucket / segment_buckets},

@@ -22,6 +22,9 @@ struct FileLocation {
 };
 
 inline size_t get_slot_bytes(const TableShape& shape) { return sizeof(SlotHeader) + shape.symbol_bytes; }
+inline uint64_t get_bucket_bytes(const TableShape& shape) {
+  return shape.bucket_stripes * (sizeof(uint64_t) + get_slot_bytes(shape));
+}
 
 // The tags of one bucket are contiguous, and so are its slots.
 FileLocation locate_tag(const CreateTableEntry& table, StripeId stripe);

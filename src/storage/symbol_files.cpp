@@ -49,12 +49,37 @@ absl::Status SymbolFiles::write_run(const SlotRun& run) {
   unsynced_segments_.insert(tags.segment);
   BATCHSTORE_RETURN_IF_ERROR((*file)->write(tags.offset, std::as_bytes(std::span(run.tags))));
   BATCHSTORE_RETURN_IF_ERROR((*file)->write(locate_slot(run.table, run.first_stripe).offset, run.slots));
-  bytes_since_writeback_ += run.slots.size();
-  if (bytes_since_writeback_ >= (run.is_imported ? kImportWritebackBytes : kLoggedWritebackBytes)) {
-    bytes_since_writeback_ = 0;
-    (*file)->start_writeback();
+  if (run.is_imported) {
+    schedule_import_writeback(run);
+    return absl::OkStatus();
+  }
+  logged_bytes_since_writeback_ += run.slots.size();
+  if (logged_bytes_since_writeback_ >= kLoggedWritebackBytes) {
+    logged_bytes_since_writeback_ = 0;
+    (*file)->start_writeback(0, 0);
   }
   return absl::OkStatus();
+}
+
+// Covers only finished buckets. Each part of an import has an unfinished one, whose writeback would be a
+// small write, and would be repeated for the tags and the last page.
+void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
+  const uint32_t bucket_stripes = run.table.shape.bucket_stripes;
+  if (run.get_end_stripe() % bucket_stripes != 0) return;
+  const FileLocation start = locate_tag(run.table, run.get_end_stripe() - bucket_stripes);
+  if (imported_ranges_.empty() || imported_ranges_.back().first.segment != start.segment ||
+      imported_ranges_.back().first.offset + imported_ranges_.back().second != start.offset) {
+    imported_ranges_.emplace_back(start, 0);
+  }
+  imported_ranges_.back().second += get_bucket_bytes(run.table.shape);
+  imported_range_bytes_ += get_bucket_bytes(run.table.shape);
+  if (imported_range_bytes_ < kImportWritebackBytes) return;
+  imported_range_bytes_ = 0;
+  for (const auto& [location, size] : std::exchange(imported_ranges_, {})) {
+    if (const std::shared_ptr<File> file = find_open_file(location.segment)) {
+      file->start_writeback(location.offset, size);
+    }
+  }
 }
 
 absl::Status SymbolFiles::sync_files() {

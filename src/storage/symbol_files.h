@@ -36,6 +36,7 @@ class SymbolFiles {
  private:
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
   absl::Status write_run(const SlotRun& run);
+  void schedule_import_writeback(const SlotRun& run);
 
   FileSystem& files_;
   const size_t max_open_files_;
@@ -45,7 +46,10 @@ class SymbolFiles {
   InstanceKey last_evicted_;                                        // Guarded by mutex_.
 
   absl::btree_set<InstanceKey> unsynced_segments_;
-  uint64_t bytes_since_writeback_ = 0;
+  uint64_t logged_bytes_since_writeback_ = 0;
+  // The start and size of each range of imported buckets whose writeback has not started.
+  std::vector<std::pair<FileLocation, uint64_t>> imported_ranges_;
+  uint64_t imported_range_bytes_ = 0;
 };
 
 }  // namespace batchstore::storage

@@ -44,7 +44,7 @@ class SimulatedFile final : public File {
     return absl::OkStatus();
   }
 
-  void start_writeback() override {}
+  void start_writeback(uint64_t /*offset*/, uint64_t /*size*/) override {}
 
   absl::Status sync() override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(0));
