@@ -6,6 +6,8 @@ namespace batchstore::storage {
 namespace {
 
 constexpr double kMinPageCacheShare = 1.0 / 32;  // Keeps the hit rate current.
+// Below this, the hits save too few device reads to pay for the CPU time of the misses.
+constexpr double kLowHitRate = 0.25;
 // The probes are spaced by a factor of 1.25, so they last for a million times the first probe's miss count.
 constexpr uint64_t kMaxProbes = 64;
 
@@ -18,7 +20,9 @@ ReadRouter::ReadRouter(uint32_t window_reads, ResidencyProbe is_resident)
 
 bool ReadRouter::choose_page_cache() {
   if (!has_evicted_ || hit_rate_ >= 0.5) return true;
-  credit_ += std::max(hit_rate_ / (1 - hit_rate_), kMinPageCacheShare);
+  // A hit rate that has doubled shows that the page cache is growing.
+  const bool is_useful = hit_rate_ >= std::min(kLowHitRate, 2 * lowest_hit_rate_);
+  credit_ += std::max(is_useful ? hit_rate_ / (1 - hit_rate_) : 0, kMinPageCacheShare);
   if (credit_ < 1) return false;
   credit_ -= 1;
   return true;
@@ -26,6 +30,7 @@ bool ReadRouter::choose_page_cache() {
 
 void ReadRouter::record_page_cache_read(const FileLocation& location, bool is_hit) {
   hit_rate_ += ((is_hit ? 1 : 0) - hit_rate_) * weight_;
+  lowest_hit_rate_ = std::min(lowest_hit_rate_, hit_rate_);
   if (!is_hit && !has_evicted_) detect_eviction(location);
 }
 
@@ -35,6 +40,7 @@ void ReadRouter::detect_eviction(const FileLocation& missed_location) {
   next_probe_miss_count_ += next_probe_miss_count_ / 4;
   const FileLocation location = first_misses_.front();
   first_misses_.pop_front();
+  lowest_hit_rate_ = hit_rate_;
   has_evicted_ = !is_resident_(location) || first_misses_.empty();
 }
 

@@ -28,7 +28,8 @@ class ReadRouter {
 
   ResidencyProbe is_resident_;
   double weight_;
-  double hit_rate_ = 1;  // An exponential moving average.
+  double hit_rate_ = 1;         // An exponential moving average.
+  double lowest_hit_rate_ = 1;  // Since the last probe.
   double credit_ = 0;
 
   bool has_evicted_ = false;

@@ -112,6 +112,13 @@ TEST_F(ReadRouterTest, AllReadsFillAPageCacheThatEvictsNothing) {
   for (int pass = 0; pass < 3; ++pass) EXPECT_EQ(measure_page_cache_share(kSymbolCount), 1);
 }
 
+TEST_F(ReadRouterTest, BypassesAPageCacheWithATenthOfTheDataUntilItGrows) {
+  measure_page_cache_share(1000);
+  for (int pass = 0; pass < 10; ++pass) EXPECT_LT(measure_page_cache_share(1000), 0.05);
+  for (int pass = 0; pass < 6; ++pass) measure_page_cache_share(kSymbolCount);
+  EXPECT_EQ(measure_page_cache_share(kSymbolCount), 1);
+}
+
 TEST_F(ReadRouterTest, BypassesASmallPageCacheUntilItGrows) {
   EXPECT_LT(measure_page_cache_share(100), 0.3);
   EXPECT_LT(measure_page_cache_share(100), 0.05);
