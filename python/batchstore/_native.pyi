@@ -74,6 +74,8 @@ class Client:
         data_type: DataType | None,
         raw_dimension: int,
         expected_row_count: int | None,
+        part_index: int,
+        part_count: int,
         /,
     ) -> Table: ...
     def get_statistics(self) -> tuple[int, int, int, int, int, int, int]: ...

@@ -114,10 +114,13 @@ class Client:
         tensor: str = "",
         dtype: Any = None,
         shape: tuple[int, int] | None = None,
+        part_index: int = 0,
+        part_count: int = 1,
     ) -> Table:
         """Creates a table from .npy or .safetensors files, concatenated in order; it appears when complete.
 
         `tensor` selects a tensor of a .safetensors file. With `shape` and `dtype`, the files are raw rows.
+        `part_count` processes can share the import: each makes this call with its own `part_index`.
         """
         if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
             paths = [paths]
@@ -132,6 +135,8 @@ class Client:
             None if dtype is None else convert_dtype(dtype),
             0 if shape is None else convert_unsigned("shape[1]", shape[1], 32),
             None if shape is None else convert_unsigned("shape[0]", shape[0]),
+            convert_unsigned("part_index", part_index, 32),
+            convert_unsigned("part_count", part_count, 32),
         )
         return self._make_table(native_table)
 

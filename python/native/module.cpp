@@ -91,11 +91,13 @@ void drop_table(const Client& client, const std::string& name) {
 
 Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
-                   std::optional<uint64_t> expected_row_count) {
+                   std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count) {
   return get_value(run_interruptibly([=](const CancelFlag& cancel_flag) {
-    return import_files(
-        client, name, paths,
-        {{tensor_name, data_type, raw_dimension}, expected_row_count, make_cancel_check(cancel_flag)});
+    return import_files(client, name, paths,
+                        {{tensor_name, data_type, raw_dimension},
+                         expected_row_count,
+                         make_cancel_check(cancel_flag),
+                         {part_index, part_count}});
   }));
 }
 
@@ -124,7 +126,8 @@ void bind_classes(nb::module_& module) {
       .def("open_table", &open_table)
       .def("list_tables", &list_tables)
       .def("drop_table", &drop_table)
-      .def("import_table", &import_table, required, required, required, nullable, required, nullable)
+      .def("import_table", &import_table, required, required, required, nullable, required, nullable,
+           required, required)
       .def("get_statistics", &get_statistics);
 }
 

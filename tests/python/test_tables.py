@@ -1,5 +1,7 @@
 """The catalog, import and export, statistics and LocalCluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import batchstore
 import numpy as np
 import pytest
@@ -79,6 +81,19 @@ def test_import_and_export(client, tmp_path):
     assert_array_equal(load_file(tmp_path / "out.safetensors")["exported"], ROWS, strict=True)
     with pytest.raises(batchstore.InvalidArgumentError, match=r"missing\.npy"):
         client.import_table("missing", tmp_path / "missing.npy")
+
+
+def test_import_in_parts(client, tmp_path):
+    np.save(tmp_path / "in.npy", ROWS)
+
+    def import_part(index):
+        return client.import_table("parts", tmp_path / "in.npy", part_index=index, part_count=3)
+
+    with pytest.raises(batchstore.InvalidArgumentError, match="part 3/3"):
+        import_part(3)
+    with ThreadPoolExecutor(3) as pool:
+        for table in pool.map(import_part, range(3)):
+            assert_array_equal(table.get(range(50)), ROWS, strict=True)
 
 
 def test_statistics(client, create_table):
