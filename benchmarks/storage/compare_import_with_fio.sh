@@ -33,9 +33,10 @@ count_symbol_bytes() { find "$directory/cluster" -name 'symbols-*' -print0 | du 
 count_row_bytes() { echo $((row_count * 4096)); }
 
 import_parts() {
-  local index process processes=()
+  local index process processes=() part=()
   for ((index = 0; index < $1; ++index)); do
-    run_measured import "${table[@]}" "$directory/input" --shape "$row_count,4096" --dtype uint8 --part "$index/$1" &
+    (($1 == 1)) || part=(--part "$index/$1")
+    run_measured import "${table[@]}" "$directory/input" --shape "$row_count,4096" --dtype uint8 "${part[@]}" &
     processes+=($!)
   done
   for process in "${processes[@]}"; do wait "$process" || return; done

@@ -39,7 +39,8 @@ void ImportCall::start() {
   update_catalog(part_.index == 0 ? CatalogAction::kCreate : CatalogAction::kList);
 }
 
-// A creation that completes after this is dropped when its connection closes, or replaced by the next one.
+// A creation that completes after this is dropped by the leader's ImportRegistry, or replaced by the next
+// one.
 void ImportCall::stop() {
   step_timer_->cancel();
   imports_.clear();

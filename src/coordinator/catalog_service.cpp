@@ -98,38 +98,13 @@ void CatalogService::handle_request(ConnectionId connection, const CatalogReques
                        // Tables can be opened while the metadata store is down.
                        if (request.action == CatalogAction::kList) reply = make_reply(ReplyCode::kOk);
                        reply.request_id = request.request_id;
-                       if (reply.code == ReplyCode::kOk) {
-                         reply.catalog = catalog_;
-                         track_import(connection, request);
-                       }
+                       if (reply.code == ReplyCode::kOk) reply.catalog = catalog_;
                        send_message(environment_.network, connection, reply);
                      }});
 }
 
-void CatalogService::track_import(ConnectionId connection, const CatalogRequest& request) {
-  if (request.action == CatalogAction::kList) return;
-  absl::btree_map<TableId, ConnectionId> owners;
-  for (const TableSpec& table : catalog_.tables) {
-    if (is_published(table.state)) continue;
-    if (request.action == CatalogAction::kCreate ? table.name == request.table.name
-                                                 : table.id == request.table.id) {
-      owners[table.id] = connection;
-    } else if (const auto owner = import_owners_.find(table.id); owner != import_owners_.end()) {
-      owners.insert(*owner);
-    }
-  }
-  import_owners_ = std::move(owners);
-}
-
-void CatalogService::handle_disconnect(ConnectionId connection) {
-  absl::erase_if(import_owners_, [&](const auto& owner) {
-    if (owner.second != connection) return false;
-    drop_import(owner.first);
-    return true;
-  });
-}
-
 void CatalogService::drop_import(TableId table) {
+  if (operations_.size() >= kMaxQueuedOperations) return;
   enqueue_operation({{0, CatalogAction::kDrop, {.id = table, .state = TableState::kImporting}},
                      [](const CatalogReply&) {}});
 }

@@ -1,8 +1,6 @@
 // Reads and changes the table catalog in the metadata store, one operation at a time.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <deque>
 
 #include "coordinator/coordinator.h"
@@ -25,7 +23,6 @@ class CatalogService {
   void refresh(absl::AnyInvocable<void(bool)> on_read);
 
   void handle_request(ConnectionId connection, const CatalogRequest& request);
-  void handle_disconnect(ConnectionId connection);
   // Makes one attempt to drop `table`, unless it has been published.
   void drop_import(TableId table);
 
@@ -40,13 +37,11 @@ class CatalogService {
   void read_catalog();
   void apply_operation(StoredValue<Catalog> stored);
   void finish_operations(size_t count, const CatalogReply& reply);
-  void track_import(ConnectionId connection, const CatalogRequest& request);
 
   const CoordinatorEnvironment& environment_;
   CoordinatorStatus& status_;
   Catalog catalog_;
   std::deque<Operation> operations_;
-  absl::btree_map<TableId, ConnectionId> import_owners_;
 };
 
 // Applies a request to `catalog`, whose generation it raises if it changes anything.

@@ -69,7 +69,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
     if (!server && imports_) imports_->handle_disconnect(connection);
-    if (!server) return catalog_.handle_disconnect(connection);
+    if (!server) return;
     const bool had_replied = links_.get_link(*server).has_replied;
     if (had_replied) {
       spdlog::info("lost {}: {}", environment_.config.servers[*server].name, std::string(cause.message()));

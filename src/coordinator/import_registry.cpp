@@ -6,9 +6,11 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxRegisteredParts = size_t{16} * kMaxImportParts;
-constexpr Duration kSweepInterval = std::chrono::seconds(1);
-// Counted in sweeps and not in time, so that a pause of this process drops nothing.
-constexpr uint32_t kMaxOrphanSweeps = 30;
+constexpr Duration kSweepInterval = std::chrono::milliseconds(250);
+// How long part 0 may take to find a new leader, and to reconnect to this one. Counted in sweeps and not in
+// time, so that a pause of this process drops nothing.
+constexpr uint32_t kRegistrationSweeps = 120;
+constexpr uint32_t kReconnectSweeps = 6;
 
 bool have_equal_shapes(const ImportPartRequest& left, const ImportPartRequest& right) {
   const auto tie_shape = [](const ImportPartRequest& request) {
@@ -95,27 +97,33 @@ ImportPartReply ImportRegistry::summarize_parts(const ImportPartRequest& request
 }
 
 void ImportRegistry::handle_disconnect(ConnectionId connection) {
-  std::erase_if(parts_, [&](const auto& entry) { return entry.second.connection == connection; });
+  std::erase_if(parts_, [&](const auto& entry) {
+    const Part& part = entry.second;
+    if (part.connection != connection) return false;
+    if (part.request.part.index == 0) remaining_sweeps_[part.request.table.id] = kReconnectSweeps;
+    return true;
+  });
 }
 
-// CatalogService drops an import as soon as its creator disconnects, but not if that coordinator has
-// restarted or the metadata store is down.
 void ImportRegistry::drop_orphaned_imports() {
   const Duration now = runtime_.get_time();
   sweep_timer_->set_deadline(now + kSweepInterval);
   std::erase_if(parts_, [&](const auto& entry) {
     return now - entry.second.request_time > Duration(entry.second.request.timeout_nanoseconds);
   });
-  std::map<TableId, uint32_t> sweep_counts;
   for (const TableSpec& table : catalog_.get_catalog().tables) {
-    if (!is_published(table.state) && find_part(table.name, 0) == nullptr) {
-      sweep_counts[table.id] = orphan_sweep_counts_[table.id] + 1;
+    if (is_published(table.state) || find_part(table.name, 0) != nullptr) {
+      remaining_sweeps_.erase(table.id);
+    } else {
+      remaining_sweeps_.try_emplace(table.id, kRegistrationSweeps);
     }
   }
-  orphan_sweep_counts_ = std::move(sweep_counts);
-  for (const auto& [table, sweep_count] : orphan_sweep_counts_) {
-    if (sweep_count % kMaxOrphanSweeps == 0) catalog_.drop_import(table);
+  for (auto& [table, sweep_count] : remaining_sweeps_) {
+    if (--sweep_count != 0) continue;
+    BATCHSTORE_PROBE("coordinator.orphaned_import_dropped");
+    catalog_.drop_import(table);
   }
+  std::erase_if(remaining_sweeps_, [](const auto& entry) { return entry.second == 0; });
 }
 
 }  // namespace batchstore

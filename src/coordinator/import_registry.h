@@ -31,7 +31,7 @@ class ImportRegistry {
   Runtime& runtime_;
   CatalogService& catalog_;
   std::map<std::pair<std::string, uint32_t>, Part> parts_;  // By table name and part index.
-  std::map<TableId, uint32_t> orphan_sweep_counts_;         // Consecutive sweeps that found no part 0.
+  std::map<TableId, uint32_t> remaining_sweeps_;            // Until an import without a part 0 is dropped.
   std::unique_ptr<Timer> sweep_timer_;
 };
 

@@ -42,7 +42,7 @@ struct Catalog {
 enum class CatalogAction : uint8_t {
   kList,
   // Uses name, state (kCreated or kImporting), options and creation_id. Replaces an unfinished import of
-  // that name. An unfinished import is dropped when the connection that began or sealed it closes.
+  // that name. ImportRegistry drops an unfinished import that no process runs.
   kCreate,
   kPublish,  // Uses id: kSealed becomes kImported.
   kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.

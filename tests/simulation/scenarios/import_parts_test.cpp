@@ -134,6 +134,22 @@ TEST_F(SharedImport, SurvivesTheRestartOfAllCoordinators) {
   expect_table();
 }
 
+TEST_F(SharedImport, SurvivesTheResetOfItsConnectionsToTheLeader) {
+  start_parts(FrameAction::kHold);
+  std::set<std::string> reset_clients;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (get_message_type(info.frame) == MessageType::kImportRequest) return FrameAction::kHold;
+    const bool is_selected = get_message_type(info.frame) == MessageType::kImportPartRequest &&
+                             reset_clients.emplace(info.source).second;
+    return is_selected ? FrameAction::kReset : FrameAction::kDeliver;
+  });
+  run_for(2s);
+  EXPECT_EQ(reset_clients.size(), kPartCount);
+  cluster_->set_frame_hook(nullptr);
+  cluster_->world.links.retry_held_frames();
+  expect_table();
+}
+
 TEST_F(SharedImport, IsRebuiltByAServerThatMissedOnePart) {
   start_parts(FrameAction::kReset, /*min_position=*/6);
   expect_table();
