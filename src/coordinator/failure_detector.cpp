@@ -94,9 +94,10 @@ void FailureDetector::judge_stalls() {
     record_stall(position);
   }
   const bool is_calm = late.empty() && suspected_.empty();
-  if (const auto member = find_partitioned_member(late | suspected_, is_calm ? timeout : 4 * timeout)) {
+  for (const Position position :
+       partitions_.find_partitioned_members(late | suspected_, is_calm ? timeout : 4 * timeout)) {
     BATCHSTORE_PROBE("detector.peer_link_failed");
-    record_stall(*member);
+    record_stall(position);
   }
 }
 
@@ -123,36 +124,6 @@ void FailureDetector::judge_reconnects() {
     BATCHSTORE_PROBE("detector.crash_loop");
     record_stall(position);
   }
-}
-
-std::optional<Position> FailureDetector::find_partitioned_member(const PositionSet& explained,
-                                                                 Duration timeout) {
-  const Duration now = context_.get_time();
-  PositionSet involved;
-  for (const Position accuser : group_.active) {
-    Record& record = records_[accuser];
-    const PositionSet accused =
-        (group_.followers[accuser].report.stalled_holders & group_.active) - explained;
-    if (accused.empty() || explained.contains(accuser)) {
-      record.complaint_time.reset();
-    } else if (!record.complaint_time) {
-      record.complaint_time = now;
-    } else if (now - *record.complaint_time > timeout) {
-      // Either end of a broken link may be at fault. Scores outlast one verdict, so the member that is in
-      // the most broken links is evicted in the end, and of a single pair the holder.
-      record.complaint_time.reset();
-      involved |= accused;
-      involved.insert(accuser);
-      record.complaint_score += 2 * static_cast<uint32_t>(accused.size());
-      for (const Position holder : accused) records_[holder].complaint_score += 3;
-    }
-  }
-  std::optional<Position> worst;
-  for (const Position position : involved) {
-    if (!worst || records_[position].complaint_score > records_[*worst].complaint_score) worst = position;
-  }
-  if (worst) records_[*worst].complaint_score = 0;
-  return worst;
 }
 
 void FailureDetector::record_stall(Position position) {

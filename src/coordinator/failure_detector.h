@@ -2,7 +2,7 @@
 // from their peers, restarting in a loop, or shutting down.
 #pragma once
 
-#include "coordinator/group_state.h"
+#include "coordinator/partition_detector.h"
 
 namespace batchstore {
 
@@ -25,10 +25,12 @@ class FailureDetector {
   // twice as long after each such failure.
   bool may_return(Position position) const { return context_.get_time() >= records_[position].return_time; }
 
+  // See PartitionDetector.
+  bool take_probe_request(Position position) { return partitions_.take_probe_request(position); }
+  bool is_cut_off(ServerId server) const { return partitions_.is_cut_off(server); }
+
  private:
   struct Record {
-    std::optional<Duration> complaint_time;  // Since when it has named stalled holders.
-    uint32_t complaint_score = 0;
     uint32_t stall_count = 0;
     Duration last_stall_time{};
     Duration return_time{};
@@ -43,12 +45,12 @@ class FailureDetector {
   void judge_silence();
   void judge_stalls();
   void judge_reconnects();
-  std::optional<Position> find_partitioned_member(const PositionSet& explained, Duration timeout);
   void record_stall(Position position);
 
   const CoordinatorContext& context_;
   const GroupState& group_;
   std::vector<Record> records_;
+  PartitionDetector partitions_{context_, group_};
   PositionSet suspected_;
   PositionSet failed_;
 };

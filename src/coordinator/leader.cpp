@@ -142,6 +142,7 @@ void Leader::send_heartbeat(Position position) {
     heartbeat.roll_forwards = std::exchange(follower.unsent_roll_forwards, {});
     heartbeat.readable = group_.readable;
   }
+  heartbeat.should_probe_peers = detector_.take_probe_request(position);
   grant_maintenance_rounds(position, heartbeat);
   context_.links.send_request(group_.view.members[position].server, heartbeat);
 }

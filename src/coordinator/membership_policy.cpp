@@ -121,7 +121,7 @@ bool MembershipPolicy::is_ready(ServerId server, const GroupView& view) const {
   const Duration now = context_.get_time();
   const Duration timeout = context_.get_timing().eviction_timeout;
   return link.has_replied && link.probe_reply.is_ready && link.get_silence(now) < timeout / 2 &&
-         now - link.probe_reply_time < timeout && !is_drained(view, server);
+         now - link.probe_reply_time < timeout && !is_drained(view, server) && !detector_.is_cut_off(server);
 }
 
 std::optional<ServerId> MembershipPolicy::find_spare(const GroupView& view) const {

@@ -14,7 +14,8 @@ enum class LeaderHealth : uint8_t {
   kStopping,  // It serves until a standby has taken over.
 };
 
-// Standbys ask whether the group has a leader. Leaders ask whether a server that is not fenced is alive.
+// Standbys ask whether the group has a leader. Leaders ask whether a server that is not fenced is alive,
+// and servers whether they can reach it.
 struct LeaderProbe {
   static constexpr MessageType kType = MessageType::kLeaderProbe;
   Epoch term = 0;  // 0 unless from a leader.
@@ -87,8 +88,9 @@ struct Heartbeat {
   PositionSet readable;
   std::vector<Round> idle_rounds;
   std::vector<Round> reserved_rounds;
+  bool should_probe_peers = false;  // The server is at one end of a stalled Prepare.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
-                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds)
+                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers)
 };
 
 // Promises to answer no other term's Fence for Timing::lease_duration.
@@ -107,10 +109,11 @@ struct HeartbeatReply {
   PositionSet stalled_holders;         // Peers that have not answered its Prepare in time.
   uint32_t idle_round_demand = 0;
   uint32_t reserved_round_demand = 0;
-  bool lacks_table = false;  // An import left it out, and it has not rebuilt that table yet.
+  bool lacks_table = false;                 // An import left it out, and it has not rebuilt that table yet.
+  std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand, lacks_table)
+                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers)
 };
 
 // The sender has stopped leading, and relies on no promise that was made on this connection.

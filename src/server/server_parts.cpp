@@ -102,6 +102,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
   gate_.observe_heartbeat(context_.state.get_view().term, Duration(heartbeat.leader_nanoseconds));
   gate_.add_maintenance_rounds(heartbeat.idle_rounds, heartbeat.reserved_rounds);
   if (heartbeat.is_resolved) follow_leader(heartbeat);
+  if (heartbeat.should_probe_peers) prober_.probe_all_peers();
   const uint64_t byte_limit = context_.environment.config.limits.retained_delta_bytes;
   context_.send(session_.leader_connection,
                 HeartbeatReply{
@@ -119,6 +120,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .idle_round_demand = gate_.get_idle_round_demand(),
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
                     .lacks_table = context_.lacks_durable_table(),
+                    .unreachable_peers = prober_.list_unreachable_peers(),
                 });
 }
 

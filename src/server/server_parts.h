@@ -4,6 +4,7 @@
 #include "server/catch_up.h"
 #include "server/fold_worker.h"
 #include "server/leader_guard.h"
+#include "server/peer_prober.h"
 #include "server/primary.h"
 #include "server/read_service.h"
 #include "server/scrubber.h"
@@ -46,6 +47,7 @@ class ServerParts {
   ImportReceiver imports_{context_};
   DigestComparison comparison_{context_, links_};
   CatchUp catch_up_{context_, comparison_, repairer_, imports_};
+  PeerProber prober_{context_};
   LeaderGuard guard_{context_, [this](const Fence& fence) { adopt_fence(fence); }};
 };
 

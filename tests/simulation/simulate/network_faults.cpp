@@ -46,6 +46,7 @@ void FaultInjector::block_random_links() {
 
 void FaultInjector::split_cluster() {
   std::vector<std::string> hosts = list_hosts();
+  if (random_.draw_boolean(0.4)) hosts.resize(cluster_.servers.size());  // The leader reaches both sides.
   random_.shuffle_elements(hosts);
   const std::span<const std::string> side = std::span(hosts).first(random_.draw_integer(1, hosts.size() / 2));
   const bool is_symmetric = random_.draw_boolean(0.7);

@@ -1,0 +1,67 @@
+// Two sets of servers cannot reach each other, while the leader and the clients reach all of them.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class PeerPartition : public Scenario {
+ protected:
+  void SetUp() override { start_cluster({.code = "simplex7,simplex15"}); }
+
+  // A host has the 7 servers whose ids are equal modulo 15. Cuts the first hosts off from the next ones.
+  void split_hosts(size_t first_count, size_t second_count) {
+    constexpr size_t kHostCount = 15;
+    for (ServerId first = 0; first < cluster_->servers.size(); ++first) {
+      for (ServerId second = 0; second < cluster_->servers.size(); ++second) {
+        const size_t second_host = second % kHostCount;
+        if (first % kHostCount >= first_count || second_host < first_count ||
+            second_host >= first_count + second_count) {
+          continue;
+        }
+        cluster_->world.links.block_link(cluster_->servers[first].get_name(),
+                                         cluster_->servers[second].get_name());
+      }
+    }
+  }
+
+  // Starts a write every `interval` for `duration`, and returns the highest latency.
+  Duration measure_slowest_write(Duration interval, Duration duration) {
+    const EventQueue& events = cluster_->world.events;
+    Duration slowest{};
+    int64_t pending_count = 0;
+    for (int64_t id = 0; id < duration / interval; ++id, run_for(interval)) {
+      ++pending_count;
+      cluster_->clients[0].start_write(*table_, WriteKind::kPut, {id % 200}, kCallTimeout,
+                                       [&, start_time = events.get_time()](const Status& status) {
+                                         EXPECT_EQ(status.message, "");
+                                         slowest = std::max(slowest, events.get_time() - start_time);
+                                         --pending_count;
+                                       });
+    }
+    wait_until([&] { return pending_count == 0; });
+    return slowest;
+  }
+
+  uint64_t get_eviction_count() { return cluster_->find_leader(0)->get_status().evictions; }
+};
+
+TEST_F(PeerPartition, EvictsOneSideAtOnceUntilItEnds) {
+  split_hosts(1, 1);
+  EXPECT_LT(measure_slowest_write(10ms, 10s), 1s);
+  EXPECT_EQ(get_eviction_count(), 7);
+}
+
+TEST_F(PeerPartition, IsFoundByASingleWrite) {
+  split_hosts(1, 1);
+  EXPECT_LT(measure_slowest_write(1s, 30s), 1s);
+  EXPECT_EQ(get_eviction_count(), 7);
+}
+
+TEST_F(PeerPartition, EvictsTheSmallerSide) {
+  split_hosts(5, 2);
+  EXPECT_LT(measure_slowest_write(10ms, 3s), 1s);
+  EXPECT_EQ(get_eviction_count(), 14);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
