@@ -61,7 +61,12 @@ class CrashScenario : public StoreHarness {
       for (auto stripe = store->find_next_symbol(id, 0); stripe;
            stripe = store->find_next_symbol(id, *stripe + 1)) {
         symbols[*stripe] = read_symbol(kShapes[id - 1], *stripe);
-        if (symbols[*stripe] == kCorruptTag && !is_damaged_) return false;
+        if (symbols[*stripe] != kCorruptTag) continue;
+        if (!is_damaged_) return false;
+        // Prefixes that differ only in a corrupt symbol are told apart by its tag, if that is intact.
+        const uint32_t bucket_stripes = kShapes[id - 1].bucket_stripes;
+        const std::vector<uint64_t> tags = read_bucket_tags(kShapes[id - 1], *stripe / bucket_stripes);
+        if (!tags.empty()) symbols[*stripe] = tags[*stripe % bucket_stripes];
       }
     }
     const std::optional<StoreContent> content = model_.find_prefix(found, observer.record_ids);
