@@ -19,6 +19,7 @@ constexpr uint64_t kMaxUnsyncedImportBytes = uint64_t{4} << 30U;
 Checkpointer::Checkpointer(const Dependencies& store, uint64_t min_log_bytes, uint64_t replayed_bytes)
     : store_(store),
       min_log_bytes_(min_log_bytes),
+      due_log_bytes_(draw_staggered_log_bytes()),
       replayed_bytes_(replayed_bytes),
       last_start_time_(store.runtime.get_time()),
       start_timer_(store.runtime.create_timer([this] { start_checkpoint(); })) {}
@@ -38,10 +39,16 @@ void Checkpointer::sync_imports(Callback on_durable) {
   schedule_if_due();
 }
 
+// All servers start or finish an import together, and their logs grow at one rate. If they share a disk,
+// their simultaneous checkpoints would delay its syncs by seconds.
+uint64_t Checkpointer::draw_staggered_log_bytes() const {
+  return min_log_bytes_ / 2 + store_.runtime.generate_random() % (min_log_bytes_ + 1);
+}
+
 bool Checkpointer::is_due() const {
   if (!waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
   const uint64_t log_bytes = replayed_bytes_ + store_.log.get_generation_bytes();
-  if (log_bytes < std::max(min_log_bytes_, 2 * last_checkpoint_bytes_)) return false;
+  if (log_bytes < std::max(due_log_bytes_, 2 * last_checkpoint_bytes_)) return false;
   return log_bytes / kMaxLogFactor >= min_log_bytes_ ||
          store_.runtime.get_time() - last_start_time_ >= kMinInterval;
 }
@@ -60,6 +67,7 @@ std::vector<Batch> Checkpointer::capture_state() const {
 void Checkpointer::start_checkpoint() {
   BATCHSTORE_PROBE("storage.checkpoint");
   is_running_ = true;
+  due_log_bytes_ = waiters_.empty() ? min_log_bytes_ : draw_staggered_log_bytes();
   last_start_time_ = store_.runtime.get_time();
   std::vector<Batch> batches = capture_state();
   replayed_bytes_ = imported_bytes_ = last_checkpoint_bytes_ = 0;

@@ -36,6 +36,8 @@ class File {
   // Makes `data` and the file size durable. `offset` and the size are multiples of kBlockBytes. Only one
   // thread at a time may call this.
   virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
+  // Reserves disk space for a range without writing it, and extends the file to cover it.
+  virtual absl::Status allocate(uint64_t offset, uint64_t size) = 0;
   virtual absl::Status truncate(uint64_t size) = 0;
   // Starts to write dirty pages to the device, without making them durable. A `size` of 0 means to the end.
   virtual void start_writeback(uint64_t offset, uint64_t size) = 0;

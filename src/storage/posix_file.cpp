@@ -79,6 +79,13 @@ class PosixFile final : public File {
     return write_fully(durable_descriptor_, offset, aligned_data);
   }
 
+  absl::Status allocate(uint64_t offset, uint64_t size) override {
+    do {
+      errno = ::posix_fallocate(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size));
+    } while (errno == EINTR);
+    return errno == 0 ? absl::OkStatus() : make_errno_status("allocate", path_);
+  }
+
   absl::Status truncate(uint64_t size) override {
     return ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0
                ? absl::OkStatus()

@@ -9,13 +9,16 @@ namespace batchstore::storage {
 namespace {
 
 constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10U;
-constexpr uint64_t kMaxGrowthBytes = uint64_t{512} << 10U;
+constexpr uint64_t kMaxGrowthBytes = uint64_t{256} << 10U;
+constexpr uint64_t kMaxAllocationBytes = uint64_t{8} << 20U;
+// The first write to an allocated block also changes the file's metadata. From this batch size on, that costs
+// less than writing zeros in advance.
+constexpr uint64_t kLargeBatchBytes = uint64_t{32} << 10U;
 
-// Writes zeros, because the first write to an fallocated block still changes the file's metadata.
-absl::Status grow_file(LogFile& log, uint64_t required_bytes) {
-  const uint64_t size =
-      round_up_to_block(required_bytes + std::clamp(required_bytes / 2, kMinGrowthBytes, kMaxGrowthBytes));
-  BATCHSTORE_RETURN_IF_ERROR(log.file->write_durably(log.durable_bytes, Buffer(size - log.durable_bytes)));
+absl::Status allocate_space(LogFile& log, uint64_t required_bytes) {
+  const uint64_t size = required_bytes + std::clamp(required_bytes, kMinGrowthBytes, kMaxAllocationBytes);
+  BATCHSTORE_RETURN_IF_ERROR(log.file->allocate(log.durable_bytes, size - log.durable_bytes));
+  BATCHSTORE_RETURN_IF_ERROR(log.file->sync());
   log.durable_bytes = size;
   return absl::OkStatus();
 }
@@ -144,8 +147,12 @@ absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
   }
   const uint64_t end_offset = write_offset_ + closed.batch.get_encoded_bytes();
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
-  if (end_offset >= log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(grow_file(log, end_offset));
-  const Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
+  if (end_offset >= log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, end_offset));
+  Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
+  // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
+  if (encoded.size() < kLargeBatchBytes && log.durable_bytes - end_offset <= kLargeBatchBytes)
+    encoded.resize(encoded.size() + std::clamp(end_offset, kMinGrowthBytes, kMaxGrowthBytes));
+  log.durable_bytes = std::max<uint64_t>(log.durable_bytes, write_offset_ + encoded.size());
   return log.file->write_durably(std::exchange(write_offset_, end_offset), encoded);
 }
 

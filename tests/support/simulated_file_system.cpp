@@ -38,6 +38,12 @@ class SimulatedFile final : public File {
     return sync();
   }
 
+  absl::Status allocate(uint64_t offset, uint64_t size) override {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_write());
+    inode_->truncate(std::max(inode_->get_size(), offset + size));
+    return absl::OkStatus();
+  }
+
   absl::Status truncate(uint64_t size) override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(disk_.behavior.write_error_probability));
     inode_->truncate(size);

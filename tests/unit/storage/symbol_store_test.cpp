@@ -1,6 +1,8 @@
 // Scripted cases on the simulated disk.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "common/bytes.h"
 #include "storage/write_ahead_log.h"
 #include "unit/storage/store_harness.h"
@@ -96,6 +98,31 @@ TEST_F(SymbolStoreTest, CheckpointsBoundTheLogAndScaleWithTheSnapshot) {
   store->create_table(kShape);
   write_synced_symbols(1, 1000);
   EXPECT_THAT(observer.snapshot_count, testing::AllOf(testing::Gt(3U), testing::Lt(20U)));
+}
+
+TEST_F(SymbolStoreTest, SmallBatchesGrowTheLogWithoutAnExtraSync) {
+  write_synced_symbols(1, 1);
+  const uint64_t sync_count = disk.get_sync_count();
+  write_synced_symbols(2, 301);
+  EXPECT_EQ(disk.get_sync_count() - sync_count, 300U);
+}
+
+TEST(CheckpointerTest, StoresWithEqualLogsTakeTheirFirstCheckpointsAtDifferentSizes) {
+  std::set<uint64_t> batch_counts;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    StoreHarness harness(seed);
+    harness.options.checkpoint_log_bytes = 100 * kBlockBytes;
+    ASSERT_TRUE(harness.reopen_store().ok());
+    uint64_t batch_count = 0;
+    while (harness.observer.snapshot_count == 0) {
+      harness.store->append_record(harness.observer.add_record(++batch_count));
+      ASSERT_TRUE(harness.sync_store());
+      harness.events.run_for(std::chrono::milliseconds(100));
+    }
+    EXPECT_THAT(batch_count, testing::AllOf(testing::Ge(50U), testing::Le(151U)));
+    batch_counts.insert(batch_count);
+  }
+  EXPECT_GE(batch_counts.size(), 4U);
 }
 
 TEST_F(SymbolStoreTest, AFullDiskIsReportedAndNoSyncCompletesEvenAfterSpaceReturns) {
