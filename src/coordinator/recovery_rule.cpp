@@ -3,10 +3,20 @@
 #include <absl/container/btree_set.h>
 
 namespace batchstore {
+namespace {
+
+// Spreads the roll-forwards over the holders. One member that sent them all could miss its heartbeats.
+uint64_t get_source_rank(const RowKey& row, Position source) {
+  return mix_bits(mix_bits(row.stripe) + (uint64_t{row.slot} << 16U | source));
+}
+
+}  // namespace
 
 void RecoveryRule::add_report(Position source, const DeltaReport& report) {
   Candidate& candidate =
       rows_[report.row].try_emplace(report.version, Candidate{report, source}).first->second;
+  if (get_source_rank(report.row, source) > get_source_rank(report.row, candidate.source))
+    candidate.source = source;
   candidate.report.is_committed |= report.is_committed;
   if (candidate.report.index == 0 || (report.index != 0 && report.index < candidate.report.index)) {
     candidate.report.index = report.index;

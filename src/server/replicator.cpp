@@ -36,8 +36,7 @@ void Replicator::replicate_delta(Prepare prepare, Callback on_committed) {
   for (const Position holder : replication.awaited - disconnected_) {
     if (holder != own_position) send_frame(holder, replication.frame);
   }
-  ++context_.status.deltas_prepared;
-  context_.replica.log_record(PrepareRecord{prepare});
+  log_prepare(prepare);
   context_.replica.sync([this, own_position, reply = PrepareReply{prepare.epoch, prepare.sequence}] {
     handle_prepare_reply(own_position, reply);
   });
@@ -64,6 +63,17 @@ void Replicator::roll_forward(const RowKey& row) {
                   [] {});
 }
 
+void Replicator::log_prepare(const Prepare& prepare) {
+  ++context_.status.deltas_prepared;
+  PrepareRecord record{prepare};
+  const Delta* pending = context_.state.get_ledger().find_pending(prepare.row);
+  if (pending != nullptr && pending->version == prepare.version) {  // A roll-forward changes only its epoch.
+    BATCHSTORE_PROBE("server.prepare_logged_without_delta");
+    record.prepare.delta = {};
+  }
+  context_.replica.log_record(record);
+}
+
 void Replicator::send_frame(Position holder, Bytes frame) {
   const ConnectionId connection = links_.get_connection(holder);
   std::copy(frame.begin(), frame.end(), context_.environment.network.append_frame(connection, frame.size()));
@@ -83,8 +93,7 @@ bool Replicator::handle_prepare(ConnectionId connection, const Prepare& prepare)
   }
   if (prepare.sequence > received_sequences_[prepare.sender]) {
     received_sequences_[prepare.sender] = prepare.sequence;
-    ++context_.status.deltas_prepared;
-    context_.replica.log_record(PrepareRecord{prepare});
+    log_prepare(prepare);
   } else {
     BATCHSTORE_PROBE("server.duplicate_prepare");
   }

@@ -38,6 +38,7 @@ class Replicator {
     Duration start_time{};
   };
 
+  void log_prepare(const Prepare& prepare);
   void send_frame(Position holder, Bytes frame);
   void resend_prepares();
 

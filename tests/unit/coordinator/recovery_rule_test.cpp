@@ -29,6 +29,18 @@ TEST(RecoveryRule, RollsForwardADeltaThatOneHolderHas) {
   EXPECT_EQ(recovery.roll_forwards.at(kRow).version, kFirst);
 }
 
+TEST(RecoveryRule, SpreadsRollForwardsOverTheHolders) {
+  RecoveryRule rule;
+  for (Position source = 0; source < 64; ++source) {
+    for (StripeId stripe = 0; stripe < 640; ++stripe)
+      rule.add_report(source, {{stripe, 1, 3}, 0, kFirst, 5, false});
+  }
+  std::vector<int> counts(64);
+  const Recovery recovery = rule.decide();
+  for (const auto& [row, roll_forward] : recovery.roll_forwards) ++counts.at(roll_forward.source);
+  EXPECT_THAT(counts, testing::Each(testing::AllOf(testing::Gt(0), testing::Lt(30))));
+}
+
 TEST(RecoveryRule, CommitsADeltaThatOneHolderKnowsIsCommitted) {
   RecoveryRule rule;
   rule.add_report(1, {kRow, 0, kFirst, 5, false});
