@@ -11,6 +11,8 @@ constexpr size_t kMaxActiveRows = 64;
 constexpr size_t kMaxRecentRecords = 64;
 constexpr size_t kMaxBatchWrites = 1024;
 constexpr uint64_t kWriteOverheadBytes = 256;
+// Limits a row with concurrent writers to 4,000 PREPAREs per second: a batch per 16 ms with 64 holders.
+constexpr Duration kMergeIntervalPerHolder = std::chrono::microseconds(250);
 
 bool is_valid_write(const TableEntry& table, const WriteRequest& request) {
   const TableOptions& options = table.spec.options;
@@ -70,6 +72,7 @@ ReplyCode Primary::check_row(RowId id) const {
 void Primary::start_epoch() {
   version_counter_ = 0;
   waiting_rows_.clear();
+  merging_rows_.clear();
   recent_records_.clear();
   for (auto entry = rows_.begin(); entry != rows_.end();) {
     auto& [id, row] = *entry++;
@@ -127,6 +130,8 @@ void Primary::start_batch(RowId id, Row& row) {
   write_trailer(row.record, make_trailer(id.first, id.second, prepare.version, content));
   xor_bytes(delta, row.record);
   prepare.delta = delta;
+  row.merge_deadline = context_.get_time() +
+                       kMergeIntervalPerHolder * context_.state.get_tables().get_holders(prepare.row).size();
   replicator_.replicate_delta(std::move(prepare), std::move(on_committed));
 }
 
@@ -195,7 +200,24 @@ void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
 void Primary::finish_batch(RowId id) {
   Row& row = rows_.at(id);
   for (const Write& write : std::exchange(row.batch, {})) finish_write(write, write.code, write.version);
-  row.queue.empty() ? retire_row(id) : waiting_rows_.push_back(id);
+  if (row.queue.empty()) {
+    retire_row(id);
+  } else if (row.merge_deadline > context_.get_time() && row.queue.size() < kMaxBatchWrites &&
+             row.queue.front().request.kind != WriteKind::kCompareAndSet) {  // Only one of those can succeed.
+    BATCHSTORE_PROBE("primary.batch_delayed_to_merge");
+    merging_rows_.emplace(row.merge_deadline, id);
+    merge_timer_->set_deadline(merging_rows_.begin()->first);
+  } else {
+    waiting_rows_.push_back(id);
+  }
+  start_batches();
+}
+
+void Primary::release_merged_rows() {
+  while (!merging_rows_.empty() && merging_rows_.begin()->first <= context_.get_time()) {
+    waiting_rows_.push_back(merging_rows_.extract(merging_rows_.begin()).mapped());
+  }
+  if (!merging_rows_.empty()) merge_timer_->set_deadline(merging_rows_.begin()->first);
   start_batches();
 }
 

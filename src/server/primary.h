@@ -15,7 +15,11 @@ class Primary {
  public:
   Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
           HistoryLookup& history_lookup)
-      : context_(context), replicator_(replicator), repairer_(repairer), history_lookup_(history_lookup) {}
+      : context_(context),
+        replicator_(replicator),
+        repairer_(repairer),
+        history_lookup_(history_lookup),
+        merge_timer_(context.environment.runtime.create_timer([this] { release_merged_rows(); })) {}
 
   void handle_write(ConnectionId connection, const WriteRequest& request);
   // Returns every batch in flight to its queue. Once recovery has decided those deltas, the write history
@@ -42,7 +46,8 @@ class Primary {
   struct Row {
     std::deque<Write> queue;
     std::vector<Write> batch;
-    Buffer record;  // The value after `batch`; empty if not loaded.
+    Buffer record;              // The value after `batch`; empty if not loaded.
+    Duration merge_deadline{};  // Writes that queue behind `batch` wait at least until then.
   };
 
   ReplyCode check_row(RowId id) const;
@@ -54,6 +59,7 @@ class Primary {
   void finish_lookup(Write write, const HistoryReply& reply);
   void apply_write(const TableEntry& table, Write& write, Buffer& record, std::vector<AppliedWrite>& applied);
   void finish_batch(RowId id);
+  void release_merged_rows();
   void retire_row(RowId id);
   // Returns an empty buffer unless the row was written recently.
   Buffer take_recent_record(RowId id);
@@ -66,7 +72,9 @@ class Primary {
   Repairer& repairer_;
   HistoryLookup& history_lookup_;
   std::map<RowId, Row> rows_;
-  std::deque<RowId> waiting_rows_;  // The rows with no load or batch in progress.
+  std::deque<RowId> waiting_rows_;               // The rows whose next load or batch can start.
+  std::multimap<Duration, RowId> merging_rows_;  // By Row::merge_deadline.
+  std::unique_ptr<Timer> merge_timer_;
   // Nobody else writes these rows in this epoch. Keeping them spares the token of a hot row's busiest server.
   std::deque<std::pair<RowId, Buffer>> recent_records_;
   uint64_t queued_bytes_ = 0;

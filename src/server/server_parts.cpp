@@ -134,6 +134,7 @@ void ServerParts::follow_leader(const Heartbeat& heartbeat) {
   for (const StripeKey stripe : context_.state.get_ledger().take_damaged_stripes()) {
     repairer_.request_repair(stripe);
   }
+  links_.open_next_links(session_.readable);
   primary_.start_batches();
   folds_.start_folds();
   repairer_.start_batches();
