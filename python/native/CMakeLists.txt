@@ -1,6 +1,7 @@
 find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(nanobind CONFIG REQUIRED)
 
+set(CMAKE_UNITY_BUILD OFF) # Otherwise clang-tidy would get a unity file of nanobind's own sources.
 nanobind_add_module(_native NB_SUPPRESS_WARNINGS module.cpp operation.cpp waiting.cpp)
 target_link_libraries(_native PRIVATE batchstore_tensor_file)
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED GLOBAL)
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list_sources(sources)
 add_executable(simulate ${sources})
 target_link_libraries(simulate PRIVATE batchstore_simulated_cluster CLI11::CLI11)
 target_compile_definitions(simulate PRIVATE BATCHSTORE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
