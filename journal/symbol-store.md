@@ -147,6 +147,23 @@ sparse file.
 On three real servers the disk is the limit either way, since three loops submit reads: 49, 83 and 58 thousand
 rows/s before, and 43, 66 and 70 after. The server CPU time per symbol fell from 35 to 39 µs to 20 to 23.
 
+### The share at a low hit rate
+
+With a tenth of the data in memory, 11% of the reads used the page cache. They saved 1% of the device reads, and the loop,
+not the device, was the limit. Three alternated rounds, at a load average of 65 to 170:
+
+| Variant | Thousand reads/s | CPU per read, µs |
+|---|---|---|
+| fio | 82; 94; 93 | 8 to 10 |
+| Share h / (1 - h) | 78; 78; 87 | 13.2; 14.0; 12.4 |
+| Share 1/64 | 80; 93; 94 | 12.1; 10.9; 11.1 |
+| The same, one `io_submit` per 4 reads | 73; 60; 89 | 13.3; 17.3; 9.7 |
+| Per 8 reads | 86; 84; 80 | 10.1; 8.8; 11.3 |
+| Per 16 reads | 70; 73; 74 | 10.9; 10.7; 13.0 |
+
+Batching lost again. A share that falls quadratically below h = 25% failed the router's test: it refilled a page cache
+that had grown too slowly. The router now keeps the minimum share of 1/32 until h has doubled from its lowest value.
+
 ## Memory
 
 A real server with 62 million symbols peaks at 84 MB with a full symbol cache, and at 140 MB with 3,000 updates/s.
