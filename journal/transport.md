@@ -34,6 +34,27 @@ A wrong turn: the benchmark first used fixed ports, and runs that followed an io
 likely cause is that a ring releases its listening socket some time after the process has exited. The kernel now
 picks the ports.
 
+## Datagrams on a bad network
+
+Reads moved to UDP for its [CPU cost](lookup-cpu-cost.md). The risk was a network that loses or blocks it. We considered
+retransmitting a request, but its grant is spent if only the reply was lost, so a loss is handled like a slow server.
+The first flow control on paper counted bytes per client socket. Reserving one packet per connection, and opening another
+socket when a receive buffer is fully reserved, needs no shared count and works with any `rmem_max`.
+
+49 servers at a budget of 2,000 in a network namespace, 8,000 rows/s in batches of 16, runs of 4 s on a busy machine.
+nftables dropped packets of both protocols. No lookup failed.
+
+| network | reads over UDP | p99, ms | p99 with `datagram_bytes = 0` |
+|---|---|---|---|
+| MTU 1500 | 0% | 7.2 | |
+| MTU 9000, as in the rows below | 98%, 99% | 7.6, 6.3 | |
+| 0.1% loss | 92%, 92% | 67, 25 | 123, 63 |
+| 1% loss | 56%, 55% | 231, 162 | 155, 161 |
+| UDP blocked from the start | 0% | 7.8 | |
+| UDP blocked during the run | 48% | 289 | |
+
+In the last row every server is late at once, so hedges are withheld and each connection pays one loss timeout.
+
 ## I/O threads
 
 A coordinator cannot merge replies, because each goes to another client. With `io_thread_count`, threads own the

@@ -47,6 +47,12 @@ def test_trace_starts_on_separate_cold_caches(shared_cluster: Cluster, tmp_path:
     assert "job.trace: line 4: row_id 5 is out of range" in error
 
 
+def test_reads_use_datagrams(shared_cluster: Cluster) -> None:
+    report = run_bench(shared_cluster, "--rows 50 --in-flight 1 --batch 4 --seconds 2 --cache-bytes 0")
+    assert report["datagram_reads"] > 0
+    assert report["failed_batches"] == 0
+
+
 def test_wrong_rows_fail_the_run(shared_cluster: Cluster) -> None:
     connection = ("--cluster", shared_cluster.cluster_file)
     create = ("table", "create", *connection, "bench-7x64", "--rows", 7, "--dim", 16)
