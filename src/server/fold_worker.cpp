@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxActiveFolds = 32;
 // A read is served up to about 50 rounds after its snapshot, which is long with a low read budget.
 constexpr int kMinRetentionRounds = 64;
+constexpr Duration kUncongestedSyncLatency = std::chrono::milliseconds(2);
+constexpr int kCongestionDelayRetentions = 30;
 
 }  // namespace
 
@@ -18,9 +20,23 @@ Duration FoldWorker::get_fold_horizon() const {
                   kMinRetentionRounds * context_.environment.config.get_round_duration());
 }
 
+// A fold logs as many bytes as a PREPARE. So the slower the syncs, the more deltas are retained, up to 3/8 of
+// their limit: folds then merge more deltas, and run when the disk has recovered.
+Duration FoldWorker::get_congestion_delay() const {
+  const std::chrono::duration<double> excess = context_.replica.get_sync_latency() - kUncongestedSyncLatency;
+  const double allowed_fraction = std::min(excess / context_.get_timing().eviction_timeout, 0.375);
+  const double retained_fraction =
+      static_cast<double>(context_.state.get_ledger().get_retained_bytes()) /
+      static_cast<double>(context_.environment.config.limits.retained_delta_bytes);
+  return retained_fraction < allowed_fraction
+             ? kCongestionDelayRetentions * context_.get_timing().delta_retention
+             : Duration{};
+}
+
 void FoldWorker::start_folds() {
+  const Duration latest_queue_time = get_fold_horizon() - get_congestion_delay();
   while (active_count_ < kMaxActiveFolds) {
-    const std::optional<StripeKey> next = context_.state.get_ledger().pop_fold(get_fold_horizon());
+    const std::optional<StripeKey> next = context_.state.get_ledger().pop_fold(latest_queue_time);
     if (!next) return;
     ++active_count_;
     context_.gate.request_maintenance(*next, false, [this, stripe = *next] {

@@ -16,6 +16,8 @@ class FoldWorker {
  private:
   void fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
   Duration get_fold_horizon() const;
+  // Returns how much longer than the retention a stripe waits for its fold.
+  Duration get_congestion_delay() const;
 
   const ServerContext& context_;
   Repairer& repairer_;

@@ -121,6 +121,8 @@ void Replica::sync(Callback on_durable) {
   progress_timer_->cancel();
   sync_start_times_.push_back(environment_.runtime.get_time());
   store_->sync([this, index = state_->get_applied_index(), on_durable = std::move(on_durable)]() mutable {
+    last_sync_end_time_ = environment_.runtime.get_time();
+    sync_latency_ += (last_sync_end_time_ - sync_start_times_.front() - sync_latency_) / 8;
     sync_start_times_.pop_front();
     durable_index_ = index;
     on_durable();
@@ -129,6 +131,11 @@ void Replica::sync(Callback on_durable) {
 
 Duration Replica::get_sync_delay() const {
   return sync_start_times_.empty() ? Duration{} : environment_.runtime.get_time() - sync_start_times_.front();
+}
+
+Duration Replica::get_sync_latency() const {
+  const Duration idle_duration = environment_.runtime.get_time() - last_sync_end_time_;
+  return idle_duration < environment_.config.timing.delta_retention ? sync_latency_ : Duration{};
 }
 
 }  // namespace batchstore

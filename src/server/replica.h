@@ -36,7 +36,10 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
+  // Returns the age of the oldest unfinished sync.
   Duration get_sync_delay() const;
+  // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
+  Duration get_sync_latency() const;
 
  private:
   void replay_record(Bytes record) override;
@@ -53,6 +56,8 @@ class Replica : private StoreObserver {
   std::unique_ptr<SymbolStore> store_;
   std::unique_ptr<Timer> progress_timer_;
   std::deque<Duration> sync_start_times_;
+  Duration sync_latency_{};
+  Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
   bool has_unknown_record_ = false;
 };

@@ -1,4 +1,4 @@
-// The messages that a write costs.
+// The messages, round trips and folds that a write costs.
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -44,6 +44,19 @@ TEST_F(WritePath, SequentialWritesAreNotDelayed) {
   for (int count = 0; count < 20; ++count) write_row(WriteKind::kPut, kRow);
   EXPECT_LT(measure_put(kRow), 3ms);
   EXPECT_EQ(get_probe_count("primary.batch_delayed_to_merge"), 0);
+}
+
+TEST_F(WritePath, FoldsWaitWhileSyncsAreSlow) {
+  start_cluster({});
+  ServerNode& holder = cluster_->servers[get_plain_server(kRow)];
+  const auto write_for_five_seconds = [&] {
+    for (int count = 0; count < 50; ++count, run_for(100ms)) write_row(WriteKind::kPut, kRow);
+    return holder.get_status().retained_delta_bytes / get_row_bytes(table_->spec.options);
+  };
+  holder.get_disk().get_behavior() = {.min_delay = 20ms, .max_delay = 20ms};
+  EXPECT_GE(write_for_five_seconds(), 50);
+  holder.get_disk().get_behavior() = {};
+  EXPECT_LT(write_for_five_seconds(), 35);
 }
 
 }  // namespace
