@@ -28,8 +28,13 @@ struct NodeOptions {
   std::string cluster_file;
   std::string name;
   std::string log_level = "info";
-  uint32_t io_thread_count = 0;
+  std::optional<uint32_t> io_thread_count;
 };
+
+uint32_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
 
 std::atomic<EventLoop*> signalled_loop = nullptr;
 
@@ -43,6 +48,9 @@ struct NodeProcess {
     raise_open_file_limit();
     BATCHSTORE_ASSIGN_OR_RETURN(config, load_cluster_config(options.cluster_file));
     BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));
+    const uint32_t io_thread_count = options.io_thread_count.value_or(
+        role == NodeRole::kCoordinator ? choose_io_thread_count(config, *node.config, count_usable_cores())
+                                       : 0);
     NodeConfig& own_config = (role == NodeRole::kServer ? config.servers : config.coordinators)[node.index];
     for (std::string* address : {&own_config.address, &own_config.metrics_address}) {
       if (address->empty()) continue;
@@ -53,7 +61,7 @@ struct NodeProcess {
     BATCHSTORE_ASSIGN_OR_RETURN(loop, EventLoop::create());
     network = create_tcp_network(
         *loop, Role::kNode, secret,
-        {.io_thread_count = options.io_thread_count, .accepts_datagrams = role == NodeRole::kServer});
+        {.io_thread_count = io_thread_count, .accepts_datagrams = role == NodeRole::kServer});
     signalled_loop = loop.get();
     std::signal(SIGPIPE, SIG_IGN);
     for (const int number : {SIGINT, SIGTERM}) {
@@ -160,13 +168,12 @@ void add_node_command(CLI::App& app, NodeRole role, const char* description,
         ->capture_default_str();
   }
   if (role == NodeRole::kCoordinator) {
-    // Off by default; TcpOptions::io_thread_count says what it gains and when to turn it on.
     command
-        ->add_option("--io-threads", options->io_thread_count,
-                     "Threads for socket work, beside the planner's")
+        ->add_option(
+            "--io-threads", options->io_thread_count,
+            "Threads for socket work, beside the planner's; default: up to 4, by the host's free cores")
         ->check(CLI::Range(0, 64))
-        ->envname("BATCHSTORE_IO_THREADS")
-        ->capture_default_str();
+        ->envname("BATCHSTORE_IO_THREADS");
   }
   command->callback([options, run_node] { exit_on_error(run_node(*options)); });
 }

@@ -62,6 +62,17 @@ absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view nam
                                get_role_name(role));
 }
 
+uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& coordinator,
+                                uint32_t core_count) {
+  constexpr size_t kMaxThreadCount = 4;
+  const std::vector<Node> nodes = find_host_nodes(config, get_host(coordinator)).value();
+  if (list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
+  const size_t free_core_count =
+      (core_count - nodes.size()) / std::ranges::count(nodes, NodeRole::kCoordinator, &Node::role);
+  // A single thread would only move the bottleneck.
+  return free_core_count < 2 ? 0 : static_cast<uint32_t>(std::min(free_core_count, kMaxThreadCount));
+}
+
 std::string get_etcd_key_prefix(const ClusterConfig& config) {
   return "/batchstore/" + config.cluster_id + "/";
 }

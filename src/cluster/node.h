@@ -36,6 +36,11 @@ absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view nam
 // Fails if the node has another role.
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name, NodeRole role);
 
+// Returns the socket threads that suit `coordinator` on a host with `core_count` cores: up to 4 of those that
+// the host's nodes leave free. A cluster on one host gets none, because its clients need them.
+uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& coordinator,
+                                uint32_t core_count);
+
 std::string get_etcd_key_prefix(const ClusterConfig& config);
 
 // Returns the servers that hold the group's positions in a new cluster.

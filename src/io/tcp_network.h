@@ -26,7 +26,7 @@ struct TcpOptions {
   size_t max_buffered_input_bytes = 16 * kMaxFrameBytes;
   // Threads that do the socket work of accepted connections; handlers still run on the loop's thread.
   // Raises the message rate beyond what one core can send. Off by default because each message then
-  // crosses threads twice; turn it on for a coordinator with spare cores. See journal/transport.md.
+  // crosses threads twice; a coordinator with spare cores turns it on. See journal/transport.md.
   uint32_t io_thread_count = 0;
   // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
   bool accepts_datagrams = false;

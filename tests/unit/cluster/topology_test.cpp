@@ -12,6 +12,20 @@
 namespace batchstore {
 namespace {
 
+TEST(Topology, CoordinatorGetsIoThreadsForTheFreeCoresOfItsHost) {
+  const auto choose_count = [](const std::vector<Host>& hosts, uint32_t core_count) {
+    const ClusterConfig config =
+        make_cluster_config("/", hosts, {.code = "simplex7"}, {.etcd_member_count = 1}).value();
+    return choose_io_thread_count(config, config.coordinators[0], core_count);
+  };
+  const std::vector<Host> dedicated_hosts = {{"storage", 7}, {"first", 0}, {"second", 0}, {"third", 0}};
+  EXPECT_EQ(choose_count(dedicated_hosts, 32), 4);
+  EXPECT_EQ(choose_count(dedicated_hosts, 4), 3);
+  EXPECT_EQ(choose_count(dedicated_hosts, 2), 0);
+  EXPECT_EQ(choose_count({{"first", 7}, {"second", 7}}, 8), 0);
+  EXPECT_EQ(choose_count({{"only", 7}}, 32), 0);
+}
+
 TEST(Topology, SpreadsEachGroupOverHostsAndRacks) {
   std::vector<Host> hosts(240);
   for (size_t i = 0; i < hosts.size(); ++i)
