@@ -108,5 +108,32 @@ size is skipped if it cannot win. Times are the best of several alternating runs
 - A flat table of replicas instead of a call to the layout per request: `replica14` went from 2.1 to 1.0 µs per job of 32.
 - Resuming a scan at the last chosen set and stopping at the first set with the lowest possible price: 64 requests for one row went
   from 5.9 to 4.1 µs, but ordinary loaded jobs from 0.77 to 0.84 µs, and four rows did not improve. Reverted.
-- Still above the 10 µs target on a busy machine: 64 requests for one to four rows in one round, at 11 µs. Each request scans all
-  64 sets, and with several rows the greedy choice can miss and the exact solver runs as well.
+
+### Repeated rows
+
+64 requests for one to four rows took 11 µs and more, against a target of 10. New benchmark cases showed that two rows are
+the worst. Medians of 11 alternating runs in µs, with all other cores busy; the best run of a case is about a third faster.
+
+| 64 requests for | before | resumed scans | + solver first, unrolled sums |
+|---|---|---|---|
+| one row | 10.0, 10.7 | 4.3 | 4.3 |
+| two rows | 17.5, 19.3 | 13.1 | 9.6 |
+| four rows | 13.1, 15.9 | 11.9 | 8.2 |
+| four rows, 24 down | 10.9, 12.3 | 8.1 | 8.2 |
+| 16 rows, 63 down | 10.8, 12.2 | 10.0 | 9.5 |
+| a skewed mix | 2.8, 3.2 | 3.0 | 3.3 |
+
+- **Resumed scans.** The reverted attempt above stopped only at the lowest price of any position. Now each size class keeps the
+  least price of its own last scan, which stays a lower bound within a job. A first request runs the old branch-free scan.
+- **Solver first.** With two rows, the choice by price fails at its last requests, and the solver then repeats the same greedy
+  pass before its exact one. In a single round all usable prices are equal, so a batch above 3t/4 now starts with the solver.
+- **Refreshing the least price** every 8 jobs: 2.0 to 0.9 µs per job when 140 uniform jobs share a round. The profile of a
+  saturated leader showed the search at 14 to 32% on uniform load, where it should never run: the bound from the start of the
+  round was 8 rounds too low. Refreshing for every job cost 3% in a profile of ordinary jobs.
+
+### The leader
+
+`plan_rate_benchmark` with 300 connections and 32 rows, one profile each. The kernel takes 76% of a single-threaded leader with a
+budget, and 88% without; `sendto` alone takes 65 and 72%, including the loopback receive path and the client's wake-up. Each reply
+goes to another client, so nothing can be merged, and only threads help. They are now the default where the host has free
+cores. Plans of 2,048 rows without a budget ran at 71 million rows/s on one thread.

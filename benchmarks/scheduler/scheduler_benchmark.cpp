@@ -18,6 +18,7 @@ struct Case {
   double hot_fraction = 0.3;    // Of the requests; the others are uniform. The defaults resemble Zipf 1.1.
   size_t down_count = 0;
   bool has_budget = true;
+  Round round_step = 1;  // Between the planned rounds.
 };
 
 std::vector<SymbolRequest> draw_requests(const Layout& layout, const Case& test_case,
@@ -59,7 +60,7 @@ void measure_planning(benchmark::State& state, const Case& test_case) {
       job.requests.assign(requests.begin(), requests.end());
     }
     const auto start = std::chrono::steady_clock::now();
-    scheduler.plan_round(++round, pointers);
+    scheduler.plan_round(round += test_case.round_step, pointers);
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
     state.SetIterationTime(elapsed.count());
     job_micros.push_back(elapsed.count() * 1e6 / static_cast<double>(jobs.size()));
@@ -70,7 +71,7 @@ void measure_planning(benchmark::State& state, const Case& test_case) {
   state.counters["job_p99.9_us"] = job_micros[job_micros.size() * 999 / 1000];
   state.counters["request_ns"] =
       job_micros[job_micros.size() / 2] * 1000 / static_cast<double>(test_case.job_size);
-  state.counters["refused"] = refused_count / static_cast<double>(round * jobs.size());
+  state.counters["refused"] = refused_count / static_cast<double>(job_micros.size());
 }
 
 const std::vector<std::pair<const char*, Case>> kCases = {
@@ -79,14 +80,23 @@ const std::vector<std::pair<const char*, Case>> kCases = {
     {"loaded/5x32/replica3", {.spec = "replica3", .job_count = 5, .hot_fraction = 0.1}},
     {"loaded/5x32/replica14", {.spec = "replica14", .job_count = 5}},
     {"overloaded/20x32", {.job_count = 20}},
+    {"burst/140x32/uniform", {.job_count = 140, .hot_fraction = 0, .round_step = 40}},
     {"light/1x32", {}},
     {"one_round/64", {.job_size = 64}},
     {"one_round/64/one_row", {.job_size = 64, .hot_row_count = 1, .hot_fraction = 1}},
     {"one_round/64/four_rows", {.job_size = 64, .hot_row_count = 4, .hot_fraction = 1}},
+    {"one_round/64/two_rows", {.job_size = 64, .hot_row_count = 2, .hot_fraction = 1}},
+    {"one_round/64/16_rows", {.job_size = 64, .hot_row_count = 16, .hot_fraction = 1}},
     {"one_round/40/four_rows/down24",
      {.job_size = 40, .hot_row_count = 4, .hot_fraction = 1, .down_count = 24}},
     {"degraded/64/four_rows/down24",
      {.job_size = 64, .hot_row_count = 4, .hot_fraction = 1, .down_count = 24}},
+    {"degraded/64/one_row/down24", {.job_size = 64, .hot_row_count = 1, .hot_fraction = 1, .down_count = 24}},
+    {"degraded/64/16_rows/down24",
+     {.job_size = 64, .hot_row_count = 16, .hot_fraction = 1, .down_count = 24}},
+    {"degraded/64/16_rows/down63",
+     {.job_size = 64, .hot_row_count = 16, .hot_fraction = 1, .down_count = 63}},
+    {"overloaded/2x64/16_rows", {.job_count = 2, .job_size = 64, .hot_row_count = 16, .hot_fraction = 1}},
     {"no_budget/8192", {.job_size = 8192, .hot_fraction = 0, .has_budget = false}},
     {"no_budget/8192/skewed", {.job_size = 8192, .has_budget = false}},
     {"no_budget/8192/skewed/replica3", {.spec = "replica3", .job_size = 8192, .has_budget = false}},

@@ -49,6 +49,20 @@ struct BitSet {
     return kBitCount;
   }
 
+  // Faster than the iterator on a sparse set. `visitor` must not change the set.
+  template <typename Visitor>
+  void visit_members(Visitor visitor) const {
+    static_assert(kWordCount <= 64);
+    uint64_t nonzero_words = 0;
+    for (size_t i = 0; i < kWordCount; ++i) nonzero_words |= uint64_t{words[i] != 0} << i;
+    for (; nonzero_words != 0; nonzero_words &= nonzero_words - 1) {
+      const int index = std::countr_zero(nonzero_words);
+      for (uint64_t word = words[index]; word != 0; word &= word - 1) {
+        visitor(static_cast<uint16_t>(index * 64 + std::countr_zero(word)));
+      }
+    }
+  }
+
   Iterator begin() const { return {this, find_next(0)}; }
   Iterator end() const { return {this, kBitCount}; }
 

@@ -8,6 +8,9 @@ namespace batchstore {
 namespace {
 
 constexpr uint32_t kMinRetryRounds = 4;
+// In a round with many jobs, an outdated least price would send every request through the search of all its
+// sets.
+constexpr uint64_t kJobsPerMinPrice = 8;
 
 }  // namespace
 
@@ -25,6 +28,13 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   admission_.start_round(calendar.get_round(), max_backlog);
   if (max_backlog == 0) retry_pacer_.clear_queue();  // The queued lookups were abandoned.
   prices_.start_round(calendar, down_, guarantee.deadline);
+  // Every usable position has the same price, so the solver's smallest sets are also the cheapest.
+  if (guarantee.is_tight) {
+    for (PlanJob* job : jobs) job->clear_result();
+    replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
+    for (const PlanJob* job : jobs) admission_.record_admission(*job, 0);
+    return;
+  }
 
   uint32_t last_offset = 0;
   const auto plan = [&](PlanJob* job) { last_offset = std::max(last_offset, plan_job(calendar, *job)); };
@@ -79,11 +89,12 @@ BudgetedPlanner::BatchGuarantee BudgetedPlanner::find_guarantee(const Calendar& 
     if (++count > batch_size) return {.deadline = max_backlog, .avoided = unavailable};
     avoided.insert(position);
   }
-  return {.deadline = 0, .avoided = avoided};
+  return {.deadline = 0, .avoided = avoided, .is_tight = 4 * request_count > 3 * batch_size};
 }
 
 uint32_t BudgetedPlanner::plan_job(Calendar& calendar, PlanJob& job) {
   job.clear_result();
+  if (++job_count_ % kJobsPerMinPrice == 0) prices_.refresh_min_price();
   const PositionSet excluded = job.excluded - down_;
   for (const Position position : excluded) prices_.exclude_position(position);
   const uint32_t offset_limit = admission_.get_offset_limit(job);
@@ -107,7 +118,7 @@ uint32_t BudgetedPlanner::grant_cheapest_sets(Calendar& calendar, PlanJob& job, 
   uint32_t last_offset = 0;
   for (const SymbolRequest request : job.requests) {
     const std::span<const Position> set =
-        selector_.select_set(request, prices_.get_prices(), prices_.get_min_price());
+        selector_.select_set(request, prices_.get_prices(), prices_.get_min_price(), job_count_);
     job.set_sizes.push_back(static_cast<uint16_t>(set.size()));
     for (const Position position : set) {
       last_offset = std::max<uint32_t>(last_offset, backlogs[position]);
@@ -143,8 +154,9 @@ void BudgetedPlanner::replan_with_disjoint_sets(Calendar& calendar, std::span<Pl
     if (job->retry_after_rounds != 0) continue;
     for (size_t i = 0; i < job->requests.size(); ++i, ++set) {
       const size_t first_grant = job->grants.size();
-      for (const Position position : *set)
+      set->visit_members([&](Position position) {
         job->grants.push_back({position, calendar.take_next_round(position)});
+      });
       job->set_sizes.push_back(static_cast<uint16_t>(job->grants.size() - first_grant));
     }
   }

@@ -29,6 +29,7 @@ class BudgetedPlanner {
   struct BatchGuarantee {
     uint32_t deadline = Calendar::kMaxOffset;
     PositionSet avoided;
+    bool is_tight = false;  // Close to the limit of one round, where the choice by price often misses.
   };
 
   uint32_t find_max_backlog(const Calendar& calendar) const;
@@ -48,6 +49,7 @@ class BudgetedPlanner {
   AdmissionControl admission_;
   RetryPacer retry_pacer_;
   PositionSet down_;
+  uint64_t job_count_ = 0;
   std::vector<PlanJob*> lookup_jobs_;
   std::vector<PlanJob*> deferred_jobs_;
 };

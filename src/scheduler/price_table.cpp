@@ -41,7 +41,14 @@ void PriceTable::start_round(const Calendar& calendar, const PositionSet& down, 
     update_price(static_cast<Position>(position), backlogs[position]);
   }
   for (const Position position : down) exclude_position(position);
-  min_price_ = std::min(std::ranges::min(prices_), kLastResortPrice);
+  refresh_min_price();
+}
+
+// Positive floats order as their bits do, and an integer minimum is vectorized.
+void PriceTable::refresh_min_price() {
+  auto min_bits = std::bit_cast<int32_t>(kLastResortPrice);
+  for (const float price : prices_) min_bits = std::min(min_bits, std::bit_cast<int32_t>(price));
+  min_price_ = std::bit_cast<float>(min_bits);
 }
 
 void PriceTable::exclude_position(Position position) { prices_[position] = kUnavailablePrice; }

@@ -25,8 +25,9 @@ class PriceTable {
   void exclude_position(Position position);
 
   std::span<const float> get_prices() const { return prices_; }
-  // A lower bound on every price until the next start_round.
+  // The least price at the last start_round or refresh_min_price.
   float get_min_price() const { return min_price_; }
+  void refresh_min_price();
 
  private:
   static constexpr uint32_t kMaxPricedBacklog = 319;  // Keeps every curve below kLastResortPrice.

@@ -16,26 +16,67 @@ float get_candidate_price(uint64_t candidate) {
 }
 uint32_t get_candidate_index(uint64_t candidate) { return static_cast<uint32_t>(candidate); }
 
-// Inlined so that a constant `set_size` unrolls the inner loop.
-[[gnu::always_inline]] inline uint64_t scan_sets(std::span<const Position> members, size_t set_size,
-                                                 const float* prices) {
+// About one round of backlog.
+constexpr float kRepeatPriceTolerance = 1.1F;
+
+// SetSize is size_t, or a constant that unrolls the loop.
+template <typename SetSize>
+float sum_prices(const Position* members, SetSize set_size, const float* prices) {
+  const size_t member_count = set_size;
+  float price = prices[members[0]];
+#pragma GCC unroll 4
+  for (size_t i = 1; i < member_count; ++i) price += prices[members[i]];
+  return price;
+}
+
+template <typename SetSize>
+uint64_t scan_sets(std::span<const Position> members, SetSize set_size, const float* prices) {
   uint64_t best = make_candidate(kUnavailablePrice, 0);
   for (size_t start = 0; start < members.size(); start += set_size) {
-    float price = prices[members[start]];
-#pragma GCC unroll 4
-    for (size_t i = 1; i < set_size; ++i) price += prices[members[start + i]];
-    best = std::min(best, make_candidate(price, start));
+    best = std::min(best, make_candidate(sum_prices(&members[start], set_size, prices), start));
   }
   return best;
 }
 
-uint64_t find_cheapest_set(std::span<const Position> members, size_t set_size, const float* prices) {
-  if (set_size == 2) return scan_sets(members, 2, prices);
-  if (set_size == 4) return scan_sets(members, 4, prices);
-  return scan_sets(members, set_size, prices);
+// Scans cyclically from the set after `last_start`, and stops at one that costs at most `accepted_price`.
+template <typename SetSize>
+uint64_t resume_scan(std::span<const Position> members, SetSize set_size, const float* prices,
+                     size_t last_start, float accepted_price) {
+  uint64_t best = make_candidate(kUnavailablePrice, 0);
+  size_t start = last_start;
+  do {
+    start += set_size;
+    if (start == members.size()) [[unlikely]]
+      start = 0;
+    const float price = sum_prices(&members[start], set_size, prices);
+    if (price <= accepted_price) return make_candidate(price, start);
+    best = std::min(best, make_candidate(price, start));
+  } while (start != last_start);
+  return best;
 }
 
 }  // namespace
+
+float SetSelector::find_cheapest_set(SizeClass& size_class, const float* prices, uint64_t job_number) {
+  const bool is_repeat = job_number != 0 && size_class.job_number == job_number;
+  const float accepted_price = size_class.min_price * kRepeatPriceTolerance;
+  const auto scan = [&](auto set_size) {
+    return is_repeat
+               ? resume_scan(size_class.members, set_size, prices, size_class.last_start, accepted_price)
+               : scan_sets(size_class.members, set_size, prices);
+  };
+  const auto scan_any_size = [&] {
+    if (size_class.set_size == 2) return scan(std::integral_constant<size_t, 2>());
+    if (size_class.set_size == 4) return scan(std::integral_constant<size_t, 4>());
+    return scan(size_t{size_class.set_size});
+  };
+  const uint64_t candidate = scan_any_size();
+  const float price = get_candidate_price(candidate);
+  if (!is_repeat || price > accepted_price) size_class.min_price = price;
+  size_class.job_number = job_number;
+  size_class.last_start = get_candidate_index(candidate);
+  return price;
+}
 
 SetSelector::SetSelector(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)), is_replicated_(layout_->get_parameters().is_replicated) {
@@ -70,17 +111,19 @@ void SetSelector::index_coded_sets() {
 }
 
 std::span<const Position> SetSelector::search_sets(SymbolRequest request, std::span<const float> prices,
-                                                   float min_price) {
+                                                   float min_price, uint64_t job_number) {
   if (is_replicated_) return select_replica(request, prices);
   direct_set_ = request.position;
   std::span<const Position> best_set(&direct_set_, 1);
   float best_price = prices[request.position];
-  for (const SizeClass& size_class : size_classes_[request.position]) {
+  for (SizeClass& size_class : size_classes_[request.position]) {
     if (best_price <= static_cast<float>(size_class.set_size) * min_price) break;
-    const uint64_t candidate = find_cheapest_set(size_class.members, size_class.set_size, prices.data());
-    if (get_candidate_price(candidate) < best_price) {
-      best_price = get_candidate_price(candidate);
-      best_set = std::span(size_class.members).subspan(get_candidate_index(candidate), size_class.set_size);
+    if (job_number != 0 && size_class.job_number == job_number && best_price <= size_class.min_price)
+      continue;
+    const float price = find_cheapest_set(size_class, prices.data(), job_number);
+    if (price < best_price) {
+      best_price = price;
+      best_set = std::span(size_class.members).subspan(size_class.last_start, size_class.set_size);
     }
   }
   return best_price < kUnavailablePrice ? best_set : find_unlisted_set(request, prices);

@@ -19,13 +19,15 @@ class SetSelector {
 
   // Returns the set with the least sum of `prices`, the smaller one on a tie, or an empty span if the symbol
   // is not decodable. `min_price` is a lower bound on `prices`. The span is valid until the next call.
-  std::span<const Position> select_set(SymbolRequest request, std::span<const float> prices,
-                                       float min_price) {
+  // No price may fall between calls with the same nonzero `job_number`. A repeated request then stops at the
+  // first set within 10% of the least price of its size.
+  std::span<const Position> select_set(SymbolRequest request, std::span<const float> prices, float min_price,
+                                       uint64_t job_number = 0) {
     if (!is_replicated_ && prices[request.position] <= min_coded_size_ * min_price) {
       direct_set_ = request.position;
       return {&direct_set_, 1};
     }
-    return search_sets(request, prices, min_price);
+    return search_sets(request, prices, min_price, job_number);
   }
 
  private:
@@ -33,6 +35,9 @@ class SetSelector {
   struct SizeClass {
     uint32_t set_size = 0;
     std::vector<Position> members;
+    uint64_t job_number = 0;  // Of the last complete scan.
+    float min_price = 0;      // Found by that scan.
+    uint32_t last_start = 0;  // Into `members`: the last set found.
   };
 
   // A result of Layout::find_recovery_set, which costs far more than a search of the listed sets.
@@ -41,10 +46,13 @@ class SetSelector {
     std::vector<Position> members;
   };
 
+  // Sets size_class.last_start to a cheapest set, and returns its price.
+  static float find_cheapest_set(SizeClass& size_class, const float* prices, uint64_t job_number);
+
   void index_replicas();
   void index_coded_sets();
-  std::span<const Position> search_sets(SymbolRequest request, std::span<const float> prices,
-                                        float min_price);
+  std::span<const Position> search_sets(SymbolRequest request, std::span<const float> prices, float min_price,
+                                        uint64_t job_number);
   std::span<const Position> select_replica(SymbolRequest request, std::span<const float> prices) const;
   std::span<const Position> find_unlisted_set(SymbolRequest request, std::span<const float> prices);
 

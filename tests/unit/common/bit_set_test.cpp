@@ -19,6 +19,9 @@ void expect_equal_sets(const PositionSet& actual, const Reference& expected) {
   std::vector<size_t> actual_members;
   for (const Position member : actual) actual_members.push_back(member);
   EXPECT_EQ(actual_members, expected_members);
+  actual_members.clear();
+  actual.visit_members([&](Position member) { actual_members.push_back(member); });
+  EXPECT_EQ(actual_members, expected_members);
   EXPECT_EQ(actual.size(), expected.count());
   EXPECT_EQ(actual.empty(), expected.none());
 }
