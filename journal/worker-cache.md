@@ -69,3 +69,31 @@ heavily loaded machine in which the cache was still filling took up to 16: each 
 glibc grows a thread's arena with one `mprotect` per page. Slabs would remove the system calls but make the memory
 bound depend on fragmentation when row sizes are mixed, so entries remain single allocations, reused once the cache
 is full. Validity and frequency live in the index, so a probe does not touch the row's memory.
+
+## The hit rate under updates on hot rows
+
+Separate machines showed 41% and 30% at Zipf 1.1, 3 M rows/s and 2,000 updates/s, which looked far below the 69% above. Mostly it
+is not a defect. `cache_hit_rate` counts a repeat within a lookup as neither hit nor miss, and those are 26% of the rows. The runs
+began cold and lasted 6 to 10 s. And an update invalidates 300 caches, each of which reads that row only five times per update.
+
+For an unbounded cache without latency, a row that a worker reads at rate r and that is updated at rate u is valid at time t with
+probability r / (r + u) x (1 - exp(-(r + u) t)). Summed over 200,000 rows:
+
+| load | ideal cache | measured |
+|---|---|---|
+| 3 M rows/s, 2,000 updates/s, the first 6 s | 41.7% | 41% and 30% |
+| the same in the steady state | 59.4% | |
+| 300,000 rows/s, 200 updates/s, seconds 8 to 13 | 38.4% | 38.3% before the changes below, 38.4% after; one run each |
+
+So the scale model has no avoidable miss. Reading the code found two that need late replies, and each now has a scripted test:
+
+- The reply to a finished call or an obsolete hedge was ignored. If it carried the changes, the next reply said only
+  `cache_reset`, and **emptied the cache**. That may explain the 30%, in the run with the longest delays; it was not reproduced there.
+- A change that two replies listed discarded a fill that had been planned in between.
+
+The leader now remembers the last cursor that it sent on each connection, so each change crosses it once, whatever the latency. A
+flag for "these were just sent" turned out to be unnecessary, and so did `cache_reset`: the list ends at the reply's cursor, so
+its length says where it starts. That needs one entry per commit, so repeats of a row stay in the list. At the reference load, a
+reply has about six entries of 16 bytes.
+
+Left: an expected hit that its own reply invalidates costs a second plan request, and with hot updates many lookups have one.
