@@ -67,6 +67,18 @@ class Point:
     has_cache: bool = False
 
 
+def list_large_lookup_workloads(scale: Scale, common_options: str) -> Iterator[Workload]:
+    """Yield closed loops, since 65,536 ids take longer than the latency bound even on an idle cluster."""
+    for batch, worker_limit in ((4096, 32), (65536, 4)):
+        for exponent in (0, 1.1):
+            yield Workload(
+                f"{batch:,} ids, Zipf {exponent}",
+                f"--workers {min(scale.workers, worker_limit)}",
+                f"{common_options} --zipf {exponent} --batch {batch} --in-flight 1",
+                "rows_per_second",
+            )
+
+
 def list_token_workloads(scale: Scale) -> list[Workload]:
     """Return the workloads that the read budget limits. Those with servers down come last."""
     update_rate = scale.get_token_rate() * UPDATES_PER_TOKEN
@@ -90,6 +102,7 @@ def list_token_workloads(scale: Scale) -> list[Workload]:
         ),
         Workload("Burst on a cold row", clients, f"{light} --burst-interval 0.25", "burst_p99_ms"),
         Workload("Lock step, slowest batch", clients, f"{light} --lock-step", "step_p50_ms"),
+        *list_large_lookup_workloads(scale, steady),
         Workload("Zipf 1.1, 5% of servers down", clients, f"{search} --zipf 1.1", down_count=down_count),
     ]
 

@@ -69,7 +69,8 @@ def filter_records(records: Iterable[Result], is_metric: Callable[[str], bool]) 
 def collect_grids(records: dict[str, list[Result]]) -> dict[str, tuple[str, Grid]]:
     """Return the title and the grid of each table that has data, by the table's name."""
     searches = filter_records(records["tokens"], lambda metric: metric == "goodput")
-    latencies = filter_records(records["tokens"], lambda metric: metric != "goodput")
+    latencies = filter_records(records["tokens"], lambda metric: metric.endswith("_ms"))
+    large_lookups = filter_records(records["tokens"], lambda metric: metric == "rows_per_second")
     cached = [record for record in searches if record["has_cache"]]
     grids = {
         "goodput": ("Goodput, rows/s", collect_grid(searches)),
@@ -77,6 +78,8 @@ def collect_grids(records: dict[str, list[Result]]) -> dict[str, tuple[str, Grid
         "write-latency": ("Write p99 at the goodput, ms", collect_grid(searches, "write_p99_ms")),
         "cache-hit-rate": ("Cache hit rate", collect_grid(cached, "cache_hit_rate")),
         "latency": ("Latency at a quarter of the token rate, ms", collect_grid(latencies)),
+        "large-lookups": ("Rows/s under the read budget", collect_grid(large_lookups)),
+        "large-lookup-tokens": ("Tokens per row", collect_grid(large_lookups, "tokens_per_row")),
         "codes": ("Layout", collect_code_grid(records["codes"])),
         "throughput": ("Rows/s without a read budget", collect_grid(records["cpu"])),
         "efficiency": ("Rows per CPU-second", collect_grid(records["cpu"], "rows_per_cpu_second")),

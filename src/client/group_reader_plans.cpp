@@ -184,6 +184,11 @@ void GroupReader::send_reads(ReadBatch& batch) {
     first_reads_[position] = index;
     positions.insert(position);
   }
+  // With a read budget, a plan has about one row per server. A stream merges the requests of a large lookup's
+  // plans into one packet, which datagrams would not.
+  const ReadPart& part = *batch.part;
+  const bool has_parallel_plans =
+      part.batches.size() > 1 && part.targets.size() > window_.get_plan_rows(part.call->get_reply_bytes());
   ReadRequest& request = read_request_;
   request.table = batch.part->call->get_table().spec.id;
   request.with_versions = batch.part->call->get_repaired_position().has_value();
@@ -210,7 +215,7 @@ void GroupReader::send_reads(ReadBatch& batch) {
                                plan_.round + read.grant.round_offset});
     }
     if (request.items.empty()) continue;
-    server.send_read(request, batch.part->call->get_reply_bytes());
+    server.send_read(request, batch.part->call->get_reply_bytes(), !has_parallel_plans);
     if (request.is_datagram) batch.datagram_positions.insert(position);
   }
 }

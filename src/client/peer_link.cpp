@@ -39,13 +39,13 @@ void PeerLink::close() {
   unanswered_read_count_ = 0;
 }
 
-void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes) {
+void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram) {
   Network& network = context_.network;
   unanswered_read_count_ += request.items.size();
   const size_t reply_bytes =
       std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + symbol_bytes, kMinReplyCost);
   const size_t owed_bytes = unanswered_read_count_ * reply_bytes;
-  request.is_datagram = owed_bytes <= context_.config.limits.datagram_bytes &&
+  request.is_datagram = allows_datagram && owed_bytes <= context_.config.limits.datagram_bytes &&
                         owed_bytes <= network.get_datagram_capacity(connection_);
   if (request.is_datagram) {
     absl::FixedArray<std::byte, kInlineRequestBytes> encoding(

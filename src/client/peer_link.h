@@ -35,10 +35,10 @@ class PeerLink final : private NetworkHandler {
     send_message(context_.network, connection_, message);
   }
 
-  // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if all the
-  // replies that the server then owes fit in one. That bounds the load on the network without congestion
-  // control.
-  void send_read(ReadRequest& request, size_t symbol_bytes);
+  // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if
+  // `allows_datagram` is set and all the replies that the server then owes fit in one. That bounds the load
+  // on the network without congestion control.
+  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram);
   // A read that was sent in a datagram is late. Reads use the stream for a while.
   void report_datagram_loss();
 

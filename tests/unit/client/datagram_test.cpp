@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "unit/client/scripted_cluster.h"
 
 namespace batchstore::client {
@@ -35,6 +37,19 @@ TEST_F(DatagramRead, IsRepeatedOnTheStreamIfNoHedgeCanReplaceIt) {
   expect_rows(calls_.back());
   EXPECT_LT(get_time() - start_time, 500ms);
   EXPECT_EQ(core_->get_statistics().datagram_reads, 1);
+}
+
+using LargeLookup = ScriptedCluster;
+
+TEST_F(LargeLookup, SendsTheReadsOfParallelPlansOnTheStream) {
+  network_.datagram_capacity = 1452;
+  start_client({.cache_bytes = 0}, 500);
+  std::vector<int64_t> ids(65);
+  std::iota(ids.begin(), ids.end(), 0);
+  start_lookup(ids);
+  const auto plans = network_.take_messages<PlanRequest>();
+  ASSERT_EQ(plans.at(1).message.items.size(), 1);
+  EXPECT_FALSE(answer_plan(plans[1]).at(0).message.is_datagram);
 }
 
 TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
