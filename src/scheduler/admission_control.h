@@ -12,8 +12,9 @@ inline constexpr uint32_t kHorizonRounds = 42;
 inline constexpr uint32_t kExtendedHorizonRounds = 47;
 // Each refusal of a job adds a round to both of its horizons, up to this many.
 inline constexpr uint32_t kMaxAgingRounds = 16;
-// The horizon of background jobs that have used up their share.
-inline constexpr uint32_t kBackgroundHorizonRounds = 8;
+// The horizon of background jobs that have used up their share. Direct reads alone build backlogs of 8 rounds
+// while other servers idle, so a horizon that low would leave those tokens unused.
+inline constexpr uint32_t kBackgroundHorizonRounds = 16;
 // The fraction of the group's tokens for which background jobs go before lookups.
 inline constexpr double kBackgroundShare = 0.03;
 
