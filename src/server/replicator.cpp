@@ -108,7 +108,11 @@ void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply
   if (reply.epoch != context_.get_epoch() || replication == replications_.end()) return;
   replication->second.awaited.erase(holder);
   if (!replication->second.awaited.empty()) return;
-  context_.send(context_.session.leader_connection, CommitRequest{reply.epoch, replication->second.entry});
+  const CommitEntry& entry = replication->second.entry;
+  if (!context_.state.get_tables().get_holders(entry.row).intersects(context_.state.get_unreachable())) {
+    replicated_deltas_[entry.row] = entry.version;
+  }
+  context_.send(context_.session.leader_connection, CommitRequest{reply.epoch, entry});
   replications_.erase(replication);
 }
 
@@ -116,6 +120,7 @@ void Replicator::handle_commit_reply(const CommitReply& reply) {
   if (reply.epoch != context_.get_epoch()) return;
   auto callback = commit_callbacks_.extract(reply.entry.row);
   if (callback.empty()) return;
+  replicated_deltas_.erase(reply.entry.row);
   if (reply.entry.version != reply.entry.base_version) context_.replica.log_progress({{reply.entry}});
   callback.mapped()();
 }

@@ -26,6 +26,9 @@ class Replicator {
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
   void start_epoch();
+  // Returns and forgets the deltas that every holder has made durable, and that await only the leader's
+  // reply.
+  absl::btree_map<RowKey, Version> take_replicated_deltas() { return std::exchange(replicated_deltas_, {}); }
 
   PositionSet get_stalled_holders() const;
   bool needs_new_epoch() const { return needs_new_epoch_; }
@@ -49,6 +52,7 @@ class Replicator {
   bool needs_new_epoch_ = false;
   absl::btree_map<uint64_t, Replication> replications_;
   absl::btree_map<RowKey, Callback> commit_callbacks_;
+  absl::btree_map<RowKey, Version> replicated_deltas_;
   PositionSet disconnected_;                  // Get nothing until resend_prepares, which keeps the order.
   std::vector<uint64_t> received_sequences_;  // By sender.
 };

@@ -90,10 +90,15 @@ void ServerParts::adopt_fence(const Fence& fence) {
   FenceReply reply{fence.view.epoch, state.get_applied_index(), state.get_stable_index(),
                    state.get_caught_up_epoch()};
   reply.lacks_table = context_.lacks_durable_table();
+  // Every recovery would commit these, so the leader need not hold their rows back for a roll-forward.
+  const auto replicated_deltas = replicator_.take_replicated_deltas();
   state.get_ledger().visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     if (delta.is_stable) return;
-    reply.deltas.push_back(
-        {row, delta.base_version, delta.version, delta.prepare_epoch, delta.is_committed, delta.index});
+    const auto replicated = replicated_deltas.find(row);
+    const bool is_replicated = replicated != replicated_deltas.end() && replicated->second == delta.version;
+    if (is_replicated) BATCHSTORE_PROBE("recovery.replicated_delta_committed");
+    reply.deltas.push_back({row, delta.base_version, delta.version, delta.prepare_epoch,
+                            delta.is_committed || is_replicated, delta.index});
   });
   context_.send(session_.leader_connection, reply);
 }

@@ -33,13 +33,27 @@ TEST_F(DeltaAppliedTwice, LogReplayDoesNotRepeatAFold) {
 
 TEST_F(DeltaAppliedTwice, RollForwardDoesNotRepeatAPreparedDelta) {
   start_cluster({});
+  intercept_frames(MessageType::kPrepareReply, FrameAction::kHold);
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  cluster_->find_leader(0)->crash();
+  wait_until([&] { return cluster_->servers[get_plain_server(kRow)].get_status().epoch > epoch; });
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 1);
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
+TEST_F(DeltaAppliedTwice, RecoveryCommitsAReplicatedDeltaOnceWithoutARollForward) {
+  start_cluster({});
   intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
   const PendingCall add = start_write(WriteKind::kAdd, {kRow});
   wait_for_interception();
   cluster_->find_leader(0)->crash();
   cluster_->set_frame_hook(nullptr);
   EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
-  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 1);
+  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 0);
   EXPECT_EQ(read_row(kRow), kOneAdd);
 }
 

@@ -1,4 +1,4 @@
-// Takeovers from a leader that still serves: one that is shutting down, and one that etcd blocks.
+// When a standby takes over, and what reads must wait for.
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
