@@ -4,6 +4,12 @@
 #include "server/symbol_loader.h"
 
 namespace batchstore {
+namespace {
+
+// Late timers and slow reads are made up for, up to this much.
+constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
+
+}  // namespace
 
 Scrubber::Scrubber(const ServerContext& context, Repairer& repairer)
     : context_(context),
@@ -32,7 +38,7 @@ void Scrubber::scrub_next_symbol() {
   if (!context_.session.is_serving || tables.empty() || context_.get_time() < get_due_time()) {
     return schedule_next_symbol();
   }
-  last_scrub_time_ = context_.get_time();
+  last_scrub_time_ = std::max(get_due_time(), context_.get_time() - kMaxScrubLag);
   if (!cursor_) {  // A random start, so that frequent restarts do not keep the scrubber on the first symbols.
     Runtime& runtime = context_.environment.runtime;
     const auto table =

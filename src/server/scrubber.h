@@ -20,7 +20,7 @@ class Scrubber {
   Repairer& repairer_;
   std::unique_ptr<Timer> timer_;
   std::optional<StripeKey> cursor_;
-  Duration last_scrub_time_;
+  Duration last_scrub_time_;  // When the last symbol was due.
 };
 
 }  // namespace batchstore

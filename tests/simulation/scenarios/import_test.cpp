@@ -76,6 +76,22 @@ TEST_F(PartialImport, IsDurableWhenItsTableAppears) {
   EXPECT_EQ(get_probe_count("server.symbol_repaired"), 0);
 }
 
+TEST_F(PartialImport, IsScrubbedOncePerPeriodDespiteLateTimers) {
+  start_cluster({.timing = {.scrub_period = 2s}});
+  start_import();
+  finish_import();
+  run_for(2s);
+  ServerNode& server = cluster_->servers[0];
+  const ServerStatus initial = server.get_status();
+  for (int count = 0; count < 40; ++count) {
+    server.pause();
+    run_for(40ms);
+    server.resume();
+    run_for(10ms);
+  }
+  EXPECT_NEAR(server.get_status().symbols_scrubbed - initial.symbols_scrubbed, initial.symbol_count, 3);
+}
+
 TEST_F(PartialImport, IsRebuiltByAServerThatMissedIt) {
   start_cluster({});
   intercept_frames(MessageType::kImportRequest, FrameAction::kReset, "server3");
