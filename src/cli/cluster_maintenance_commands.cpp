@@ -1,7 +1,9 @@
-// `cluster drain`, `undrain`, `replace` and `restart`.
+// `cluster drain`, `undrain`, `replace`, `restart`, `backup-metadata` and `restore-metadata`.
 #include "cli/cluster_commands.h"
 #include "cluster/maintenance.h"
+#include "cluster/metadata_backup.h"
 #include "common/errors.h"
+#include "config/config_file.h"
 
 namespace batchstore {
 namespace {
@@ -61,6 +63,37 @@ absl::Status run_restart(const RestartSelection& options) {
   return restart_nodes(*session, restart);
 }
 
+struct BackupSelection {
+  ClusterLocation location;
+  std::string file;
+  bool is_without_quorum = false;
+};
+
+void add_file_options(CLI::App& command, BackupSelection& options) {
+  add_location_options(command, options.location);
+  command.add_option("FILE", options.file, "The backup")->required();
+}
+
+void add_backup_options(CLI::App& command, BackupSelection& options) {
+  add_file_options(command, options);
+  command.add_flag("--without-quorum", options.is_without_quorum,
+                   "Read the copy of any member that replies, which may be outdated");
+}
+
+absl::Status run_backup(const BackupSelection& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config,
+                              load_cluster_config(options.location.get_cluster_file()));
+  return back_up_metadata(
+      config, options.file,
+      options.is_without_quorum ? ReadConsistency::kMemberLocal : ReadConsistency::kLinearizable);
+}
+
+absl::Status run_restore(const BackupSelection& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  return restore_metadata(*session, options.file);
+}
+
 }  // namespace
 
 void add_maintenance_commands(CLI::App& cluster) {
@@ -72,6 +105,10 @@ void add_maintenance_commands(CLI::App& cluster) {
                  run_server_change<replace_server>);
   add_subcommand(cluster, "restart", "Restart the nodes one by one while the cluster serves",
                  add_restart_options, run_restart);
+  add_subcommand(cluster, "backup-metadata", "Copy the catalog and the views from etcd to a file",
+                 add_backup_options, run_backup);
+  add_subcommand(cluster, "restore-metadata", "Copy a backup into an empty etcd", add_file_options,
+                 run_restore);
 }
 
 }  // namespace batchstore

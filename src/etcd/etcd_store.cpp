@@ -73,13 +73,16 @@ absl::StatusOr<Value> parse_response(absl::StatusOr<std::string> body,
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(EventLoop& loop, EtcdConfig config, std::string key_prefix)
-      : loop_(loop), key_prefix_(std::move(key_prefix)), client_(std::move(config)) {}
+  EtcdStore(EventLoop& loop, EtcdConfig config, std::string key_prefix, ReadConsistency consistency)
+      : loop_(loop),
+        key_prefix_(std::move(key_prefix)),
+        consistency_(consistency),
+        client_(std::move(config)) {}
 
-  // Range requests are linearizable unless they set "serializable".
   void read_key(const std::string& key,
                 absl::AnyInvocable<void(absl::StatusOr<MetadataEntry>)> on_result) override {
-    const Json range = {{"key", encode_key(key)}};
+    const Json range = {{"key", encode_key(key)},
+                        {"serializable", consistency_ == ReadConsistency::kMemberLocal}};
     send_request({.path = "/v3/kv/range", .body = range.dump(), .is_idempotent = true}, parse_range_response,
                  std::move(on_result));
   }
@@ -122,6 +125,7 @@ class EtcdStore final : public MetadataStore {
 
   EventLoop& loop_;
   const std::string key_prefix_;
+  const ReadConsistency consistency_;
   // Used on the loop's thread. Its expiry tells posted callbacks that the store is destroyed.
   std::shared_ptr<size_t> pending_count_ = std::make_shared<size_t>(0);
   GatewayClient client_;
@@ -150,13 +154,14 @@ absl::Status validate_config(const EtcdConfig& config) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(EventLoop& loop, const EtcdConfig& config,
-                                                                 std::string key_prefix) {
+                                                                 std::string key_prefix,
+                                                                 ReadConsistency consistency) {
   if (absl::Status status = validate_config(config); !status.ok()) return status;
   EtcdConfig normalized_config = config;
   for (std::string& endpoint : normalized_config.endpoints) {
     if (endpoint.ends_with('/')) endpoint.pop_back();
   }
-  return std::make_unique<EtcdStore>(loop, std::move(normalized_config), std::move(key_prefix));
+  return std::make_unique<EtcdStore>(loop, std::move(normalized_config), std::move(key_prefix), consistency);
 }
 
 }  // namespace batchstore

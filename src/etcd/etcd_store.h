@@ -12,9 +12,15 @@
 
 namespace batchstore {
 
+enum class ReadConsistency : uint8_t {
+  kLinearizable,
+  kMemberLocal,  // Needs no quorum, but may be stale. Only for salvaging a member's data.
+};
+
 // The etcd key of `key` is `key_prefix` + `key`, with no separator added. Makes no request, so it fails only
 // for an invalid `config`. The store must be used on the thread of `loop` and destroyed before `loop`.
-absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(EventLoop& loop, const EtcdConfig& config,
-                                                                 std::string key_prefix);
+absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(
+    EventLoop& loop, const EtcdConfig& config, std::string key_prefix,
+    ReadConsistency consistency = ReadConsistency::kLinearizable);
 
 }  // namespace batchstore

@@ -1,0 +1,16 @@
+// Copies a cluster's keys between etcd and a file. See docs/operations.md.
+#pragma once
+
+#include "cluster/cluster_session.h"
+#include "etcd/etcd_store.h"
+
+namespace batchstore {
+
+absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem::path& path,
+                              ReadConsistency consistency);
+
+// Refuses a backup that is older than a running server's view, and overwrites no key. Can be repeated after a
+// failure.
+absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path);
+
+}  // namespace batchstore
