@@ -66,6 +66,7 @@ bool PlanService::build_job(Request& request) const {
   job.is_background = message.is_background;
   job.refusal_count = message.refusal_count;
   job.remaining_rounds = message.remaining_rounds;
+  job.queue_capacity = context_.environment.config.limits.queued_reads;
   job.excluded = {};
   for (const Position position : message.excluded) {
     if (position >= parameters.position_count) return false;

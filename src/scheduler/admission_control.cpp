@@ -32,7 +32,9 @@ uint32_t AdmissionControl::get_offset_limit(const PlanJob& job) const {
   // A later grant would be spent on a lookup that has timed out. A short backlog is not overload, though.
   const uint32_t last_useful_offset =
       std::max(job.remaining_rounds, kShortBacklogRounds + kTransitRounds) - kTransitRounds;
-  return std::min(get_horizon(job), last_useful_offset);
+  // Only one job at a time may overflow the servers' queues, since its further grants are wasted.
+  const uint32_t last_queued_offset = max_backlog_ > job.queue_capacity ? job.queue_capacity : UINT32_MAX;
+  return std::min({get_horizon(job), last_useful_offset, last_queued_offset});
 }
 
 uint32_t AdmissionControl::get_horizon(const PlanJob& job) const {

@@ -15,6 +15,7 @@ struct PlanJob {
   bool is_background = false;  // Repair: refused at a shorter backlog than lookups, but never starved.
   uint32_t refusal_count = 0;  // Each refusal moves it forward in its round, and extends its horizon.
   uint32_t remaining_rounds = UINT32_MAX;  // Until its lookup times out.
+  uint32_t queue_capacity = UINT32_MAX;    // The servers refuse reads beyond this many waiting ones.
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;

@@ -124,6 +124,15 @@ TEST(OverloadTest, RetriesAreSpacedBySlightlyLessThanTheirTokens) {
   for (size_t index = 20; index < jobs.size(); ++index) EXPECT_EQ(jobs[index].retry_after_rounds, 4 * index);
 }
 
+TEST(OverloadTest, OneJobAtATimeOverflowsShortServerQueues) {
+  CheckedScheduler scheduler(kDefaultSpec);
+  std::vector<PlanJob> jobs(20);
+  for (PlanJob& job : jobs) job = {.requests = scheduler.draw_job(256).requests, .queue_capacity = 4};
+  scheduler.plan_round(0, jobs);
+  EXPECT_GT(scheduler.get_max_backlog(0), 4);
+  EXPECT_LT(scheduler.get_max_backlog(0), 12);
+}
+
 TEST(OverloadTest, BackgroundJobsKeepTheirShareAndNoMore) {
   for (const size_t job_size : {16, 256}) {
     CheckedScheduler scheduler(kDefaultSpec);
