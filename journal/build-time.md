@@ -1,0 +1,72 @@
+# Build and lint time
+
+A cold `./run test` must fit 90 minutes on 2 cores. Lint and builds alone took about 155 CPU-minutes, for 48,000 lines
+in 322 sources. The sources are short, so most of that was the same headers and template instantiations, repeated.
+
+All figures are CPU time on a 32-core machine at a load average of 50 to 400. The load inflates them: the same ten
+ASan compilations took 146 s (user and system) in one run and 70 s (user) in another. Each figure is from one run,
+and differences under 2x between runs mean little.
+
+## Options, on a sample of ten sources
+
+| Variant | Seconds |
+|---|---|
+| GCC, release flags with fat LTO objects | 68, and 46 in a second run |
+| ... with a precompiled header (PCH) of the standard library, Abseil, fmt, spdlog and gmock | 60 |
+| GCC with the PCH and no LTO, at `-O2`, `-O1`, `-O0` | 33, 27, 27 |
+| GCC ASan and UBSan, `-O1` | 146, and 70 |
+| ... with the PCH, at `-Og`, `-O0` | 52, 50 |
+| Clang 22 ASan and UBSan with the PCH, at `-O1`, `-O0` | 39, 22 |
+| clang-tidy without and with the PCH | 40, 38 |
+
+- **A PCH** saves about 1 s per source and costs 12 s for each set of flags. It does not share instantiations, and
+  ccache accepts it only with relaxed checks. I expected it to halve clang-tidy's time; it gained nothing. Rejected.
+- **Clang for the sanitizers** is faster, but they would no longer test the code that the release compiler generates.
+- **Unity builds**, one translation unit per target, share both parsing and instantiation. 19 sources of `src/server`
+  take 53 s under ASan at `-Og`; the one in the sample took 9 s alone, with the PCH. The largest unit needs 1.2 GB.
+  Chosen for the `asan`, `tsan` and `fuzz` presets and for clang-tidy.
+- **`-Og` instead of `-O1`** for ASan and TSan. Under TSan, `storage_test` compiles in 62 s instead of 94 s, and one of
+  its two long tests runs for 111 s instead of 87 s. Chosen, because most directories have no long test.
+- **The release preset stays as it was.** It proves that each source compiles with only its own includes, it keeps
+  incremental builds short, and the wheel shares its objects: only the 14 sources of the binding and nanobind missed
+  the cache.
+
+## Name conflicts
+
+Eight file-local names occurred twice or more in a directory. Renaming them would leave a rule that the release build
+does not enforce, so `cmake/unity_build.cmake` detects conflicts and compiles those sources separately: 14 of 338.
+
+The first version compared sources only with each other. It failed on `kMaxServerCount`, which was local to one source
+and also declared by a header that another source included. It now follows the includes. The next 2,400 lines of new
+code passed clang-tidy as unity files with no adjustment.
+
+The scan uses regular expressions and runs when CMake configures. It does not see the enumerators of an unscoped enum,
+for example. If a unity file reports a redefinition or an ambiguous name, configure again, and else rename one of them.
+
+## clang-tidy reports the same findings
+
+Two files of planted violations triggered 147 of the 155 enabled checks, with 171 findings. Included from a unity file,
+they gave 169: `misc-unused-using-decls` and `misc-unused-alias-decls` examine only the main file. `./run` therefore also
+checks separately each source that has a using-declaration or a namespace alias. `modernize-deprecated-headers` has
+`CheckHeaderFile` on for the same reason. The other 8 checks, all `bugprone-`, fired in neither mode. The clang-analyzer
+group was off already; it would need every source as a main file.
+
+With a `typedef` appended to each of the 338 sources, `./run lint` reported all 338, and also a planted unused
+using-declaration and an unused alias.
+
+## Result
+
+| Stage | CPU-minutes | Method |
+|---|---|---|
+| `lint` | 10.6 | Whole stage. The sample predicts 21 for one clang-tidy run per source. |
+| `build_sanitizers` | 26.6 | Whole stage, empty cache: ASan 15.8, TSan 6.0, fuzzers 3.7 |
+| `build_release` | about 45 | Extrapolated from 151 compilations |
+| `test_release` | 8.2 | Whole stage |
+| `test_python` | 6.5 | Whole stage, without the clusters' detached processes. 16 minutes elapsed with one worker. |
+| `test_sanitizers` | 10.9 | Whole stage |
+| `test_fuzzers` | 0.4 | Whole stage |
+
+Lint and builds take about 82 CPU-minutes, and everything about 108, against an aim of 100. That projects to about
+70 minutes on 2 cores; no run on 2 cores was made. The figures include a new check, 42 simulator seeds and the
+scenarios under ASan and UBSan, which costs about 4 CPU-minutes. The next saving would be a unity build of the release
+preset's tests.
