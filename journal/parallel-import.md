@@ -52,3 +52,17 @@ copying requests into output chunks that `malloc` mapped, faulted in and returne
 
 Before the second change, more parts were slower than one. Writeback of the whole file every 512 KiB cut each part's
 current bucket into small writes, and rewrote its page of tags each time.
+
+### On an idle machine
+
+Its disk was twice as fast, so the import that had reached 82% and 99% of fio now misses the target of 70% on 480 servers.
+
+| One part, three alternated pairs | Before both changes, MB/s | After | fio |
+|---|---|---|---|
+| 480 servers | 874; 848; 890 | 1,265; 1,323; 1,212 | 1,740 to 3,110 |
+| 15 servers | 1,411; 1,253; 1,239 | 1,610; 1,286; 1,230 | 1,750 to 4,010 |
+
+One part is bound by its thread, near 1,300 MB/s. On 15 servers more parts pass that; on 480 they do not, and the cause is
+not known. The guess that 450 files are slower than one was wrong: fio wrote 450 files at 2,490 to 2,930 MB/s. Two known costs
+remain. An import of one row takes 0.6 to 0.8 s on the busy machine, against 5 s for these runs. And this table's buckets have
+15 stripes, so 32 parts give each server pieces of 450 KB. A profile of four parts on a fast disk is the next step.

@@ -164,6 +164,10 @@ not the device, was the limit. Three alternated rounds, at a load average of 65 
 Batching lost again. A share that falls quadratically below h = 25% failed the router's test: it refilled a page cache
 that had grown too slowly. The router now keeps the minimum share of 1/32 until h has doubled from its lowest value.
 
+That version read 93, 97, 61 and 70 thousand symbols/s against 80, 76, 76 and 61 before, on the busy machine. On an idle one
+it read 81, 82 and 94 against 93, 75 and 75, so its gain is within the noise. Nine idle runs gave 72, 79, 80, 82, 85, 87, 99, 102
+and 128% of fio.
+
 ## Memory
 
 A real server with 62 million symbols peaks at 84 MB with a full symbol cache, and at 140 MB with 3,000 updates/s.
