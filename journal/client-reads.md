@@ -33,6 +33,37 @@ a large one. Only this design was built. On 49 servers at 500 symbols/s (24,500 
 | 1 x 65,536 | 23,200 | 95% | 0 |
 | 8 x 4,096 | 24,100 | 98% | 0 |
 
+### At 480 servers
+
+500 symbols/s, so 225,000 tokens/s for the default code and 240,000 for `replica3`. 200,000 rows of 512 B, closed loops of 2 s with
+one lookup per worker, and 200 uniform updates/s, whose folds may take 6% of the code's tokens. The cache has 5.3 MiB and a 1 s
+warm-up. Cells are thousands of rows/s, then the share of all tokens: the range of three runs for the code and two for `replica3`,
+on a busy machine. The first run of each preceded the change below.
+
+| workers x ids, Zipf | code | code, cache | `replica3` | `replica3`, cache |
+|---|---|---|---|---|
+| 32 x 4,096, 0 | 199-214, 91-98% | 207-223, 92-99% | 233-240, 96-99% | 245-246, 98% |
+| 32 x 4,096, 1.1 | 512-539, 92-98% | 952-1,072, 86-98% | 588-612, 96-100% | 1,169-1,232, 95-100% |
+| 4 x 65,536, 0 | 206-225, 81-88% | 230-241, 89-94% | 249-254, 89-90% | 250-259, 88-91% |
+| 4 x 65,536, 1.1 | 834-893, 82-89% | 1,153-1,203, 83-87% | 946-952, 86% | 1,160-1,382, 76-90% |
+
+Removing repeats makes a large lookup nearly uniform, so `replica3` wins here by its 30 more servers. Without updates, 32 x 4,096
+used 99% of the code's tokens in six runs, and 8 x 65,536 used 94 to 96%.
+
+**One worker is bound by its I/O thread.** A plan has 256 rows, about one per server. Datagram reads sent a packet for each, where
+the stream merges the plans of one turn; `sendmsg` took 77% of the client's time. Parallel plans of one lookup now use the stream.
+Thousands of rows/s for one worker and the code, one run each:
+
+| ids, Zipf | datagrams | stream | stream, target backlog 16 |
+|---|---|---|---|
+| 4,096, 0 | 47 | 114 | 112 |
+| 4,096, 1.1 | 129 | 180 | 176 |
+| 65,536, 0 | 100 | 190 | 216 |
+| 65,536, 1.1 | 338 | 577 | 610 |
+
+With 32 workers, alternating runs showed no difference between datagrams and the stream. The larger target was not kept, because
+every small lookup would wait behind that backlog.
+
 ## Hedges
 
 A hedge could replace the late attempt or race it. Replacing needs no second buffer, but under overload it throws

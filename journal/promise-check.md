@@ -39,7 +39,7 @@ all code families. These were found:
 | 3 | With 8 of 15 servers down, the error blamed only the coordinators. | A leader without a majority answers nothing. | The message names both causes. |
 | 4 | Writes ended with an unknown outcome before their timeout: 169 after a crash of all 480 servers with 24 lost disks, and 19 after a power loss. | A server that rejoins does not receive its peers' request ids, and is the primary again before the client's retry. | Partly fixed: the primary asks other holders. It [still occurs](#the-check-after-the-last-fixes) at full size. |
 | 5 | Writes took up to 3.4 s while two hosts could not reach each other. | The leader evicts one server of a broken link at a time, about every 0.8 s, and it returns after 0.5 s. The 7 servers of a host are never out together. | Left. Evicting a whole cover of the broken links at once should fix it. |
-| 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | The groups admit different lookups. | Left. See [below](#why-goodput-falls-under-overload). |
+| 6 | At 3x overload with a 2 s timeout, completed lookups carried 21,000 to 28,000 rows/s, although 150,000 are sustainable. | The groups admit different lookups. | See [below](#why-goodput-falls-under-overload). [Fixed later](overload.md). |
 | 7 | One kill of 24 servers stalled writes for 2.4 s. | 15 healthy servers were evicted 1.2 s later, which reached the limit of 39. The test was deleting 24 stores on the disk that all servers share, which probably stalled their syncs. | Left. |
 | 8 | After paused leaders were replaced, throughput fell again for 2 s. | Not established; the CPUs were 95% busy, half with other jobs. | Left. |
 | 9 | With 24 servers paused and no idle CPU, the coordinators deposed each other four times in 4 s; lookups took up to 7.5 s. | Probably the leader got too little CPU to renew its lease, and each successor inherited the backlog. The test's raised share of the CPU adds to that. With idle cores the same scenario had no takeover. | Standbys now [back off](write-protocol.md#takeover-backoff). The overloaded run was not repeated. |
