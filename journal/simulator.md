@@ -57,6 +57,8 @@ have blocked the row forever.
 
 ## Not fixed
 
+All three were [fixed later](failover.md), and the exemption for new tables is gone.
+
 **A new table needs etcd once more.** Creation returns when the catalog is written, but each group serves the table
 only after a view change, up to about 250 ms later. If etcd fails in between, the table is unreadable until it returns
 (seeds 16300 and 18714). Making creation wait for every group would fix that, and make it fail whenever one group has
