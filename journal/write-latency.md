@@ -1,0 +1,78 @@
+# Write latency
+
+## Problem
+
+In the scale model, write p99 was 87 to 89 ms against a target of 50. With tenfold updates it was 7 to 10 s.
+
+Runs use 480 servers at a budget of 500, 300 workers, 150,000 rows/s at Zipf 1.1, and 50,000 rows (100,000 in the
+first two). Builds and tests ran on the same cores and disk. One binary gave a write p99 of 107 ms and, four minutes
+later, 504 ms. So small changes were compared inside one run, by switching variants every 1.5 s.
+
+## One write, by stage
+
+Temporary timestamps, before any change, at 200 updates/s:
+
+| stage | p50, ms | p99, ms |
+|---|---:|---:|
+| Token and read of the old value | 0.0 | 0.2 |
+| Queue behind the row's batch in flight | 0.0 | 23 |
+| PREPARE until the last of 64 replies | 20 | 72 |
+| One holder's reply | 10.5 | 55 |
+| One holder's log write | 2.7 | 12 |
+| Zero-filling of a log, 1.6 per write | 5.2 | 20 |
+| Commit | 1.5 | 6 |
+
+The disk wrote 324 MB/s: 138 of log batches, of which 34 were fold images, 150 of zeros, and the rest inode blocks.
+
+## The disk's limit
+
+450 threads, `O_DIRECT | O_DSYNC`, closed loop, 1.2 s each, in thousand syncs/s:
+
+| write size | overwrite | zero-filled first | `fallocate` |
+|---|---:|---:|---:|
+| 4.5 KiB | 16.0 | | |
+| 8 KiB | 14.9 | | |
+| 12 KiB | 13.2 | 11.0; 13.5 | 12.2; 16.2 |
+| 64 KiB | 10.6 | 5.1 | 7.6 |
+
+The model needs 12,800 syncs/s, so the disk is about 85% busy and the tail is queueing. This ext4 has no journal, and
+writes the inode with most syncs. Without `O_DSYNC` the disk takes 35,000 writes/s.
+
+## Options at the reference rate
+
+| option | result |
+|---|---|
+| **Append the zeros to a batch's own write** | p50/p99 23.5/65 ms became 17.2/48; at half the reads, 22/125 became 15/67. |
+| `fallocate` for all growth | 223 MB/s, but 46,000 device writes/s instead of 36,000, and no better p99. Kept for batches from 32 KiB. |
+| **Open peer links in advance** | p50 25 became 21 ms, and 34 became 28 with uniform updates, in separate runs; no visible change in p99. Costs up to 448 sockets per server. |
+| Group-wide tick of 14, 20 or 26 ms, with syncs 7 ms after it | Worse: p50 41 to 44 ms against 26, and p99 113 to 207 against 84. It saves only 12 to 20% of the syncs, as a server gets one PREPARE per 35 ms. |
+| No input deferral while a write is in flight | No gain: 18.6/56 against 17.2/48. |
+| The same, and a 0.2 ms scheduler slice for the log thread | No gain: 16.1/54. |
+| Pad batches to 512 bytes | Not built: 7% more syncs/s, but a device with 4 KiB sectors could tear the previous batch. |
+| Omit `O_DSYNC`, and flush the device by syncing a clean file | Not built: it would avoid the inode write, but no file system promises that it is durable. |
+
+## Tenfold updates
+
+Tokens were the wrong suspect. At a budget of 40, with more reads offered than served and deltas limited to 1 MiB so that
+folds were paid for, the old value took 0.1 ms at p99 and a write 167 ms. Confined to 8 cores, like the VM of the 10 s
+figure, the cluster evicted 146 servers and committed 11 writes/s. The cause is an eviction storm under CPU overload:
+every view change pauses writes and repeats the pending PREPAREs.
+
+- **Roll-forwards.** Positions 0, 1, 2 and 3 were evicted in turn, because the first member to report a delta had to
+  roll it forward. The source is now chosen by a hash, and a holder does not log a delta twice. The next run had no
+  retries and a write p99 of 1.4 s, where the previous one exceeded the 12 s timeout. Later runs still had storms.
+- **Folds** were about 40% of the logged bytes. Suspending them took batch p99 from 444 to 115 ms and write p99 from
+  1,352 to 639 ms (one run each). They now wait in proportion to the sync latency. That absorbs a burst of about 20 s. By
+  calculation it saves no bytes in steady state, because checkpoints copy the retained deltas.
+- **Checkpoints** of servers that started together would coincide, so the first threshold is random. Not measured by itself.
+
+In steady state, 2,000 updates/s need about 550 MB/s of log and 20,000 in-place writes/s, by calculation, which this disk
+cannot do. With the log and delta limits at a quarter of their defaults, so that checkpoints ran, the busy machine gave a
+write p99 of 447 ms at 200 updates/s, and collapsed at 2,000.
+
+## Messages
+
+Commit notices already travel in heartbeats, and the frames of one turn share a system call. What remained was the hottest
+row, whose batches followed each other at once. Writes that queue behind a batch now wait until 16 ms after its start
+(64 holders). For a row with 240 writes/s and 4 ms per batch, that gives by calculation 77 batches/s instead of 180, or
+10,000 messages/s instead of 23,000. It was not measured on separate machines.
