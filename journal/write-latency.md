@@ -51,6 +51,15 @@ writes the inode with most syncs. Without `O_DSYNC` the disk takes 35,000 writes
 | Pad batches to 512 bytes | Not built: 7% more syncs/s, but a device with 4 KiB sectors could tear the previous batch. |
 | Omit `O_DSYNC`, and flush the device by syncing a clean file | Not built: it would avoid the inode write, but no file system promises that it is durable. |
 
+Three alternating runs of 4 to 5 s gave these write p99s, in ms. The later build also has the datagram reads.
+
+| updates | before | after |
+|---|---|---|
+| Hot rows | 250; 848; 4,325 | 76; 43; 285 |
+| Uniform | 326; 65; 4,129 | 117; 62; 208 |
+
+The spread follows the other load on the machine. The target was met once, without margin.
+
 ## Tenfold updates
 
 Tokens were the wrong suspect. At a budget of 40, with more reads offered than served and deltas limited to 1 MiB so that
@@ -61,6 +70,10 @@ every view change pauses writes and repeats the pending PREPAREs.
 - **Roll-forwards.** Positions 0, 1, 2 and 3 were evicted in turn, because the first member to report a delta had to
   roll it forward. The source is now chosen by a hash, and a holder does not log a delta twice. The next run had no
   retries and a write p99 of 1.4 s, where the previous one exceeded the 12 s timeout. Later runs still had storms.
+- **Overload detection** needed 29 members late at once, but servers that compete for CPU time are late in turn. It now
+  also counts those that answered late in the last 2 s. Two runs of 5 s had 44 and 54 evictions and no failed call; three
+  before had 106 to 112 evictions and 47 to 6,073 failed calls. Write p99 was still 8 to 11 s on the saturated machine.
+  The cost: for 2 s after such an episode, a silent server is not evicted.
 - **Folds** were about 40% of the logged bytes. Suspending them took batch p99 from 444 to 115 ms and write p99 from
   1,352 to 639 ms (one run each). They now wait in proportion to the sync latency. That absorbs a burst of about 20 s. By
   calculation it saves no bytes in steady state, because checkpoints copy the retained deltas.

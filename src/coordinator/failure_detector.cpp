@@ -11,6 +11,7 @@ constexpr int kOverloadTimeoutFactor = 8;
 constexpr uint32_t kMaxBackoffDoublings = 5;
 constexpr Duration kMinSlowMargin = std::chrono::milliseconds(5);
 constexpr int kSlowMarginRounds = 25;  // Half the latency bound.
+constexpr int kLateReplyMemoryTimeouts = 8;
 constexpr int kStallMemoryTimeouts = 128;
 constexpr int kReconnectMemoryTimeouts = 4;
 constexpr uint32_t kMaxReconnectCount = 2;
@@ -63,8 +64,17 @@ void FailureDetector::judge_silence() {
   for (const Position position : group_.active) {
     const ServerLink& link = group_.get_link(position);
     if (link.has_replied && link.get_silence(now) > timeout / 2) late.insert(position);
+    if (std::exchange(records_[position].is_late, late.contains(position)) && link.has_replied &&
+        !late.contains(position)) {
+      records_[position].late_reply_expiry_time = now + kLateReplyMemoryTimeouts * timeout;
+    }
   }
-  const int factor = get_timeout_factor(late);
+  // Servers that compete for CPU time are late in turn, and only a few at once.
+  PositionSet recently_late;
+  for (Position position = 0; position < records_.size(); ++position) {
+    if (now < records_[position].late_reply_expiry_time) recently_late.insert(position);
+  }
+  const int factor = std::max(get_timeout_factor(late), get_timeout_factor(recently_late));
   for (const Position position : group_.active) {
     const ServerLink& link = group_.get_link(position);
     const Duration silence = link.get_silence(now);

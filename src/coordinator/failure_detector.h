@@ -31,6 +31,8 @@ class FailureDetector {
 
  private:
   struct Record {
+    bool is_late = false;  // Silent for half a timeout, at the last verdict.
+    Duration late_reply_expiry_time{};
     uint32_t stall_count = 0;
     Duration last_stall_time{};
     Duration return_time{};

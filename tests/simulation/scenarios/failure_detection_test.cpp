@@ -55,6 +55,24 @@ TEST_F(RepeatedTakeover, HasNoBackoffIfTheLeaderCrashed) {
   for (int count = 0; count < 3; ++count) EXPECT_LT(measure_takeover(&Node::crash), 600ms);
 }
 
+using CpuOverload = Scenario;
+
+TEST_F(CpuOverload, MembersThatAreLateInTurnExtendTheEvictionTimeoutTemporarily) {
+  start_cluster({});
+  const auto pause_server = [&](ServerId server, Duration duration) {
+    cluster_->servers[server].pause();
+    run_for(duration);
+    cluster_->servers[server].resume();
+  };
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  for (ServerId server = 0; server < 4; ++server) pause_server(server, 230ms);
+  pause_server(4, 600ms);
+  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
+  run_for(3s);
+  pause_server(4, 600ms);
+  EXPECT_GT(cluster_->get_view(0).epoch, epoch);
+}
+
 class SlowMember : public Scenario {
  protected:
   void set_delay(ServerId server, Duration delay) {
