@@ -57,7 +57,7 @@ The slowest write in the simulator, with `simplex7,simplex15` and 7 servers per 
 | the same | kill | 0.46 s | 0.5 s | 0.66 s |
 
 At 150,000 rows/s the machine had no CPU to spare, and two runs, before and after the first change, never recovered from the
-backlog. That load was not measured with the final build.
+backlog. With the final build, lookups resumed 0.55 s after a kill and the worst took 1.09 s; p99 was 142 ms before it.
 
 The gap between recovery and service was first blamed on the clients' search for the leader. The simulator, run without
 writes, had no gap, and the real leader's counters showed thousands of plans but no completed lookup. Writes during the
@@ -90,13 +90,14 @@ From 8 to 16, Zipf 0 went from 157 to 295, Zipf 1.3 from 211 to 704, and 90,000 
 33 ms. No setting helps the holders further, probably because every recovery set of a holder contains another
 holder, so the 40 that remain are the bottleneck.
 
-On 225 real servers with that load and 100 updates/s, one run each: 269 symbols/s before and 489 after. The median p99 per
-100 ms rose from 28 to 61 ms, and the worst from 41 to 130 ms.
+On 225 real servers with that load and 100 updates/s, the rate rose from 269 symbols/s (one run) to 489 and 555 (two runs). The
+median p99 per 100 ms rose from 28 ms to 61 and 41, and the worst from 41 ms to 130 and 62.
 
 ## Scrubber
 
 It was not short of spare rounds. It timed each symbol from the previous one's start, so every timer's lateness added up:
-97 symbols/s instead of 103, and 833 instead of 1,000. It now counts from due times.
+101 symbols/s instead of 103, and 857 instead of 1,000. Counting from due times gives 103 and 1,001 (7 real servers, 10 s,
+one run each). A first script showed 97 and 98 for both builds, because it counted its own start-up time.
 
 ## Short server queues
 
