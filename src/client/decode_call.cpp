@@ -38,7 +38,7 @@ SlotSet DecodeCall::get_slots(const ReadAttempt& attempt, Position position) con
   return get_context().layout->get_symbol_slots(attempt.target->item.pattern, position);
 }
 
-void DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) {
+Bytes DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) {
   const size_t record_bytes = get_record_bytes(get_table().row_bytes);
   if (attempt.received_count == 0) std::memset(attempt.buffer, 0, get_scratch_bytes(false));
   xor_bytes({attempt.buffer, record_bytes}, symbol.first(record_bytes));
@@ -53,26 +53,27 @@ void DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symbo
     seen_slots.insert(slot);
   }
   std::memcpy(attempt.buffer + get_reply_bytes(), &seen_slots, sizeof seen_slots);
+  return {attempt.buffer, get_reply_bytes()};
 }
 
-bool DecodeCall::verify_attempt(const ReadAttempt& attempt) const {
+bool DecodeCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
   const TableContext& table = get_table();
-  const RowTrailer trailer = read_trailer({attempt.buffer, get_record_bytes(table.row_bytes)});
+  const RowTrailer trailer = read_trailer(content.first(get_record_bytes(table.row_bytes)));
   const SlotSet slots = get_slots(attempt, arguments_.position);
   Version version_sum = 0;
   for (const Slot slot : slots) version_sum ^= load_value<Version>(attempt.buffer + get_version_offset(slot));
   if (attempt.has_conflict || version_sum != trailer.version) return false;
   if (slots.size() != 1) return true;  // Only a plain symbol carries a hash that can be checked.
   const std::optional<uint64_t> row = table.placement.find_row(attempt.target->item.stripe, *slots.begin());
-  return verify_row(table.spec.id, row.value_or(0), {attempt.buffer, table.row_bytes}, trailer);
+  return verify_row(table.spec.id, row.value_or(0), content.first(table.row_bytes), trailer);
 }
 
-void DecodeCall::deliver_attempt(const ReadAttempt& attempt) {
+void DecodeCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
   const auto seen_slots = load_value<SlotSet>(attempt.buffer + get_reply_bytes());
   for (const Slot cancelled_slot : seen_slots - get_slots(attempt, arguments_.position)) {
     std::memset(attempt.buffer + get_version_offset(cancelled_slot), 0, sizeof(Version));
   }
-  arguments_.on_symbol(attempt.target->item.stripe, {attempt.buffer, get_reply_bytes()});
+  arguments_.on_symbol(attempt.target->item.stripe, content);
 }
 
 }  // namespace batchstore::client

@@ -20,9 +20,9 @@ class DecodeCall final : public ReadCall {
         arguments_(std::move(arguments)) {}
 
   size_t get_scratch_bytes(bool /*is_hedge*/) const override { return get_reply_bytes() + sizeof(SlotSet); }
-  void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
-  bool verify_attempt(const ReadAttempt& attempt) const override;
-  void deliver_attempt(const ReadAttempt& attempt) override;
+  Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
+  bool verify_attempt(const ReadAttempt& attempt, Bytes content) const override;
+  void deliver_attempt(const ReadAttempt& attempt, Bytes content) override;
 
  private:
   void start() override;

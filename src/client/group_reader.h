@@ -53,7 +53,7 @@ class GroupReader {
   void handle_plan(ReadBatch& batch);
   void start_reads(ReadBatch& batch);
   void send_reads(ReadBatch& batch);
-  void finish_attempt(ReadBatch& batch, ReadAttempt& attempt);
+  void finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content);
 
   // group_reader_retries.cpp: failures, backoff and hedges.
   void delay_batch(ReadBatch& batch, Duration min_delay);
@@ -76,7 +76,7 @@ class GroupReader {
   void add_targets_through_cache(ReadBatch& batch, std::span<ReadTarget> targets);
   void deliver_cached_row(const Waiter& waiter, Version version, Bytes content);
   void resolve_cached_targets(ReadPart& part, std::span<ReadTarget* const> targets);
-  void share_fetched_row(const ReadPart& part, const ReadAttempt& attempt);
+  void share_fetched_row(const ReadPart& part, const ReadAttempt& attempt, Bytes content);
   void abandon_fetch(const ReadPart& part, ReadTarget& target);
   void queue_missed_targets();
 

@@ -57,8 +57,7 @@ void GroupReader::resolve_cached_targets(ReadPart& part, std::span<ReadTarget* c
   }
 }
 
-void GroupReader::share_fetched_row(const ReadPart& part, const ReadAttempt& attempt) {
-  const Bytes content = get_lookup(part).get_content(attempt);
+void GroupReader::share_fetched_row(const ReadPart& part, const ReadAttempt& attempt, Bytes content) {
   waiters_.clear();
   cache_.complete_fetch(get_row_key(part, *attempt.target), *attempt.target, attempt.trailer.version, content,
                         waiters_);

@@ -9,23 +9,16 @@
 namespace batchstore::client {
 namespace {
 
-constexpr size_t kPrefetchedOutputBytes = 512;
-constexpr size_t kCacheLineBytes = 64;
-
 // A server answers mostly in order, and consecutive answers belong to scattered attempts. Each reply costs
 // three dependent cache misses (read, attempt, target) unless each is requested one reply earlier.
-// Unless it is inlined first, GCC deletes the call, because prefetches have no side effects.
-[[gnu::always_inline]] inline void prefetch_next_reads(const ReadBatch& batch, const SymbolRead& read,
-                                                       size_t row_bytes) {
+void prefetch_next_reads(const ReadBatch& batch, const SymbolRead& read) {
   const SymbolRead& first = batch.reads[read.next_read];
   const SymbolRead& second = batch.reads[first.next_read];
   const ReadAttempt& attempt = batch.attempts[first.attempt];
   __builtin_prefetch(&batch.reads[second.next_read]);
   __builtin_prefetch(&batch.attempts[second.attempt]);
   __builtin_prefetch(attempt.target);
-  for (size_t offset = 0; offset < std::min(row_bytes, kPrefetchedOutputBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(attempt.buffer + offset, 1);
-  }
+  batch.part->call->prefetch_output(attempt);
 }
 
 uint32_t count_rounds(Duration duration, Duration round_duration) {
@@ -232,7 +225,7 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   SymbolRead& read = batch->reads[read_index];
   ReadAttempt& attempt = batch->attempts[read.attempt];
   ReadCall& call = *batch->part->call;
-  prefetch_next_reads(*batch, read, call.get_table().row_bytes);
+  prefetch_next_reads(*batch, read);
   if (reply.code == ReplyCode::kOk && reply.symbol.size() != call.get_reply_bytes()) return false;
   if (std::exchange(read.is_answered, true) || !attempt.is_open) return true;
 
@@ -241,22 +234,22 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   } else if (reply.code != ReplyCode::kOk) {
     handle_read_error(*batch, read, reply.code);
   } else {
-    call.add_symbol(attempt, read.grant.position, reply.symbol);
-    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt);
+    const Bytes content = call.add_symbol(attempt, read.grant.position, reply.symbol);
+    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
   }
   release_batch_if_complete(*batch);
   return true;
 }
 
-void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt) {
+void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content) {
   ReadPart& part = *batch.part;
-  if (!part.call->verify_attempt(attempt)) return handle_verification_failure(batch, attempt);
+  if (!part.call->verify_attempt(attempt, content)) return handle_verification_failure(batch, attempt);
   close_attempt(batch, attempt);
   if (batch.open_count == 0 && !batch.is_hedge) {
     hedging_.record_batch(batch.reads.size(), context_.runtime.get_time() - batch.last_round_time);
   }
-  if (attempt.target->has_fetch) share_fetched_row(part, attempt);
-  part.call->deliver_attempt(attempt);
+  if (attempt.target->has_fetch) share_fetched_row(part, attempt, content);
+  part.call->deliver_attempt(attempt, content);
   part.call->complete_target(part, *attempt.target);
 }
 

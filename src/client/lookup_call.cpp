@@ -5,6 +5,13 @@
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
+namespace {
+
+// An output of this size leaves the CPU's caches before the caller reads it. See journal/lookup-cpu-cost.md.
+constexpr size_t kMinLargeOutputBytes = size_t{2} << 20U;
+constexpr size_t kPrefetchedOutputBytes = 512;
+
+}  // namespace
 
 void LookupCall::start() {
   const TableContext& table = get_table();
@@ -29,26 +36,51 @@ MutableBytes LookupCall::get_output(size_t index) const {
   return arguments_.rows.subspan(index * get_table().row_bytes, get_table().row_bytes);
 }
 
-void LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes symbol) {
-  const MutableBytes content = get_content(attempt);
+void LookupCall::stop() {
+  fence_non_temporal_stores();
+  ReadCall::stop();
+}
+
+bool LookupCall::has_large_output() const { return arguments_.rows.size() >= kMinLargeOutputBytes; }
+
+void LookupCall::write_output(MutableBytes output, Bytes content) const {
+  if (has_large_output()) return copy_non_temporal(output, content);
+  std::memcpy(output.data(), content.data(), output.size());
+}
+
+void LookupCall::prefetch_output(const ReadAttempt& attempt) const {
+  const Bytes output(attempt.buffer, get_table().row_bytes);
+  if (attempt.set_size > 1 || !has_large_output()) {
+    return prefetch_bytes(output.first(std::min(output.size(), kPrefetchedOutputBytes)));
+  }
+  // Only the partial cache lines at both ends get ordinary stores.
+  for (const std::byte* boundary : {output.data(), output.data() + output.size()}) {
+    if (reinterpret_cast<uintptr_t>(boundary) % kCacheLineBytes != 0) __builtin_prefetch(boundary);
+  }
+}
+
+Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes symbol) {
+  const RowTrailer trailer = read_trailer(symbol);
+  attempt.trailer.version ^= trailer.version;
+  attempt.trailer.hash ^= trailer.hash;
+  const MutableBytes content(attempt.buffer, get_table().row_bytes);
+  if (attempt.set_size == 1) return symbol.first(content.size());
   if (attempt.received_count == 0) {
     std::memcpy(content.data(), symbol.data(), content.size());
   } else {
     xor_bytes(content, symbol.first(content.size()));
   }
-  const RowTrailer trailer = read_trailer(symbol);
-  attempt.trailer.version ^= trailer.version;
-  attempt.trailer.hash ^= trailer.hash;
+  return content;
 }
 
-bool LookupCall::verify_attempt(const ReadAttempt& attempt) const {
+bool LookupCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
   const TableSpec& table = get_table().spec;
   if (has_imported_rows(table.state) && attempt.trailer.version == 0) return false;
-  return verify_row(table.id, attempt.target->row, get_content(attempt), attempt.trailer);
+  return verify_row(table.id, attempt.target->row, content, attempt.trailer);
 }
 
-void LookupCall::deliver_attempt(const ReadAttempt& attempt) {
-  deliver_row(attempt.target->index, get_content(attempt), attempt.trailer.version);
+void LookupCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
+  deliver_row(attempt.target->index, content, attempt.trailer.version);
 }
 
 void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
@@ -63,7 +95,7 @@ void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
   }
   do {
     const MutableBytes output = get_output(index);
-    if (output.data() != content.data()) std::memcpy(output.data(), content.data(), output.size());
+    if (output.data() != content.data()) write_output(output, content);
     if (!arguments_.versions.empty()) arguments_.versions[index] = version;
     index = repeats_.get_next(index);
   } while (index != RepeatIndex::kEnd);

@@ -25,18 +25,19 @@ class LookupCall final : public ReadCall {
   std::byte* get_output_address(const ReadTarget& target) const override {
     return get_output(target.index).data();
   }
-  void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
-  bool verify_attempt(const ReadAttempt& attempt) const override;
-  void deliver_attempt(const ReadAttempt& attempt) override;
+  void prefetch_output(const ReadAttempt& attempt) const override;
+  Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
+  bool verify_attempt(const ReadAttempt& attempt, Bytes content) const override;
+  void deliver_attempt(const ReadAttempt& attempt, Bytes content) override;
 
-  MutableBytes get_content(const ReadAttempt& attempt) const {
-    return {attempt.buffer, get_table().row_bytes};
-  }
   // Fills the output of the id at `index` and of its repeats.
   void deliver_row(uint32_t index, Bytes content, Version version);
 
  private:
   void start() override;
+  void stop() override;
+  bool has_large_output() const;
+  void write_output(MutableBytes output, Bytes content) const;
   MutableBytes get_output(size_t index) const;
 
   LookupArguments arguments_;

@@ -64,11 +64,14 @@ class ReadCall : public Call {
   // Returns the scratch memory that an attempt needs, or 0 if it decodes at get_output_address.
   virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
   virtual std::byte* get_output_address(const ReadTarget& /*target*/) const { return nullptr; }
-  // XORs in the symbol of `position`, which has get_reply_bytes() bytes.
-  virtual void add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
-  // Both require every symbol of the recovery set.
-  virtual bool verify_attempt(const ReadAttempt& attempt) const = 0;
-  virtual void deliver_attempt(const ReadAttempt& attempt) = 0;
+  // Starts to load the memory that the next symbol of `attempt` will be written to.
+  virtual void prefetch_output(const ReadAttempt& /*attempt*/) const {}
+  // XORs in the symbol of `position`, which has get_reply_bytes() bytes. Returns the content decoded so far,
+  // which may alias `symbol`.
+  virtual Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
+  // For both, `content` is the result of add_symbol for the last symbol of the recovery set.
+  virtual bool verify_attempt(const ReadAttempt& attempt, Bytes content) const = 0;
+  virtual void deliver_attempt(const ReadAttempt& attempt, Bytes content) = 0;
 
   // Counts a delivered target, and finishes the call after the last.
   void complete_target(ReadPart& part, ReadTarget& target);
@@ -84,9 +87,9 @@ class ReadCall : public Call {
     parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
   }
   void submit_targets();
+  void stop() override;
 
  private:
-  void stop() override;
   Status describe_timeout() const override;
 
   ClientContext& context_;

@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
+#include <numeric>
 
 #include "common/types.h"
 
@@ -31,7 +33,7 @@ struct BitSet {
   bool contains(size_t index) const { return (words[index / 64] >> (index % 64) & 1U) != 0; }
   void insert(size_t index) { words[index / 64] |= uint64_t{1} << (index % 64); }
   void erase(size_t index) { words[index / 64] &= ~(uint64_t{1} << (index % 64)); }
-  bool empty() const { return *this == BitSet{}; }
+  bool empty() const { return std::reduce(words.begin(), words.end(), uint64_t{0}, std::bit_or()) == 0; }
   bool intersects(const BitSet& other) const { return !(*this & other).empty(); }
 
   size_t size() const {

@@ -26,6 +26,19 @@ TEST(BytesTest, XorTouchesExactlyItsRangeAtAnySizeAndAlignment) {
   }
 }
 
+TEST(BytesTest, NonTemporalCopyTouchesExactlyItsRangeAtAnySizeAndAlignment) {
+  const Buffer source = generate_bytes(400, 1);
+  for (size_t size = 0; size <= 200; ++size) {
+    for (size_t offset = 0; offset < kCacheLineBytes; ++offset) {
+      Buffer actual(400);
+      Buffer expected = actual;
+      std::copy_n(&source[3], size, &expected[offset]);
+      copy_non_temporal(MutableBytes(actual).subspan(offset, size), Bytes(source).subspan(3, size));
+      ASSERT_EQ(actual, expected) << size << " bytes at offset " << offset;
+    }
+  }
+}
+
 // Hashes are stored on disk and compared between machines, so they must not depend on the vector unit.
 TEST(BytesTest, HashEqualsTheBaselineXxh3) {
   EXPECT_EQ(hash_bytes({}), 0x2d06800538d394c2ULL);
