@@ -103,7 +103,7 @@ DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_
 bool DatagramChannels::send_frames(const Channel& channel, std::span<const SplitFrame> frames) {
   if (frames.size() > kMaxFramesPerSend) return false;
   GatheredFrames datagram;
-  datagram.append_bytes(std::as_bytes(std::span(&channel.endpoint.keys.outgoing, 1)));
+  datagram.append_prefix(std::as_bytes(std::span(&channel.endpoint.keys.outgoing, 1)));
   size_t size = 0;
   for (const SplitFrame& frame : frames) {
     datagram.append_frame(frame);

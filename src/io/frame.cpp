@@ -51,6 +51,30 @@ Buffer encode_error_frame(const absl::Status& cause) {
   return prepend_header(kErrorFrameFlag, std::as_bytes(std::span(payload)));
 }
 
+void GatheredFrames::append_frame(const SplitFrame& frame) {
+  const auto header = static_cast<FrameHeader>(frame.size());
+  copy_bytes(std::as_bytes(std::span(&header, 1)));
+  frame.head.size() <= kMaxCopiedBytes ? copy_bytes(frame.head) : add_piece(frame.head);
+  add_piece(frame.body);
+}
+
+void GatheredFrames::copy_bytes(Bytes bytes) {
+  const MutableBytes copy = std::span(copies_).subspan(copied_size_, bytes.size());
+  std::ranges::copy(bytes, copy.begin());
+  copied_size_ += bytes.size();
+  add_piece(copy);
+}
+
+void GatheredFrames::add_piece(Bytes bytes) {
+  if (bytes.empty()) return;
+  iovec* const last = piece_count_ == 0 ? nullptr : &pieces_[piece_count_ - 1];
+  if (last != nullptr && static_cast<std::byte*>(last->iov_base) + last->iov_len == bytes.data()) {
+    last->iov_len += bytes.size();
+  } else {
+    pieces_[piece_count_++] = {const_cast<std::byte*>(bytes.data()), bytes.size()};
+  }
+}
+
 absl::StatusOr<Bytes> FrameReader::read_frame(Bytes& input, size_t max_size, ChunkPool& pool) {
   if (header_size_ < sizeof header_) {
     partial_payload_.reset();

@@ -1,9 +1,10 @@
 // Framing of a TCP stream: a 32-bit header, then the payload. See docs/formats/wire.md.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/status/statusor.h>
 #include <sys/uio.h>
+
+#include <array>
 
 #include "io/chunk_pool.h"
 #include "io/network.h"
@@ -27,19 +28,22 @@ Buffer encode_error_frame(const absl::Status& cause);
 // The argument of one sendmsg: at most kMaxFramesPerSend frames, whose memory must outlive this object.
 class GatheredFrames {
  public:
-  void append_bytes(Bytes bytes) {
-    if (!bytes.empty()) pieces_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
-  }
-  void append_frame(const SplitFrame& frame) {
-    append_bytes(std::as_bytes(std::span(&headers_.emplace_back(frame.size()), 1)));
-    append_bytes(frame.head);
-    append_bytes(frame.body);
-  }
-  std::span<iovec> get_pieces() { return {pieces_.data(), pieces_.size()}; }
+  // Copies `bytes`, which must be the first piece and at most kMaxCopiedBytes.
+  void append_prefix(Bytes bytes) { copy_bytes(bytes); }
+  void append_frame(const SplitFrame& frame);
+  std::span<iovec> get_pieces() { return {pieces_.data(), piece_count_}; }
 
  private:
-  absl::InlinedVector<FrameHeader, kMaxFramesPerSend> headers_;
-  absl::InlinedVector<iovec, 3 * kMaxFramesPerSend + 1> pieces_;
+  // The kernel's cost per piece exceeds that of copying this much, so small neighbors become one piece.
+  static constexpr size_t kMaxCopiedBytes = 16;
+
+  void copy_bytes(Bytes bytes);
+  void add_piece(Bytes bytes);
+
+  size_t piece_count_ = 0;
+  size_t copied_size_ = 0;
+  std::array<std::byte, (kMaxFramesPerSend + 1) * (kFrameOverheadBytes + kMaxCopiedBytes)> copies_;
+  std::array<iovec, 3 * kMaxFramesPerSend + 1> pieces_;
 };
 
 // Splits a stream into frames. It copies, and holds memory for, only a frame that spans several inputs.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/bytes.h"
 #include "common/check.h"
 #include "common/errors.h"
 
@@ -15,6 +16,7 @@ constexpr uint64_t kEntryAlignment = 64;
 constexpr uint64_t kMinEntryBytes = 256;  // Bounds the size of the hash map relative to the arena.
 constexpr uint64_t kMinEntryCount = 4;    // One insertion must not evict the whole cache.
 constexpr uint32_t kMaxUseCount = 3;
+constexpr uint32_t kPrefetchedBytes = 576;  // Beyond these, the hardware prefetcher keeps up with a copy.
 constexpr size_t kMaxSkippedEntries = 32;  // Per insertion.
 
 }  // namespace
@@ -43,7 +45,7 @@ std::optional<CachedSymbol> SymbolCache::find_symbol(TableId table, StripeId str
   if (found == entries_.end()) return std::nullopt;
   Entry& entry = found->second;
   if (is_use && entry.use_count < kMaxUseCount) ++entry.use_count;
-  __builtin_prefetch(entry.header);
+  prefetch_bytes(entry.get_symbol().first(std::min(entry.symbol_bytes, kPrefetchedBytes)));
   return CachedSymbol{entry.tag, entry.get_symbol()};
 }
 
