@@ -185,10 +185,9 @@ void GroupReader::send_reads(ReadBatch& batch) {
   ReadRequest& request = read_request_;
   request.table = batch.part->call->get_table().spec.id;
   request.with_versions = batch.part->call->get_repaired_position().has_value();
-  request.delay_tolerance_us = static_cast<uint16_t>(std::min<int64_t>(
-      hedging_.get_delay_tolerance(batch.reads.size()) / std::chrono::microseconds(1), UINT16_MAX));
   request.term = plan_.term;
   request.snapshot = plan_.snapshot;
+  const Urgency urgency = hedging_.get_urgency(batch.reads.size());
   for (const Position position : positions) {
     PeerLink& server = servers_.get_position_link(position);
     const bool is_open = server.open();
@@ -208,7 +207,7 @@ void GroupReader::send_reads(ReadBatch& batch) {
                                plan_.round + read.grant.round_offset});
     }
     if (request.items.empty()) continue;
-    server.send_read(request, batch.part->call->get_reply_bytes(), !has_parallel_plans);
+    server.send_read(request, batch.part->call->get_reply_bytes(), !has_parallel_plans, urgency);
     if (request.is_datagram) batch.datagram_positions.insert(position);
   }
 }

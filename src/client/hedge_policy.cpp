@@ -9,7 +9,8 @@ constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
 constexpr int kMinHedgeRounds = 4;
 constexpr size_t kMaxSmallBatchReads = 256;
 constexpr int kQueueingDelayFactor = 4;
-constexpr int kToleranceDivisor = 4;
+// Twice the deferral, so that deferrals alone cannot keep a client above it.
+constexpr Duration kMinDeferrableLatency = 2 * kMaxDatagramDeferral;
 constexpr Duration kMaxLatencySample = std::chrono::seconds(1);
 
 // Hedges add at most a tenth to a sustained load. The refill by time lets a stalled client make progress.
@@ -23,7 +24,8 @@ size_t get_size_class(size_t read_count) { return read_count > kMaxSmallBatchRea
 }  // namespace
 
 HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& layout)
-    : min_delay_(kMinHedgeDelay + kMinHedgeRounds * config.get_round_duration()),
+    : has_budget_(config.read_budget != 0),
+      min_delay_(kMinHedgeDelay + kMinHedgeRounds * config.get_round_duration()),
       max_delay_(std::max(min_delay_, config.timing.eviction_timeout / 2)),
       fault_limit_(layout.fault_limit),
       max_suspect_count_(std::max(layout.distance - 1, layout.position_count / 4)),
@@ -37,9 +39,11 @@ Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
                     std::max(max_delay_, kQueueingDelayFactor * estimate.mean));
 }
 
-Duration HedgePolicy::get_delay_tolerance(size_t read_count) const {
+Urgency HedgePolicy::get_urgency(size_t read_count) const {
+  if (has_budget_) return Urgency::kImmediate;  // A deferred read would miss its round.
   const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
-  return std::min(estimate.mean, estimate.last_sample) / kToleranceDivisor;
+  return std::min(estimate.mean, estimate.last_sample) >= kMinDeferrableLatency ? Urgency::kDeferrable
+                                                                                : Urgency::kImmediate;
 }
 
 void HedgePolicy::record_batch(size_t read_count, Duration latency) {

@@ -14,8 +14,8 @@ class HedgePolicy {
 
   // Returns how long after its granted round a read of a batch with `read_count` reads is late.
   Duration get_hedge_delay(size_t read_count) const;
-  // Returns a delay that is small beside the present latency of such a batch.
-  Duration get_delay_tolerance(size_t read_count) const;
+  // Returns kDeferrable if a deferral is short beside the present latency of such a batch.
+  Urgency get_urgency(size_t read_count) const;
   // `latency` runs from the batch's last granted round to its completion.
   void record_batch(size_t read_count, Duration latency);
 
@@ -37,6 +37,7 @@ class HedgePolicy {
     Duration last_sample{};
   };
 
+  bool has_budget_;
   Duration min_delay_;
   Duration max_delay_;
   size_t fault_limit_;

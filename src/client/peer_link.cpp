@@ -39,7 +39,7 @@ void PeerLink::close() {
   unanswered_read_count_ = 0;
 }
 
-void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram) {
+void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency) {
   Network& network = context_.network;
   unanswered_read_count_ += request.items.size();
   const size_t reply_bytes =
@@ -52,7 +52,7 @@ void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_
         wire::get_encoded_size(ReadRequest::kType, request));
     wire::encode_into(encoding.data(), ReadRequest::kType, request);
     const SplitFrame frame{encoding};
-    if (network.try_send_datagram(connection_, {&frame, 1})) {
+    if (network.try_send_datagram(connection_, {&frame, 1}, urgency)) {
       context_.statistics.datagram_reads += request.items.size();
       return;
     }

@@ -38,7 +38,7 @@ class PeerLink final : private NetworkHandler {
   // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if
   // `allows_datagram` is set and all the replies that the server then owes fit in one. That bounds the load
   // on the network without congestion control.
-  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram);
+  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency);
   // A read that was sent in a datagram is late. Reads use the stream for a while.
   void report_datagram_loss();
 

@@ -8,6 +8,8 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
+constexpr uint32_t kUrgencyOffset = sizeof(DatagramKeys::outgoing);
+constexpr uint32_t kHeaderBytes = kUrgencyOffset + sizeof(Urgency);
 
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
 size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
@@ -15,9 +17,14 @@ size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
 }  // namespace
 
 absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_t port) {
-  auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
-  BATCHSTORE_RETURN_IF_ERROR(socket->bind_address(address, port));
-  listening_sockets_.push_back(std::move(socket));
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<FileDescriptor> descriptors,
+                              open_steered_datagram_sockets(address, port, kUrgencyOffset));
+  for (size_t index = 0; index < descriptors.size(); ++index) {
+    auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
+    BATCHSTORE_RETURN_IF_ERROR(
+        socket->start_receiving(std::move(descriptors[index]), static_cast<Urgency>(index)));
+    listening_sockets_.push_back(std::move(socket));
+  }
   return absl::OkStatus();
 }
 
@@ -54,9 +61,10 @@ size_t DatagramChannels::get_datagram_capacity(ConnectionId id) {
   return 0;
 }
 
-bool DatagramChannels::try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames) {
+bool DatagramChannels::try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames,
+                                         Urgency urgency) {
   const Channel* channel = find_channel(id);
-  return channel != nullptr && channel->is_confirmed && send_frames(*channel, frames);
+  return channel != nullptr && channel->is_confirmed && send_frames(*channel, frames, urgency);
 }
 
 void DatagramChannels::suspend_datagrams(ConnectionId id) {
@@ -78,10 +86,10 @@ void DatagramChannels::send_probe(Channel& channel) {
     const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
     if (!path) return;
     channel.peer = path->peer;
-    channel.capacity = path->max_datagram_bytes - sizeof(DatagramKeys::outgoing);
+    channel.capacity = path->max_datagram_bytes - kHeaderBytes;
     channel.socket = reserve_socket(path->local, get_reserved_bytes(channel.capacity));
   }
-  if (channel.socket != nullptr) send_frames(channel, {});
+  if (channel.socket != nullptr) send_frames(channel, {}, Urgency::kImmediate);
 }
 
 // Channels share a socket only as far as its receive buffer holds a full datagram for each of them. Returns
@@ -92,7 +100,10 @@ DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_
   });
   if (outgoing == outgoing_sockets_.end()) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
-    if (!socket->bind_address(address, 0).ok()) return nullptr;
+    absl::StatusOr<FileDescriptor> descriptor = open_datagram_socket(address, 0);
+    if (!descriptor.ok() || !socket->start_receiving(*std::move(descriptor), Urgency::kImmediate).ok()) {
+      return nullptr;
+    }
     const size_t total_bytes = std::max(socket->get_receive_buffer_bytes(), buffer_bytes);
     outgoing = outgoing_sockets_.insert(outgoing, {std::move(socket), address, total_bytes});
   }
@@ -100,10 +111,13 @@ DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_
   return outgoing->socket.get();
 }
 
-bool DatagramChannels::send_frames(const Channel& channel, std::span<const SplitFrame> frames) {
+bool DatagramChannels::send_frames(const Channel& channel, std::span<const SplitFrame> frames,
+                                   Urgency urgency) {
   if (frames.size() > kMaxFramesPerSend) return false;
   GatheredFrames datagram;
-  datagram.append_prefix(std::as_bytes(std::span(&channel.endpoint.keys.outgoing, 1)));
+  std::array<std::byte, kHeaderBytes> header{};
+  wire::encode_into(header.data(), channel.endpoint.keys.outgoing, urgency);
+  datagram.append_prefix(header);
   size_t size = 0;
   for (const SplitFrame& frame : frames) {
     datagram.append_frame(frame);
@@ -115,7 +129,8 @@ bool DatagramChannels::send_frames(const Channel& channel, std::span<const Split
 // Anyone can send to the port, so whatever is unknown or malformed is dropped without an answer.
 void DatagramChannels::on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) {
   uint64_t key = 0;
-  if (!wire::consume_value(datagram, key)) return;
+  Urgency urgency{};
+  if (!wire::consume_value(datagram, key) || !wire::consume_value(datagram, urgency)) return;
   const auto entry = channels_.find(key);
   if (entry == channels_.end()) return;
   last_channel_ = &entry->second;
@@ -134,8 +149,8 @@ void DatagramChannels::handle_probe(Channel& channel, DatagramSocket& socket, co
     if (!path || !is_same_host(path->peer, source)) return;
     channel.socket = &socket;
     channel.peer = source;
-    channel.capacity = path->max_datagram_bytes - sizeof(DatagramKeys::outgoing);
-    send_frames(channel, {});
+    channel.capacity = path->max_datagram_bytes - kHeaderBytes;
+    send_frames(channel, {}, Urgency::kImmediate);
   }
   channel.is_confirmed = channel.socket == &socket;
 }

@@ -30,7 +30,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
 
   // These have the contracts of the Network functions with the same names.
   size_t get_datagram_capacity(ConnectionId id);
-  bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames);
+  bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency);
   void suspend_datagrams(ConnectionId id);
 
  private:
@@ -56,7 +56,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   void send_probe(Channel& channel);
   void postpone_probe(Channel& channel);
   DatagramSocket* reserve_socket(const IpAddress& address, size_t buffer_bytes);
-  static bool send_frames(const Channel& channel, std::span<const SplitFrame> frames);
+  static bool send_frames(const Channel& channel, std::span<const SplitFrame> frames, Urgency urgency);
   void on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) override;
   static void handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source);
 

@@ -9,7 +9,7 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxReadsPerTurn = 32;
+constexpr size_t kMaxDatagramsPerTurn = 128;
 
 }  // namespace
 
@@ -17,10 +17,10 @@ DatagramSocket::~DatagramSocket() {
   if (socket_.is_open()) loop_.unwatch_descriptor(socket_.get(), *this);
 }
 
-absl::Status DatagramSocket::bind_address(const IpAddress& address, uint16_t port) {
-  BATCHSTORE_ASSIGN_OR_RETURN(FileDescriptor socket, open_datagram_socket(address, port));
+absl::Status DatagramSocket::start_receiving(FileDescriptor socket, Urgency urgency) {
   BATCHSTORE_RETURN_IF_ERROR(loop_.watch_descriptor(socket.get(), EPOLLIN, *this));
   socket_ = std::move(socket);
+  if (urgency == Urgency::kDeferrable) poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
   return absl::OkStatus();
 }
 
@@ -37,21 +37,35 @@ size_t DatagramSocket::get_receive_buffer_bytes() const {
 }
 
 void DatagramSocket::on_ready(uint32_t /*events*/) {
+  const size_t datagram_count = receive_datagrams();
+  if (!poll_timer_) return;
+  const Duration now = loop_.get_time();
+  const Duration delay = polling_.record_drain(now, datagram_count);
+  const bool should_poll = delay != Duration{} && datagram_count < kMaxDatagramsPerTurn;
+  if (should_poll) poll_timer_->set_deadline(now + delay);
+  if (std::exchange(is_polling_, should_poll) != should_poll) {
+    loop_.set_watched_events(socket_.get(), should_poll ? 0 : uint32_t{EPOLLIN}, *this);
+  }
+}
+
+size_t DatagramSocket::receive_datagrams() {
   std::array<IpAddress, kDatagramsPerRead> sources{};
   std::array<iovec, kDatagramsPerRead> buffers{};
   std::array<mmsghdr, kDatagramsPerRead> messages{};
-  for (size_t read_count = 0; read_count < kMaxReadsPerTurn; ++read_count) {
+  size_t total_count = 0;
+  while (total_count < kMaxDatagramsPerTurn) {
     for (size_t index = 0; index < kDatagramsPerRead; ++index) {
       buffers[index] = {read_buffer_ + index * kMaxDatagramBytes, kMaxDatagramBytes};
       messages[index].msg_hdr = {&sources[index], sizeof(IpAddress), &buffers[index], 1};
     }
     const int count = recvmmsg(socket_.get(), messages.data(), kDatagramsPerRead, 0, nullptr);
-    for (int index = 0; index < count; ++index) {
+    for (int index = 0; index < count; ++index, ++total_count) {
       const auto* data = static_cast<const std::byte*>(buffers[index].iov_base);
       receiver_.on_datagram(*this, sources[index], {data, messages[index].msg_len});
     }
-    if (count != kDatagramsPerRead) return;
+    if (count != kDatagramsPerRead) break;
   }
+  return total_count;
 }
 
 }  // namespace batchstore

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include "io/event_loop.h"
+#include "io/polling_policy.h"
 #include "io/socket.h"
 
 namespace batchstore {
@@ -26,8 +27,8 @@ class DatagramSocket final : private DescriptorHandler {
       : loop_(loop), read_buffer_(read_buffer), receiver_(receiver) {}
   ~DatagramSocket() override;
 
-  // With `port` 0 the kernel chooses the port. Call it once.
-  absl::Status bind_address(const IpAddress& address, uint16_t port);
+  // `urgency` is that of the datagrams that `socket` receives. Call it once.
+  absl::Status start_receiving(FileDescriptor socket, Urgency urgency);
   // Returns false if the kernel refuses the datagram: its send buffer is full, or the path's MTU too small.
   bool try_send_datagram(const IpAddress& destination, std::span<iovec> pieces);
   // Includes the kernel's overhead.
@@ -35,11 +36,16 @@ class DatagramSocket final : private DescriptorHandler {
 
  private:
   void on_ready(uint32_t events) override;
+  // Returns the number of datagrams.
+  size_t receive_datagrams();
 
   EventLoop& loop_;
   std::byte* read_buffer_;
   Receiver& receiver_;
   FileDescriptor socket_;
+  bool is_polling_ = false;
+  PollingPolicy polling_;
+  std::unique_ptr<Timer> poll_timer_;  // Null unless the datagrams are deferrable.
 };
 
 }  // namespace batchstore

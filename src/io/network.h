@@ -22,6 +22,11 @@ inline constexpr size_t kMaxFramesPerSend = 64;
 // Which secret the connecting side proved. On an outgoing connection, the peer is reported as kNode.
 enum class Role : uint8_t { kClient, kNode };
 
+// A busy receiver may leave a kDeferrable datagram unread for kMaxDatagramDeferral, to handle several per
+// wake-up. That delays no other input.
+enum class Urgency : uint8_t { kImmediate, kDeferrable };
+inline constexpr Duration kMaxDatagramDeferral = std::chrono::milliseconds(4);
+
 // A frame whose content is `head` followed by `body`.
 struct SplitFrame {
   Bytes head;
@@ -70,7 +75,8 @@ class Network {
   // not known to pass. On an outgoing connection, a call that returns 0 may start a test of the path.
   virtual size_t get_datagram_capacity(ConnectionId /*connection*/) { return 0; }
   // Sends `frames` at once in one datagram, or sends nothing and returns false.
-  virtual bool try_send_datagram(ConnectionId /*connection*/, std::span<const SplitFrame> /*frames*/) {
+  virtual bool try_send_datagram(ConnectionId /*connection*/, std::span<const SplitFrame> /*frames*/,
+                                 Urgency /*urgency*/) {
     return false;
   }
   // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay.

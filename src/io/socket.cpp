@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 
@@ -11,6 +12,8 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+
+#include "common/errors.h"
 
 namespace batchstore {
 namespace {
@@ -58,6 +61,22 @@ absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Du
     return result;
   }
   return make_socket_error("cannot create a socket", errno);
+}
+
+absl::StatusOr<FileDescriptor> bind_datagram_socket(IpAddress address, uint16_t port, bool shares_port) {
+  set_port(address, port);
+  const int family = address.generic.sa_family;
+  FileDescriptor result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // An IPv6 socket may also have IPv4 peers.
+  if (result.is_open() && set_option(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) &&
+      (family == AF_INET || set_option(result, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)) &&
+      set_option(result, SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes) &&
+      set_option(result, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes) &&
+      (!shares_port || set_option(result, SOL_SOCKET, SO_REUSEPORT, 1)) &&
+      bind(result.get(), &address.generic, sizeof address) == 0) {
+    return result;
+  }
+  return make_socket_error("cannot bind the UDP port", errno);
 }
 
 }  // namespace
@@ -109,18 +128,23 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_
 }
 
 absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port) {
-  set_port(address, port);
-  const int family = address.generic.sa_family;
-  FileDescriptor result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // An IPv6 socket may also have IPv4 peers.
-  if (result.is_open() && set_option(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) &&
-      (family == AF_INET || set_option(result, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)) &&
-      set_option(result, SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes) &&
-      set_option(result, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes) &&
-      bind(result.get(), &address.generic, sizeof address) == 0) {
-    return result;
+  return bind_datagram_socket(address, port, false);
+}
+
+absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const IpAddress& address,
+                                                                          uint16_t port,
+                                                                          uint32_t selector_offset) {
+  std::vector<FileDescriptor> sockets(2);
+  for (FileDescriptor& socket : sockets) {
+    BATCHSTORE_ASSIGN_OR_RETURN(socket, bind_datagram_socket(address, port, true));
   }
-  return make_socket_error("cannot bind the UDP port", errno);
+  std::array<sock_filter, 2> instructions{
+      {{.code = BPF_LD | BPF_B | BPF_ABS, .k = selector_offset}, {.code = BPF_RET | BPF_A}}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(sockets[0].get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) != 0) {
+    sockets.pop_back();
+  }
+  return sockets;
 }
 
 uint32_t get_socket_option(int socket, int level, int name) {

@@ -51,6 +51,11 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_
 // The socket's datagrams are never fragmented, and its buffers are as large as the system permits, up to 8
 // MiB.
 absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port);
+// Opens two such sockets on one port. The byte at `selector_offset` of a datagram, 0 or 1, is the index of
+// the socket that receives it. Returns a single socket if the kernel cannot steer datagrams.
+absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const IpAddress& address,
+                                                                          uint16_t port,
+                                                                          uint32_t selector_offset);
 
 // Returns 0 on failure.
 uint32_t get_socket_option(int socket, int level, int name);

@@ -83,8 +83,8 @@ class TcpNetwork final : public Network {
     return connections_.get_datagram_channels().get_datagram_capacity(id);
   }
 
-  bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames) override {
-    return connections_.get_datagram_channels().try_send_datagram(id, frames);
+  bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency) override {
+    return connections_.get_datagram_channels().try_send_datagram(id, frames, urgency);
   }
 
   void suspend_datagrams(ConnectionId id) override {

@@ -100,14 +100,11 @@ struct ReadRequest {
   Position position = 0;
   bool with_versions = false;
   bool is_datagram = false;  // The request was sent in a datagram, and its replies may be.
-  // How long the server may leave this client's next requests unread, to answer several at once.
-  uint16_t delay_tolerance_us = 0;
   Epoch term = 0;
   CommitIndex snapshot = 0;
   std::vector<ReadItem> items;
   std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
-  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, delay_tolerance_us, term, snapshot, items,
-                    pins)
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, term, snapshot, items, pins)
 };
 
 // Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has

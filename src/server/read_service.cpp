@@ -21,11 +21,7 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   const ReplyCode access = check_access(request_.table, request_.position);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
   const Duration now = context_.get_time();
-  moderator_.record_request(now, std::chrono::microseconds(request_.delay_tolerance_us));
-  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) {
-    moderate_input(now);
-    return true;
-  }
+  if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
   auto pin = request_.pins.begin();
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
@@ -45,12 +41,6 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
     }
   }
   return pin == request_.pins.end();
-}
-
-// Deferring the input also defers the rest of a long reply, and the completions of device reads.
-void ReadService::moderate_input(Duration now) {
-  if (!request_.is_datagram || device_read_count_ != 0) return;
-  context_.environment.runtime.defer_input_until(now + moderator_.get_delay());
 }
 
 // Answers the whole request from the symbol cache's memory, or else does nothing and returns false.
@@ -78,7 +68,7 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
     context_.gate.admit_read(request_.term, item.round, {request_.table, item.stripe});
     context_.status.read_latency.add_sample(latency);
   }
-  if (!request_.is_datagram || !network.try_send_datagram(connection, replies)) {
+  if (!request_.is_datagram || !network.try_send_datagram(connection, replies, Urgency::kImmediate)) {
     network.send_frames(connection, replies);
   }
   return true;
@@ -152,7 +142,8 @@ void ReadService::send_reply(const Read& read, ReplyCode code, Bytes symbol) {
   Network& network = context_.environment.network;
   const ReplyHead head = encode_reply_head(read.tag, code, symbol.size());
   const SplitFrame reply{head, symbol};
-  if (read.is_datagram && network.try_send_datagram(read.connection, {&reply, 1})) return;
+  if (read.is_datagram && network.try_send_datagram(read.connection, {&reply, 1}, Urgency::kImmediate))
+    return;
   reply.copy_to(network.append_frame(read.connection, reply.size()));
 }
 

@@ -3,7 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "server/input_moderator.h"
 #include "server/repairer.h"
 
 namespace batchstore {
@@ -14,8 +13,6 @@ class ReadService {
 
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
-  // Limits the input delay on behalf of a write that has arrived.
-  void record_write() { moderator_.record_request(context_.get_time(), InputModerator::kWriteTolerance); }
 
  private:
   struct Read {
@@ -30,7 +27,6 @@ class ReadService {
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
   };
 
-  void moderate_input(Duration now);
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
   ReplyCode check_access(TableId table_id, Position position) const;
   void admit_read(Read read, Round round);
@@ -42,7 +38,6 @@ class ReadService {
   const ServerContext& context_;
   Repairer& repairer_;
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
-  InputModerator moderator_;
   Buffer symbol_;
   size_t device_read_count_ = 0;
 };

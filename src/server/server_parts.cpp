@@ -11,7 +11,6 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kReadRequest:
       return reads_.handle_frame(connection, frame);
     case MessageType::kWriteRequest:
-      reads_.record_write();
       return dispatch_message<WriteRequest>(frame,
                                             [&](auto& write) { primary_.handle_write(connection, write); });
     case MessageType::kImportRequest:
@@ -32,7 +31,6 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kLeaseRelease:
       return dispatch_message<LeaseRelease>(frame, [&](auto&) { guard_.handle_release(connection); });
     case MessageType::kPrepare:
-      reads_.record_write();
       return dispatch_message<Prepare>(
           frame, [&](auto& prepare) { return replicator_.handle_prepare(connection, prepare); });
     case MessageType::kCommitReply:

@@ -17,7 +17,7 @@ constexpr uint64_t kMinEntryBytes = 256;  // Bounds the size of the hash map rel
 constexpr uint64_t kMinEntryCount = 4;    // One insertion must not evict the whole cache.
 constexpr uint32_t kMaxUseCount = 3;
 constexpr uint32_t kPrefetchedBytes = 576;  // Beyond these, the hardware prefetcher keeps up with a copy.
-constexpr size_t kMaxSkippedEntries = 32;  // Per insertion.
+constexpr size_t kMaxSkippedEntries = 32;   // Per insertion.
 
 }  // namespace
 

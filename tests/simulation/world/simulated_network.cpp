@@ -45,7 +45,8 @@ size_t SimulatedNetwork::get_datagram_capacity(ConnectionId connection) {
   return is_usable ? links_.get_options().datagram_capacity : 0;
 }
 
-bool SimulatedNetwork::try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) {
+bool SimulatedNetwork::try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
+                                         Urgency /*urgency*/) {
   std::vector<Buffer> datagram;
   size_t size = 0;
   for (const SplitFrame& frame : frames) {

@@ -25,7 +25,8 @@ class SimulatedNetwork final : public Network {
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;
   size_t get_datagram_capacity(ConnectionId connection) override;
-  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) override;
+  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
+                         Urgency urgency) override;
   void suspend_datagrams(ConnectionId connection) override;
 
   // Ends all connections after a crash of the runtime. Each peer receives a random prefix of the frames in

@@ -57,15 +57,17 @@ TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
   EXPECT_FALSE(request_row().message.is_datagram);
 }
 
-TEST_F(DatagramRead, ToleratesADelayOnlyWhileLookupsAreSlow) {
+TEST_F(DatagramRead, IsDeferrableOnlyWhileLookupsAreSlow) {
   const auto slow = request_row();
-  EXPECT_EQ(slow.message.delay_tolerance_us, 0);
-  run_for(8ms);
+  EXPECT_EQ(network_.last_urgency, Urgency::kImmediate);
+  run_for(3 * kMaxDatagramDeferral);
   answer_reads({slow});
-  const auto fast = request_row();
-  EXPECT_NEAR(fast.message.delay_tolerance_us, 2000, 100);
-  answer_reads({fast});
-  EXPECT_LT(request_row().message.delay_tolerance_us, 100);
+  const auto deferred = request_row();
+  EXPECT_EQ(network_.last_urgency, Urgency::kDeferrable);
+  run_for(kMaxDatagramDeferral);
+  answer_reads({deferred});
+  request_row();
+  EXPECT_EQ(network_.last_urgency, Urgency::kImmediate);
 }
 
 }  // namespace

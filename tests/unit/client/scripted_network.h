@@ -35,7 +35,9 @@ class ScriptedNetwork final : public Network {
   size_t get_queued_bytes(ConnectionId /*connection*/) override { return 0; }
   void close(ConnectionId connection) override { peers_.erase(connection); }
   size_t get_datagram_capacity(ConnectionId /*connection*/) override { return datagram_capacity; }
-  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames) override {
+  bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
+                         Urgency urgency) override {
+    last_urgency = urgency;
     send_frames(connection, frames);
     return true;
   }
@@ -71,6 +73,7 @@ class ScriptedNetwork final : public Network {
   }
 
   std::map<std::string, size_t> connect_counts;
+  Urgency last_urgency = Urgency::kImmediate;
   size_t datagram_capacity = 0;
 
  private:

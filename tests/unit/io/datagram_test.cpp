@@ -8,11 +8,12 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Field;
 
-bool try_send_texts(Network& network, ConnectionId connection, const std::vector<std::string>& texts) {
+bool try_send_texts(Network& network, ConnectionId connection, const std::vector<std::string>& texts,
+                    Urgency urgency = Urgency::kImmediate) {
   std::vector<SplitFrame> frames;
   frames.reserve(texts.size());
   for (const std::string& text : texts) frames.push_back({std::as_bytes(std::span(text))});
-  return network.try_send_datagram(connection, frames);
+  return network.try_send_datagram(connection, frames, urgency);
 }
 
 class DatagramTest : public NetworkTest {
@@ -45,6 +46,18 @@ TEST_P(DatagramTest, CarriesFramesOfTheConnectionUpToTheCapacity) {
   ASSERT_TRUE(try_send_texts(*node_, accepted_, {largest}));
   ASSERT_TRUE(run_until([&] { return !client_handler_.frames.empty(); }));
   EXPECT_THAT(client_handler_.frames, ElementsAre(Field(&ReceivedFrame::text, largest)));
+}
+
+TEST_P(DatagramTest, DeliversDeferrableDatagramsWhilePollingAndAfterAnIdlePeriod) {
+  open_channel();
+  size_t sent_count = 0;
+  for (const int idle_deferrals : {0, 0, 3, 0}) {
+    run_for(idle_deferrals * kMaxDatagramDeferral);
+    for (int index = 0; index < 32; ++index, ++sent_count) {
+      ASSERT_TRUE(try_send_texts(*client_, outgoing_, {"text"}, Urgency::kDeferrable));
+    }
+    ASSERT_TRUE(run_until([&] { return node_handler_.frames.size() == sent_count; }));
+  }
 }
 
 TEST_P(DatagramTest, HasNoCapacityIfTheProbeIsNotAnswered) {
@@ -117,19 +130,34 @@ class DatagramInputTest : public LoopTest {
 
 TEST_F(DatagramInputTest, DropsUnknownAndMalformedDatagrams) {
   const std::string text = "text";
-  for (const Buffer& datagram :
-       {Buffer(), Buffer(3), wire::encode(kKeys.outgoing, text), wire::encode(kKeys.incoming, uint32_t{0}),
-        wire::encode(kKeys.incoming, uint32_t{100}, text),
-        wire::encode(kKeys.incoming, std::string("valid"))}) {
+  for (const Buffer& datagram : {Buffer(), Buffer(3), wire::encode(kKeys.outgoing, Urgency::kImmediate, text),
+                                 wire::encode(kKeys.incoming, Urgency::kImmediate, uint32_t{0}),
+                                 wire::encode(kKeys.incoming, Urgency::kImmediate, uint32_t{100}, text),
+                                 wire::encode(kKeys.incoming, Urgency::kImmediate, std::string("valid"))}) {
     send_from("127.0.0.1", datagram);
   }
   ASSERT_TRUE(run_until([&] { return !handler_.frames.empty(); }));
   EXPECT_THAT(handler_.frames, ElementsAre(Field(&ReceivedFrame::text, "valid")));
 }
 
+TEST_F(DatagramInputTest, IsSteeredToASocketByItsSelectorByte) {
+  const ReservedPort port;
+  IpAddress address = resolve_host("127.0.0.1").value();
+  const auto sockets = open_steered_datagram_sockets(address, port.get_port(), sizeof kKeys.incoming).value();
+  if (sockets.size() == 1) GTEST_SKIP() << "the kernel lacks SO_ATTACH_REUSEPORT_CBPF";
+  socklen_t size = sizeof address;
+  ASSERT_EQ(getsockname(sockets[0].get(), &address.generic, &size), 0);
+  for (const uint8_t selector : {1, 0, 1}) {
+    Buffer datagram = wire::encode(kKeys.incoming, selector);
+    ASSERT_GT(sendto(sockets[0].get(), datagram.data(), datagram.size(), 0, &address.generic, size), 0);
+    EXPECT_TRUE(
+        run_until([&] { return recv(sockets[selector].get(), datagram.data(), datagram.size(), 0) > 0; }));
+  }
+}
+
 TEST_F(DatagramInputTest, AnswersProbesOnlyFromTheHostOfTheConnection) {
-  const FileDescriptor other_host = send_from("127.0.0.2", wire::encode(kKeys.incoming));
-  const FileDescriptor same_host = send_from("127.0.0.1", wire::encode(kKeys.incoming));
+  const FileDescriptor other_host = send_from("127.0.0.2", wire::encode(kKeys.incoming, Urgency::kImmediate));
+  const FileDescriptor same_host = send_from("127.0.0.1", wire::encode(kKeys.incoming, Urgency::kImmediate));
   uint64_t key = 0;
   ASSERT_TRUE(run_until([&] { return recv(same_host.get(), &key, sizeof key, 0) > 0; }));
   EXPECT_EQ(key, kKeys.outgoing);
