@@ -8,7 +8,7 @@ namespace batchstore::client {
 namespace {
 
 // An output of this size leaves the CPU's caches before the caller reads it. See journal/lookup-cpu-cost.md.
-constexpr size_t kMinLargeOutputBytes = size_t{2} << 20U;
+constexpr size_t kMinLargeOutputBytes = size_t{4} << 20U;
 constexpr size_t kPrefetchedOutputBytes = 512;
 
 }  // namespace
