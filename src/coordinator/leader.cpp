@@ -188,9 +188,7 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   // The server's own setting counts, since the cluster files of two nodes can differ during a change.
   follower.promise_end_time =
       Duration(reply.leader_nanoseconds) + Duration(reply.promise_nanoseconds) * 9 / 10;
-  // A server with a slow disk or a long read queue still answers heartbeats promptly.
-  detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds) +
-                                            std::chrono::microseconds(reply.read_lateness_us));
+  detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds));
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
   follower.may_lack_table = reply.lacks_table;

@@ -67,7 +67,6 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
   for (const ReadItem& item : request_.items) {
     context_.gate.admit_read(request_.term, item.round, {request_.table, item.stripe});
     context_.status.read_latency.add_sample(latency);
-    ++lateness_sample_count_;
   }
   if (!request_.is_datagram || !network.try_send_datagram(connection, replies, Urgency::kImmediate)) {
     network.send_frames(connection, replies);
@@ -90,7 +89,6 @@ void ReadService::admit_read(Read read, Round round) {
     return send_error(read, ReplyCode::kBusy);
   }
   const StripeKey stripe = read.stripe;
-  read.due_time = std::max(read.arrival_time, context_.gate.get_round_start(round));
   switch (context_.gate.admit_read(request_.term, round, stripe)) {
     case RoundGate::Admission::kPassed:
       return load_and_reply(std::move(read));
@@ -132,14 +130,7 @@ void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes s
   }
   if (!read.with_versions) symbol = symbol.first(table.record_bytes);
   send_reply(read, ReplyCode::kOk, symbol);
-  const Duration now = context_.get_time();
-  context_.status.read_latency.add_sample(now - read.arrival_time);
-  total_lateness_ += std::max(now - read.due_time, Duration{});
-  ++lateness_sample_count_;
-}
-
-Duration ReadService::take_mean_lateness() {
-  return std::exchange(total_lateness_, {}) / std::max<int64_t>(std::exchange(lateness_sample_count_, 0), 1);
+  context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
 }
 
 void ReadService::send_error(const Read& read, ReplyCode code) {

@@ -13,8 +13,6 @@ class ReadService {
 
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
-  // Returns the mean delay past their due time of the reads answered since the last call.
-  Duration take_mean_lateness();
 
  private:
   struct Read {
@@ -27,7 +25,6 @@ class ReadService {
     bool with_versions = false;
     bool is_datagram = false;
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
-    Duration due_time{};               // The later of its arrival and the start of its round.
   };
 
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
@@ -43,8 +40,6 @@ class ReadService {
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
   Buffer symbol_;
   size_t device_read_count_ = 0;
-  Duration total_lateness_{};
-  int64_t lateness_sample_count_ = 0;
 };
 
 }  // namespace batchstore

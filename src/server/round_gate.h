@@ -37,7 +37,6 @@ class RoundGate {
   uint32_t get_idle_round_demand() const;
   // `overdue_count` is the maintenance that spare tokens have failed to cover.
   uint32_t get_reserved_round_demand(size_t overdue_count) const;
-  Duration get_round_start(Round round) const;
 
  private:
   struct QueuedRead {
@@ -58,6 +57,7 @@ class RoundGate {
   // so it asks for that many reserved rounds and leaves them unused.
   size_t count_lag_rounds() const;
   bool claim_round(Round round);
+  Duration get_round_start(Round round) const;
   // Returns when the bucket will hold `token_count` tokens.
   Duration get_token_time(uint32_t token_count) const;
   void spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now);

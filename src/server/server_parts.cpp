@@ -124,8 +124,6 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
                     .lacks_table = context_.lacks_durable_table(),
                     .unreachable_peers = prober_.list_unreachable_peers(),
-                    .read_lateness_us =
-                        static_cast<uint32_t>(reads_.take_mean_lateness() / std::chrono::microseconds(1)),
                 });
 }
 
