@@ -139,7 +139,15 @@ bool Workload::check_writes_succeed() {
     const auto start_put = [&](StatusCallback on_complete) {
       client.start_write(*target.table, WriteKind::kPut, {id}, kRecoveryTimeout, std::move(on_complete));
     };
-    const auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    auto status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    // A connection that a power loss left half open puts the first attempt in doubt, and a shortened history
+    // may not reach back to the client's commit index. The reply updates both, so a second write must
+    // succeed.
+    if (status.code == ErrorCode::kOutcomeUnknown &&
+        status.message.ends_with("no longer remembers the request") &&
+        cluster_.config.limits.remembered_writes < Limits{}.remembered_writes) {
+      status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    }
     if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);
   }
   return !cluster_.monitor.get_violation();
