@@ -76,6 +76,41 @@ machine, of at most 57 ms, explains every observation of that run (the differenc
 cycle), and the same machines lead the list in every run, with offsets that grow over time. The check within each
 machine, which needs no clock, found nothing. A later run should record the offsets.
 
+## Separate machines again, with datagrams
+
+The same VMs' sizes, with UDP reads, parallel import and the new admission control, at commit 35ef491.
+
+**The leaders' tunnels were not the limit.** A rehearsal at a tenth of the size read a 100-row table from the caches, so
+that only plan requests crossed the network. At 0.5, 1.4 and 2.8 M rows/s the p99 was 21, 25 and 40 ms. So a leader carries
+the load, but a single round trip here already exceeds the bound at the 99th percentile.
+
+At full size, 1.5 M rows/s without updates improved from 171 / 524 ms to 71 / 338. With the cache and hot updates, 3 M
+improved from 819 / 3,604 to 100 / 1,057, and a second run gave 103 / 1,163; the median machine's p99 was 332 and 369 ms.
+At 1.5 M with updates, the write p99 fell from 1,286 to 363 ms, but reads still queued for over a second.
+
+**Clocks.** Each machine now measured its offset after each run, from the fastest of 15 UDP exchanges. Offsets ran from -28
+to +52 ms and grew by about 2 ms a minute on the worst VM, which fits the earlier inference. With them subtracted, none of
+the 116,000 versions observed in nine runs with updates was stale.
+
+### Late reads
+
+In the first runs, the leaders answered BUSY 21,000 times and 37 servers 163,000 times, because 4,096 reads were queued.
+Those servers were among the busiest, so their heartbeats had evidently not marked them as slow. Clients hedged only 44
+reads, since the hedge delay follows the mean latency. We guessed that the leader just needed to know.
+
+| 1.5 M rows/s, 2,000 updates/s | tokens per row | p50 / p99, ms | timeouts |
+|---|---|---|---|
+| heartbeats only | 0.96 | 1,090 / 1,589 | 0 |
+| the mean lateness of reads counts as slowness (commit 8eba7f1) | 1.05 | 586 / 2,933 | 1,480 |
+| ... and servers under `SCHED_FIFO`, after 24 were replaced | 1.02 | 194 / 1,655 | 16 |
+
+Latency rose throughout both new runs. The queue only moved to one leader, which then answered BUSY 630,000 times in
+three runs: about 20 servers per group counted as slow, and reading around them takes tokens that were not there. So the
+change was reverted. Real-time priority removes the waits inside a VM but not those for the host's CPU, and it delays the
+tunnel. Our explanation, not isolated by an experiment, is that a server loses its tokens whenever it is descheduled for
+longer than the burst of 3.2 ms. A larger burst would test that, but P3 caps it at 16. Also untried: raising a late
+server's price instead of excluding it.
+
 ## Ports
 
 On these VMs the ephemeral range is 16384 to 32767. `cluster up` assumed that it starts at 32768, and its own status
