@@ -90,7 +90,7 @@ At 1.5 M with updates, the write p99 fell from 1,286 to 363 ms, but reads still 
 
 **Clocks.** Each machine now measured its offset after each run, from the fastest of 15 UDP exchanges. Offsets ran from -28
 to +52 ms and grew by about 2 ms a minute on the worst VM, which fits the earlier inference. With them subtracted, none of
-the 116,000 versions observed in nine runs with updates was stale.
+the 132,000 versions observed in ten runs with updates was stale.
 
 ### Late reads
 
