@@ -26,7 +26,8 @@ OverloadResult run_overload(CheckedScheduler& scheduler, size_t job_size, PlanJo
     std::vector<PlanJob> jobs(3 * scheduler.get_parameters().position_count / job_size + 1);
     for (PlanJob& job : jobs) {
       job = scheduler.draw_job(job_size, extra_job.requests, hot_percent);
-      job.remaining_rounds = 50;  // They are never retried.
+      // They are never retried, so they must not fill the retry schedule ahead of `extra_job`.
+      if (!extra_job.requests.empty()) job.remaining_rounds = 50;
     }
     const size_t lookup_count = jobs.size();
     if (round >= retry_round) jobs.push_back(extra_job);
