@@ -182,6 +182,8 @@ void GroupReader::send_reads(ReadBatch& batch) {
   const ReadPart& part = *batch.part;
   const bool has_parallel_plans =
       part.batches.size() > 1 && part.targets.size() > window_.get_plan_rows(part.call->get_reply_bytes());
+  // A second attempt must not be lost like the first: restarted servers ignore datagrams, but reset a stream.
+  const bool allows_datagrams = !has_parallel_plans && !batch.is_hedge && batch.retry.retry_count == 0;
   ReadRequest& request = read_request_;
   request.table = batch.part->call->get_table().spec.id;
   request.with_versions = batch.part->call->get_repaired_position().has_value();
@@ -207,7 +209,7 @@ void GroupReader::send_reads(ReadBatch& batch) {
                                plan_.round + read.grant.round_offset});
     }
     if (request.items.empty()) continue;
-    server.send_read(request, batch.part->call->get_reply_bytes(), !has_parallel_plans, urgency);
+    server.send_read(request, batch.part->call->get_reply_bytes(), allows_datagrams, urgency);
     if (request.is_datagram) batch.datagram_positions.insert(position);
   }
 }

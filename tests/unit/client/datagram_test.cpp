@@ -52,6 +52,16 @@ TEST_F(LargeLookup, SendsTheReadsOfParallelPlansOnTheStream) {
   EXPECT_FALSE(answer_plan(plans[1]).at(0).message.is_datagram);
 }
 
+TEST_F(DatagramRead, IsHedgedOnTheStream) {
+  const size_t capacity = network_.datagram_capacity;
+  request_row();
+  const auto hedge = take_message<PlanRequest>();
+  network_.datagram_capacity = capacity;  // Only the late server's connection is suspended.
+  const auto reads = answer_plan(hedge);
+  ASSERT_FALSE(reads.empty());
+  for (const auto& read : reads) EXPECT_FALSE(read.message.is_datagram);
+}
+
 TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
   config_.limits.datagram_bytes = 0;
   EXPECT_FALSE(request_row().message.is_datagram);
