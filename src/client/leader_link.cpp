@@ -41,7 +41,8 @@ LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change
 }
 
 bool LeaderLink::require_leader() {
-  if (leader_ == nullptr && !check_timer_->is_set()) schedule_check(Duration{});
+  // The checks stop while there is no call, even if the leader still owes a reply.
+  if ((leader_ == nullptr || is_awaiting_leader()) && !check_timer_->is_set()) schedule_check(Duration{});
   return leader_ != nullptr;
 }
 

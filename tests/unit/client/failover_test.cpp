@@ -112,6 +112,18 @@ TEST_F(Hedge, IsNotSentBecauseTheClientWasPaused) {
   EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
 }
 
+TEST_F(Failover, LeavesASilentLeaderThatOwesOnlyAFinishedCall) {
+  start_client();
+  start_lookup({kRow}, 20ms);
+  take_message<PlanRequest>();
+  silent_hosts_.insert(leader_);
+  leader_ = "coordinator1";
+  view_.epoch = view_.term = 2;
+  run_for(1s);
+  start_lookup({kRow});
+  EXPECT_EQ(take_message<PlanRequest>(200ms).host, "coordinator1");
+}
+
 TEST_F(Failover, DropsExclusionsThatMakeARowUndecodable) {
   start_client();
   const PendingCall& call = start_lookup({kRow});
