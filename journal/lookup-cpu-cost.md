@@ -67,7 +67,7 @@ server should keep address randomization. The three options were not measured se
 - About 5 of 32 cores stay idle on 64-row batches, which suggested that the two leaders are the limit. Two I/O threads
   per coordinator gave 500, 514 and 489 thousand rows/s against 486, 523 and 509. The cause is still unknown.
 
-## Result
+## Result with TCP alone
 
 Three alternating runs of 3 s, 4 KiB rows:
 
@@ -94,3 +94,138 @@ per request and reply the messages alone cost 4.5 µs per row, and Redis's minim
 With eight batches in flight per worker the rate falls to 408 to 475 thousand rows/s, and 6% to 11% of the reads are
 hedged. The likely cause is that queueing exceeds the longest hedge delay. Not tried: `io_uring` for a client's sends,
 receiving into the caller's buffer, static linking, function ordering, and an executable without libcurl.
+
+## Datagrams
+
+From here on, the clients deduplicate, as they do by default. That saves 4% of the reads on 4,096 ids, and the Redis
+client does not do it. Figures are µs per row, clients and servers together.
+
+A bare prototype, with 450 servers and no plans, hashes or heartbeats, compared transports on an 8-core VM:
+
+| Two runs | 64 ids | 4,096 ids |
+|---|---|---|
+| TCP | 38.2, 42.9 | 7.6, 7.8 |
+| UDP | 23.5, 22.8 | 5.8, 5.6 |
+| TCP, read straight into the output | | 7.5, 7.3 |
+| TCP with `vmsplice` and `splice` | | 9.8, 10.3 |
+
+So reads use UDP where the replies fit in one packet (`docs/formats/wire.md`). There is no IP fragmentation and no
+retransmission; hedges cover losses. `sendmmsg` is not used, since entering the kernel is cheap beside 10 µs per
+message. UDP GSO was not built. Loopback's MTU of 64 KiB lets 15 rows of 4 KiB share a datagram. At 9,000 only 2 do,
+and at 1,500 none, so **loopback overstates the gain on large lookups**; the last table measures by how much.
+
+| The product on the 8-core VM, single runs | 4,096 ids | 64 ids |
+|---|---|---|
+| Before; on 64 ids a hedge storm, with 2.17 tokens per row | 13.2 | 186 |
+| + UDP | 11.0 | 69 |
+| + a hedge delay that follows queueing (hedges fell from 39,358 to 289, and from 3,573 to 0) | 11.2 | 62 |
+| + `MADV_HUGEPAGE` for the symbol cache | 11.2 | 51 |
+| Experiment: + heartbeat intervals four times as long | 9.3 | 39 |
+| ... and servers sleep 16 ms after each turn with datagrams | 7.4 | 33 |
+| ... and clients also sleep 4 ms | 7.6 | 36 |
+| ... or only the clients sleep | 9.8 | 49 |
+| Redis | 13.6 | 59 |
+
+Prefetching a request's cache lookups cut `find_symbol` from 4.8% to 1.9% of the profile. Heartbeats cost about 0.9 of a
+core, but their interval bounds failure detection, so it stays. The sleeping servers became *input moderation* (commit
+a15865d): each request stated a tolerated delay, and a busy server slept for the smallest recent one.
+
+| 32 cores, three alternating passes of 2 s; the host disturbed the first | 4,096 ids | 64 ids |
+|---|---|---|
+| All of these changes | 12.2, 9.4, 10.1 | 56.2, 40.0, 39.6 |
+| Without UDP | 13.7, 11.6, 12.3 | 76.2, 55.3, 55.6 |
+| Without moderation | 12.2, 10.3, 10.5 | 51.8, 38.6, 40.0 |
+| Without huge pages | 11.7, 10.8, 10.7 | 43.2, 41.7, 40.2 |
+| Without PIE | 10.5, 10.5, 10.8 | 42.1, 39.9, 39.7 |
+| Redis | 15.5, 13.4, 14.1 | 62.0, 48.4, 49.9 |
+
+On 64 ids that was 440, 673 and 747 thousand rows/s, against 789, 834 and 813 for plain sockets.
+
+## The floor on 32 cores
+
+Twice Redis is 6.7 to 7.8 µs per 4 KiB row in most passes, and 3.4 to 4.3 at 512 B. To see whether that can be reached,
+the prototype ran on 32 cores with the benchmark's table size. It scattered the rows into the output and read them back
+once, like the benchmark's check.
+
+| Bare prototype, 4,096 ids, runs of 1.2 s on two VMs | 4 KiB | 512 B |
+|---|---|---|
+| TCP, with a sequential copy to the output | 11.9, 11.0, 11.4, 11.8 | |
+| UDP | 10.6, 10.4, 10.6, 10.3 | 3.7, 4.1 |
+| UDP, one system call per request instead of `sendmmsg` | 11.0, 10.1, 10.5, 10.4 | |
+| UDP, non-temporal stores to the output | 9.4, 9.0, 9.0, 8.6 | |
+| UDP, at most 16 outstanding requests | 10.2, 10.1, 10.1, 10.1 | 4.1, 4.6 |
+| UDP, at most 64 | 10.7, 10.4, 10.6, 10.5 | |
+| UDP, replies drained after every 8 requests | 10.0, 9.8, 10.2, 9.9 | |
+| UDP, servers sleep 8 ms | 10.0, 9.8, 10.4, 9.9 | 3.1, 3.3, with huge pages |
+| UDP, huge pages for symbols and output | 10.9, 10.5, 11.1, 10.3 | |
+| UDP, non-temporal stores, huge pages, at most 4 outstanding | 8.7, 8.9 | |
+| UDP, non-temporal stores, huge pages, sleeping servers | 8.5, 8.5, 8.6, 8.3 | |
+
+| A third VM, all with non-temporal stores | 4 KiB |
+|---|---|
+| TCP | 9.7, 9.9, 10.2 |
+| TCP, one `sendfile` per row from a memfd | 9.1, 9.5, 9.3 |
+| TCP, rows spliced from a memfd into a pipe, then one `splice` to the socket | 8.4, 8.4, 8.2 |
+| UDP | 8.7, 8.8, 8.0 |
+| UDP, whole symbols prefetched before the send | 8.5, 8.8, 8.3 |
+
+**No variant reached twice Redis at 4 KiB**, although the prototype plans and hashes nothing. The part that grows with
+the row size is over 6 µs on 32 cores, more than the whole cost on 8, so memory bandwidth is the likely limit. Zero-copy
+TCP only equals UDP, and would let the cache change pages in flight. The kernel refused `splice` to a UDP socket with
+`EOPNOTSUPP`. A small window was expected to keep packets in the CPU's caches; it gained 3%, and lost 12% at 512 B.
+
+## Non-temporal stores and deferrable reads
+
+**Non-temporal stores.** A direct read is verified in the receive buffer, then written past the caches if the lookup's
+output has 4 MiB or more. At 2 MiB they gained nothing.
+
+**Deferrable reads** replace input moderation. That gained little, probably because the smallest tolerance among all
+clients was below two arrival intervals. Raising it would have delayed fast clients, writes and heartbeats, as the
+whole server slept. Now a client whose reads take 8 ms anyway marks its datagrams, a two-instruction BPF program steers
+them to a second socket on the same port, and a busy server polls only that socket, every 4 ms.
+
+**Fewer pieces.** A reply is two `iovec`s instead of three, and the first 576 bytes of each symbol are prefetched. This
+was not measured alone. At 512 B, "without deferral" against "before" suggests about 3%.
+
+| Three alternating passes of 1.5 s | 4,096 ids, 4 KiB | 4,096 ids, 512 B | 64 ids, 4 KiB |
+|---|---|---|---|
+| Before, with input moderation | 10.5, 10.4, 10.3 | 4.71, 4.53, 4.75 | 39.8, 38.9, 40.2 |
+| All three | 9.5, 8.9, 9.2 | 4.07, 4.13, 4.16 | 40.4, 37.6, 37.0 |
+| Without non-temporal stores | 11.0, 10.5, 10.2 | 4.18, 4.10, 4.18 | |
+| Without deferral | 9.3, 9.0, 9.0 | 4.60, 4.46, 4.48 | 41.5, 37.0, 41.2 |
+| Every read deferrable | | 4.27, 4.08, 4.11 | |
+| Polling every 8 ms; not kept, for its latency | 8.6, 8.8, 9.4 | 3.88, 4.12, 3.92 | |
+| Redis | 14.4, 14.8, 15.6 | 6.73, 7.17, 7.26 | |
+
+Deferral gains 9% at 512 B, where it also cuts the p99 from 41 to 44 ms to 32 to 34. At 4 KiB it gains nothing. The 20%
+that sleeping gave on 8 cores did not carry over.
+
+## Result
+
+At commit 4aa9de2, in three alternating passes of `benchmarks/report.py --suite cpu`; the host disturbed the second.
+The last two columns are runs of 1.5 s on new clusters in the same passes.
+
+| | batchstore | Redis | Relative to Redis | `datagram_bytes=8944` | `baseline` |
+|---|---|---|---|---|---|
+| 64 ids, 4 KiB | 43.6, 47.4, 48.3 | 51.3, 59.1, 51.2 | 1.18, 1.25, 1.06 | 45.8, 47.6, 46.3 | 81.6, 85.8, 75.6 |
+| 8 x 64 ids, 4 KiB | 40.6, 35.0, 39.7 | 40.9, 42.5, 37.9 | 1.01, 1.22, 0.95 | | |
+| 4,096 ids, 4 KiB | 10.2, 11.0, 10.5 | 15.4, 18.3, 15.7 | 1.50, 1.67, 1.50 | 11.6, 11.4, 11.1 | 17.2, 18.1, 17.2 |
+| 65,536 ids, 4 KiB | 6.6, 6.8, 6.4 | 10.7, 12.5, 10.2 | 1.62, 1.84, 1.58 | | |
+| 8 x 64 ids, 512 B | 30.8, 32.1, 31.2 | 34.0, 36.4, 35.9 | 1.10, 1.13, 1.15 | | |
+| 4,096 ids, 512 B | 4.47, 5.05, 4.49 | 8.01, 8.52, 8.16 | 1.79, 1.69, 1.82 | 6.43, 6.74, 6.15 | |
+
+Twice Redis is missed at both row sizes. Batches of 64 match Redis, and reach 85%, 93% and 72% of plain sockets with one
+in flight, and 73%, 97% and 69% with eight. On 65,536 ids of 50,000 rows, deduplication leaves 0.58 symbols per row, so
+per symbol there is no lead.
+
+**A lone client pays for non-temporal stores**, probably because its 16 MiB of output would have stayed in the L3 cache.
+One worker read 186, 184 and 210 thousand rows/s with them, and 192, 208 and 222 without, alternating on a busy machine.
+On the idle VM it was 319, 308 and 289 against 374, 314 and 339, but that second build also had the outlier rule below.
+They stay: a training host runs several workers, and under contention they gain 13%.
+
+**Healthy servers are judged slow.** Under uniform saturation, heartbeat round trips vary by more than the margin of
+`find_slow_members`, and coded reads replace direct ones. That is 4 to 11% more symbols on 64 ids, and it outlasts the
+load: in the suite, 4,096 ids took 1.04 to 1.06 symbols per row, against 0.96 on a new cluster. An outlier rule, three
+interquartile ranges above the upper quartile, gave 1.01, 1.02 and 1.01 on 64 ids against 1.04, 1.08 and 1.04, and 1.00
+with eight in flight in two runs on a busy machine. Its CPU time was within the noise: 40.7, 45.7 and 43.1 µs against
+43.8, 44.2 and 40.6. The table above is without that rule.
