@@ -228,4 +228,5 @@ They stay: a training host runs several workers, and under contention they gain 
 load: in the suite, 4,096 ids took 1.04 to 1.06 symbols per row, against 0.96 on a new cluster. An outlier rule, three
 interquartile ranges above the upper quartile, gave 1.01, 1.02 and 1.01 on 64 ids against 1.04, 1.08 and 1.04, and 1.00
 with eight in flight in two runs on a busy machine. Its CPU time was within the noise: 40.7, 45.7 and 43.1 µs against
-43.8, 44.2 and 40.6. The table above is without that rule.
+43.8, 44.2 and 40.6. The rule is in commit c22f511 and was not kept: the slow machines for which
+the margin was chosen also widen the quartiles, and it has not run on them.
