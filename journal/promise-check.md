@@ -114,8 +114,21 @@ order.
 
 ## The check after the last fixes
 
-Commit 58377e4, on a machine that also ran the test suite. [docs/promises.md](../docs/promises.md#on-a-saturated-machine) has
-the figures. No safety check failed. `simulate --count 10000 --require-probes` passed with no optional probe; the rarest
+Commit 58377e4, on a machine that also ran the test suite. Load averages were 120 to 370, and in several runs
+lookups took over 10 s before the fault. Six runs reached their final checks, with 176,724 row operations.
+
+| fault | failed `bench` calls | worst lookup |
+|---|---|---|
+| 24 killed at random (2 runs) | **35 writes**; none | 15.8 s; 13.3 s |
+| 24 holders killed | none | 0.50 s |
+| Both leaders killed; paused | none | 12.8 s; 6.6 s |
+| All nodes killed and restarted (2 runs) | **8 writes; 55 writes** | 16.2 s; 8.5 s |
+| The same with 24 lost disks | **61 writes** | 9.2 s |
+| 24 disks erased and rebuilt | none | 24.6 s |
+| 3x overload, 2 s timeout (2 periods) | most; 27,000 and 8,000 rows/s completed | 3.0 s |
+
+The bold entries failed their test; the cause was [fixed later](write-protocol.md#repeated-commits-erased-the-write-history).
+No safety check failed. `simulate --count 10000 --require-probes` passed with no optional probe; the rarest
 probes were reached by 1, 3 and 10 seeds, so another build may miss one.
 
 **Finding 4 is not fixed at full size.** The kill test and the crash test both failed on "no longer remembers the request".
@@ -143,3 +156,41 @@ the crash with lost disks was run alone.
 
 The rebuild ran with one set of 24 disks instead of three. Paused servers, old copies, corruption and the etcd outage
 were not repeated at full size.
+
+## The check of version 0.2.0
+
+A checker that wrote none of the code ran all 34 fault tests at full size at commit 4aa9de2, on an idle machine, and all passed.
+The server kills and both leader faults then passed twice more at 5d8f083. [docs/promises.md](../docs/promises.md#measured-on-one-machine)
+has the figures. Nine in ten of `bench`'s reads used UDP. At 5d8f083, 3 of the simulator's seeds 700001 to 730000 failed.
+Every probe was reached, but `delta.pending_replaced` by only 4 seeds, and by none of the first 10,000.
+
+| # | symptom | cause | outcome |
+|---|---|---|---|
+| 11 | With both leaders paused, about one worker's share of the lookups waited up to 3.6 s, until the old leader resumed. The test passed. | A call ended with a plan request unanswered, so the leader checks stopped. New lookups waited for that plan and restarted no check. | Fixed in bff5aca, whose unit test fails without the fix. The worst lookup then took 0.92 and 0.95 s. |
+| 12 | **A stale read** in seed 716500 (`replica3`). | All nodes lost power 0.12 s after the cluster's first leader started, before any disk held a stable index. The required index was therefore 0, and a wiped disk passed as current. The row's other two holders were down, so nobody reported the acknowledged delta. | Open at 5d8f083. |
+| 13 | BUSY until the timeout under survivable faults: a write in seed 711452, and a read in seed 717727. | Not established. The seeds have `queued_write_bytes = 1`, and `queued_reads = 4` with `token_burst = 1`. | Open at 5d8f083. |
+| 14 | Up to 4 healthy servers were evicted in the leader tests. | It happened as the 300 workers exited, 5 s after the takeover; probably a lack of CPU time. | Left. |
+
+**Not checked on real processes under faults:** imports, parallel or not, catalog changes, and lost datagrams. The simulator
+covers them. The rolling restart records a history across two handovers, but they come after `bench` has ended, so only a
+scenario bounds their latency. Likewise, only scenarios assert goodput under overload. No test asserts P5. The leader test
+resumes the old leader within seconds, which is why finding 11 did not fail it.
+
+| changed test | verdict |
+|---|---|
+| The crash test's model uses a corrupt symbol's tag | As strict. The tag replaces a wildcard, and the prefix must still include every synced change. |
+| `RollForwardDoesNotRepeatAPreparedDelta` holds PREPARE replies | As strict. The assertions are the same, and a new test keeps the old timing. |
+| The BUSY test expects exactly 10 retries | As strict, for the new contract in which the leader sets the delay. |
+| Reservations may reach 16 rounds further | As strict. It is still an equality, and follows the documented aging. |
+| The overload harness gives competitors a deadline of 50 rounds | **Too weak; repaired in 3fc478b.** The latency test passed with a horizon of 60, and now fails with it. The starvation tests keep the deadline, so competitors that abandon lookups with long timeouts are no longer covered. |
+| `detector.partition_side_evicted` is optional in 500 seeds | Sufficient. It is a new probe, 73 of 10,000 seeds reach it, and three scenarios count its evictions. |
+| The simulator's final write may be forgotten once | Weaker, within the documented limit: only that error, only with a shortened history, and the second write must succeed. |
+| The simulator no longer excuses reads of new tables, and rejects reads of dropped ones; the cache gap test has no reset flag | Stricter. |
+
+Reading found no safety hole in these three changes:
+
+- **A commit without a roll-forward.** The delta is durable on every active holder and none is unreachable, so every later
+  recovery selects it. No planted bug removes the condition on unreachable holders.
+- **`LeaseRelease`.** The leader discards its promises before it handles another request, and a server accepts the release
+  only on the connection of its current leader.
+- **A PREPARE logged without its delta.** The pending delta is earlier in the same log or in the checkpoint.
