@@ -115,3 +115,9 @@ server's price instead of excluding it.
 
 On these VMs the ephemeral range is 16384 to 32767. `cluster up` assumed that it starts at 32768, and its own status
 queries took the ports of servers that had not started yet.
+
+## The token matrix did not fit the disks
+
+A repeat of the matrix at commit 4aa9de2, on 8-core VMs with 24 GB free, gave the replica layouts their earlier goodput
+without a cache, within 4% (7,640 and 7,660 for `replica3` at Zipf 1.1, and 25,800 for `replica14`). All five runs of the
+default code filled the disk, and their servers stopped: a server's two logs had grown to 32 MB, beside 26 MB of symbols.

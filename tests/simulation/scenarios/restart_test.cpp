@@ -52,6 +52,17 @@ TEST_F(OldDiskLooksHealthy, CopyFromJustBeforeAnAcknowledgedWriteIsRepaired) {
   EXPECT_GT(get_probe_count("recovery.delta_rolled_forward"), 0);
 }
 
+TEST_F(OldDiskLooksHealthy, ErasedDiskIsDetectedRightAfterTheFirstWrite) {
+  start_cluster({});
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  write_row(WriteKind::kPut, kRow);
+  server.crash();
+  server.get_disk().wipe();
+  restart_cluster_after_power_loss();
+  EXPECT_EQ(read_row(kRow).put, 1);
+  EXPECT_EQ(get_probe_count("membership.old_disk_demoted"), 1);
+}
+
 TEST_F(RestartedServer, KeepsTheLeasePromiseThatItHasForgotten) {
   start_cluster({});
   std::ranges::for_each(cluster_->coordinators, &Node::crash);
