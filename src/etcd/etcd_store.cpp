@@ -77,7 +77,7 @@ class EtcdStore final : public MetadataStore {
       : loop_(loop),
         key_prefix_(std::move(key_prefix)),
         consistency_(consistency),
-        client_(std::move(config)) {}
+        client_(std::move(config), consistency == ReadConsistency::kLinearizable) {}
 
   void read_key(const std::string& key,
                 absl::AnyInvocable<void(absl::StatusOr<MetadataEntry>)> on_result) override {

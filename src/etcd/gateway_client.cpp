@@ -75,14 +75,14 @@ struct GatewayClient::Transfer {
   std::map<std::string, std::string> failures;  // The last cause, by endpoint.
 };
 
-GatewayClient::GatewayClient(EtcdConfig config) : config_(std::move(config)) {
+GatewayClient::GatewayClient(EtcdConfig config, bool requires_leader) : config_(std::move(config)) {
   static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   BATCHSTORE_CHECK(initialization_result == CURLE_OK && multi_handle_ != nullptr);
-  // With "hasleader", a member that is cut off from its quorum refuses at once instead of timing out.
-  for (const char* header : {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
+  for (const char* header : {"Content-Type: application/json", "Expect:"}) {
     headers_ = curl_slist_append(headers_, header);
   }
+  if (requires_leader) headers_ = curl_slist_append(headers_, "Grpc-Metadata-hasleader: true");
   thread_ = start_background_thread("etcd", [this] { run_transfers(); });
 }
 

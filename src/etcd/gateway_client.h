@@ -33,7 +33,8 @@ class GatewayClient {
   // and the others refuse until their election ends. See journal/failover.md.
   static constexpr Duration kHedgeInterval = std::chrono::milliseconds(50);
 
-  explicit GatewayClient(EtcdConfig config);
+  // With `requires_leader`, a member that is cut off from its quorum refuses at once instead of timing out.
+  GatewayClient(EtcdConfig config, bool requires_leader);
   // Abandons the requests in progress without running their callbacks.
   ~GatewayClient();
 

@@ -41,6 +41,7 @@ def test_a_surviving_member_restores_an_etcd_that_lost_its_quorum(cluster, tmp_p
     for name in list_names(cluster, role="etcd")[:2]:
         cluster.signal_node(name)
     assert "etcd request failed" in cluster.get_error("backup-metadata", backup)
+    wait_until(lambda: "no leader" in cluster.get_error("backup-metadata", backup), "etcd has no leader")
     cluster.run_command("backup-metadata", backup, "--without-quorum")
     assert "stop all coordinators" in cluster.get_error("restore-metadata", backup)
     replace_etcd(cluster)
