@@ -13,11 +13,8 @@ namespace batchstore {
 class ReservedPort {
  public:
   ReservedPort() {
-    const int enabled = 1;
-    socklen_t size = sizeof address_;
-    BATCHSTORE_CHECK(setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0);
-    BATCHSTORE_CHECK(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0);
-    BATCHSTORE_CHECK(getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address_), &size) == 0);
+    while (!try_reserve_port()) {
+    }
   }
 
   uint16_t get_port() const { return ntohs(address_.sin_port); }
@@ -41,7 +38,20 @@ class ReservedPort {
   }
 
  private:
-  FileDescriptor socket_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  // Returns false if the UDP port with the same number is in use.
+  bool try_reserve_port() {
+    socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    address_.sin_port = 0;
+    const int enabled = 1;
+    socklen_t size = sizeof address_;
+    BATCHSTORE_CHECK(setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0);
+    BATCHSTORE_CHECK(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0);
+    BATCHSTORE_CHECK(getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address_), &size) == 0);
+    const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    return bind(probe.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0;
+  }
+
+  FileDescriptor socket_;
   sockaddr_in address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
 };
 
