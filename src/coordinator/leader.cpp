@@ -108,7 +108,8 @@ bool Leader::update_write_admission() {
   const auto is_full = [](const Follower& follower) { return follower.report.is_full; };
   const bool is_throttled = std::any_of(group_.followers.begin(), group_.followers.end(), is_full);
   if (is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
-  accepts_writes_ = group_.is_resolved && can_detect_empty_disks_ && !is_throttled &&
+  accepts_writes_ = group_.is_resolved && !is_throttled &&
+                    std::ranges::none_of(group_.view.members, &Member::accepts_empty_disk) &&
                     std::none_of(group_.roll_forwards.begin(), group_.roll_forwards.end(), is_waiting);
   return accepts_writes_;
 }
@@ -196,15 +197,6 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
     follower.serving_connection = follower.fenced_connection;
     update_readable_positions();
   }
-  if (!can_detect_empty_disks_) check_durable_stable_indexes();
-}
-
-void Leader::check_durable_stable_indexes() {
-  for (const Position position : group_.active) {
-    if (!group_.followers[position].report.has_durable_stable_index) return;
-  }
-  can_detect_empty_disks_ = true;
-  if (update_write_admission()) send_all_heartbeats();
 }
 
 void Leader::advance_stable_index() {

@@ -33,7 +33,6 @@ class Leader {
   void grant_maintenance_rounds(Position position, Heartbeat& heartbeat);
   void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
   void advance_stable_index();
-  void check_durable_stable_indexes();
   void accept_commits();
   bool update_write_admission();
   void handle_fenced();
@@ -56,8 +55,6 @@ class Leader {
   PositionSet slow_members_;
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;
-  // A recovery recognizes an erased disk by the stable index on the others, so no write may precede that.
-  bool can_detect_empty_disks_ = false;
 };
 
 }  // namespace batchstore

@@ -68,6 +68,9 @@ bool MembershipPolicy::add_members(GroupView& view) {
                has_pending_deltas(position)) {
       member.state = MemberState::kInSync;
       has_changed = true;
+    } else if (member.accepts_empty_disk() && group_.followers[position].report.durable_index != 0) {
+      member.required_index = 1;
+      has_changed = true;
     }
   }
   return has_changed;

@@ -35,7 +35,8 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
   for (Position position = 0; position < view.members.size(); ++position) {
     const Member& member = view.members[position];
     const bool has_changed = previous.epoch != 0 && previous.members[position] != member;
-    if (has_changed) {
+    if (has_changed &&
+        !(previous.members[position].accepts_empty_disk() && member.state == MemberState::kInSync)) {
       spdlog::info("epoch {}: {} at position {} is {}", view.epoch,
                    context_.environment.config.servers[member.server].name, position,
                    get_state_name(member.state));

@@ -41,6 +41,10 @@ struct Member {
   bool operator==(const Member&) const = default;
 
   bool is_active() const { return state == MemberState::kInSync || state == MemberState::kCatchingUp; }
+  // True for a group's first members, until a view records that their disks are in use.
+  bool accepts_empty_disk() const {
+    return state == MemberState::kInSync && joined_epoch == 0 && required_index == 0;
+  }
 };
 
 struct GroupView {

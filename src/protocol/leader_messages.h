@@ -111,11 +111,9 @@ struct HeartbeatReply {
   uint32_t reserved_round_demand = 0;
   bool lacks_table = false;                 // An import left it out, and it has not rebuilt that table yet.
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
-  bool has_durable_stable_index = false;
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers,
-                    has_durable_stable_index)
+                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers)
 };
 
 // The sender has stopped leading, and relies on no promise that was made on this connection.

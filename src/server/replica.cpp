@@ -95,10 +95,6 @@ void Replica::reconcile_tables() {
 void Replica::log_progress(const ProgressRecord& record) {
   const bool starts_epoch =
       get_stamp_epoch(record.applied_index) > get_stamp_epoch(state_->get_applied_index());
-  if (record.stable_index != 0 && !std::exchange(has_logged_stable_index_, true)) {
-    log_record(record);
-    return sync([this] { has_durable_stable_index_ = true; });
-  }
   if (record.commits.empty() && record.applied_index <= state_->get_applied_index() &&
       record.stable_index <= state_->get_stable_index()) {
     return;

@@ -36,7 +36,6 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
-  bool has_durable_stable_index() const { return has_durable_stable_index_; }
   // Returns the age of the oldest unfinished sync.
   Duration get_sync_delay() const;
   // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
@@ -60,8 +59,6 @@ class Replica : private StoreObserver {
   Duration sync_latency_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
-  bool has_logged_stable_index_ = false;  // A nonzero one, by this process.
-  bool has_durable_stable_index_ = false;
   bool has_unknown_record_ = false;
 };
 

@@ -124,7 +124,6 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
                     .lacks_table = context_.lacks_durable_table(),
                     .unreachable_peers = prober_.list_unreachable_peers(),
-                    .has_durable_stable_index = context_.replica.has_durable_stable_index(),
                 });
 }
 

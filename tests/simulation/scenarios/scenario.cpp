@@ -19,6 +19,9 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
       2 * kCallTimeout);
   ASSERT_EQ(spec.get_status().message, "");
   table_ = &cluster_->add_table(*spec);
+  // The start-up ends with the view change that admits writes.
+  wait_until(
+      [&] { return std::ranges::none_of(cluster_->get_view(0).members, &Member::accepts_empty_disk); });
   EXPECT_EQ(wait_for_call(start_read({0})), ErrorCode::kOk);
   ASSERT_TRUE(cluster_->wait_until_in_sync(kRecoveryTimeout));
 }

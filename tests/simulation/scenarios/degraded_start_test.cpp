@@ -1,0 +1,67 @@
+// Erased disks in a group some of whose members were absent from its first epoch.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class GroupStartsDegraded : public Scenario {
+ protected:
+  // Servers 0 to `down_count` - 1 are down from the group's first epoch.
+  void start_degraded_cluster(ServerId down_count) {
+    cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, ClusterOptions{});
+    for (ServerId id = 0; id < down_count; ++id) cluster_->servers[id].crash();
+    ClientNode& client = cluster_->add_client({.cache_bytes = 0});
+    cluster_->add_client({.cache_bytes = 0});
+    const auto spec = cluster_->run_call<Result<TableSpec>>(
+        [&](TableCallback on_complete) {
+          client.start_creation("rows", {.row_count = 1000, .dimension = 256}, kCallTimeout,
+                                std::move(on_complete));
+        },
+        2 * kCallTimeout);
+    ASSERT_EQ(spec.get_status().message, "");
+    table_ = &cluster_->add_table(*spec);
+    ASSERT_GE(cluster_->layout->get_parameters().fault_limit, 1);
+    run_for(5s);
+  }
+
+  void check_row_after_disk_loss(int64_t row, std::vector<ServerId> restarted_servers) {
+    std::ranges::for_each(cluster_->servers, &Node::lose_power);
+    std::ranges::for_each(cluster_->coordinators, &Node::lose_power);
+    cluster_->servers[get_plain_server(row)].get_disk().wipe();
+    for (const ServerId id : restarted_servers) cluster_->servers[id].start();
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+    if (wait_for_call(start_read({row}, 1)) == ErrorCode::kOk) {
+      EXPECT_EQ(table_->get_row(row).operations.back().value.put, 1);
+    }
+    std::ranges::for_each(cluster_->servers, &Node::start);
+    run_for(10s);
+    EXPECT_EQ(read_row(row, 1).put, 1) << "10 s after all servers returned";
+  }
+
+  void check_restart_of_absent_servers(ServerId down_count) {
+    start_degraded_cluster(down_count);
+    int64_t row = 0;
+    while (get_holders(row).contains(2) || get_plain_server(row) < 3) ++row;
+    write_row(WriteKind::kPut, row);
+    run_for(10s);
+    check_row_after_disk_loss(row, {0, 1, 2, get_plain_server(row)});
+  }
+};
+
+TEST_F(GroupStartsDegraded, TwoAbsentServers) { check_restart_of_absent_servers(2); }
+TEST_F(GroupStartsDegraded, ThreeAbsentServers) { check_restart_of_absent_servers(3); }
+
+TEST_F(GroupStartsDegraded, UnreachableMemberReturnsAndLosesItsDisk) {
+  start_degraded_cluster(3);
+  int64_t row = 0;
+  while (get_plain_server(row) != 2) ++row;
+  ServerId non_holder = 3;
+  while (get_holders(row).contains(non_holder)) ++non_holder;
+  ASSERT_LT(non_holder, 7);
+  cluster_->servers[2].start();
+  write_row(WriteKind::kPut, row);
+  check_row_after_disk_loss(row, {0, 1, 2, non_holder});
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
