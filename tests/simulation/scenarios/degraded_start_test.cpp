@@ -24,7 +24,7 @@ class GroupStartsDegraded : public Scenario {
     run_for(5s);
   }
 
-  void check_row_after_disk_loss(int64_t row, std::vector<ServerId> restarted_servers) {
+  void check_row_after_disk_loss(int64_t row, const std::vector<ServerId>& restarted_servers) {
     std::ranges::for_each(cluster_->servers, &Node::lose_power);
     std::ranges::for_each(cluster_->coordinators, &Node::lose_power);
     cluster_->servers[get_plain_server(row)].get_disk().wipe();
