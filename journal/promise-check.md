@@ -167,8 +167,8 @@ Every probe was reached, but `delta.pending_replaced` by only 4 seeds, and by no
 | # | symptom | cause | outcome |
 |---|---|---|---|
 | 11 | With both leaders paused, about one worker's share of the lookups waited up to 3.6 s, until the old leader resumed. The test passed. | A call ended with a plan request unanswered, so the leader checks stopped. New lookups waited for that plan and restarted no check. | Fixed in bff5aca, whose unit test fails without the fix. The worst lookup then took 0.92 and 0.95 s. |
-| 12 | **A stale read** in seed 716500 (`replica3`). | All nodes lost power 0.12 s after the cluster's first leader started, before any disk held a stable index. The required index was therefore 0, and a wiped disk passed as current. The row's other two holders were down, so nobody reported the acknowledged delta. | A leader admits no write until every member has synced a nonzero stable index. Rejecting every disk without an index would have stopped a group that crashes before its first one. |
-| 13 | BUSY until the timeout under survivable faults: a write in seed 711452, and a read in seed 717727. | Not established. The seeds have `queued_write_bytes = 1`, and `queued_reads = 4` with `token_burst = 1`. | Open at 5d8f083. |
+| 12 | **A stale read** in seed 716500 (`replica3`). | All nodes lost power 0.12 s after the cluster's first leader started, before any disk held a stable index. The required index was therefore 0, and a wiped disk passed as current. The row's other two holders were down, so nobody reported the acknowledged delta. | Fixed in e123590, at the [second attempt](#the-repeat-after-finding-12). Rejecting every disk without an index would have stopped a group that crashes before its first one. |
+| 13 | BUSY until the timeout under survivable faults: a write in seed 711452, and a read in seed 717727. | Not established. The seeds have `queued_write_bytes = 1`, and `queued_reads = 4` with `token_burst = 1`. | Open at ceb1495. |
 | 14 | Up to 4 healthy servers were evicted in the leader tests. | It happened as the 300 workers exited, 5 s after the takeover; probably a lack of CPU time. | Left. |
 
 **Not checked on real processes under faults:** imports, parallel or not, catalog changes, and lost datagrams. The simulator
@@ -194,3 +194,19 @@ Reading found no safety hole in these three changes:
 - **`LeaseRelease`.** The leader discards its promises before it handles another request, and a server accepts the release
   only on the connection of its current leader.
 - **A PREPARE logged without its delta.** The pending delta is earlier in the same log or in the checkpoint.
+
+## The repeat after finding 12
+
+At 886c598, all 34 tests passed at full size, with 652,430 recorded row operations and no wrong or stale row, lost write or
+budget violation. Other jobs shared the machine. Seeds 1 to 10000 passed and reached every probe, and seed 716500 passed.
+
+**The first fix was incomplete.** In 886c598, a leader admitted writes once every *active* member had synced a stable index.
+Reading found two gaps, and scenarios reproduced both with `simplex7`, three servers down from the first epoch, and one erased disk:
+
+- After a power loss, only those three and the erased server start. All report stable index 0, so the erased disk passes. The
+  acknowledged write was still missing 10 s after all servers had returned.
+- The unreachable one of the three returns, takes a write at once and loses its disk. Its required index is still 0.
+
+e123590 records a required index of 1 in the view instead. Both scenarios (`degraded_start_test.cpp`) and seed 716500 pass with
+it. The full-size tests were not repeated on it. That index rejects an empty disk only: by reading, an old copy in the first
+scenario would still pass, since no member that answers has a newer stable index.
