@@ -208,5 +208,5 @@ Reading found two gaps, and scenarios reproduced both with `simplex7`, three ser
 - The unreachable one of the three returns, takes a write at once and loses its disk. Its required index is still 0.
 
 e123590 records a required index of 1 in the view instead. Both scenarios (`degraded_start_test.cpp`) and seed 716500 pass with
-it. The full-size tests were not repeated on it. That index rejects an empty disk only: by reading, an old copy in the first
+it, as do seeds 1 to 10000. The full-size tests were not repeated on it. That index rejects an empty disk only: by reading, an old copy in the first
 scenario would still pass, since no member that answers has a newer stable index.
