@@ -210,3 +210,14 @@ Reading found two gaps, and scenarios reproduced both with `simplex7`, three ser
 e123590 records a required index of 1 in the view instead. Both scenarios (`degraded_start_test.cpp`) and seed 716500 pass with
 it, as do seeds 1 to 10000. The full-size tests were not repeated on it. That index rejects an empty disk only: by reading, an old copy in the first
 scenario would still pass, since no member that answers has a newer stable index.
+
+**That gap was real, and the first two fixes had missed the cause.** With an old copy in place of the erased disk, the scenario
+lost an acknowledged write. A new leader took the stable index from any majority, but members that were out or unreachable
+when it advanced count towards a majority and know nothing. No degraded start is needed for that.
+
+| option | verdict |
+|---|---|
+| Record each member's real index in the view | The view changes rarely, so any later copy passes. |
+| Require a majority plus f replies | Safe, but a `simplex15` group could not change leaders with 5 to 7 servers down. |
+| Require f + 1 replies from members that have been active since the highest reported index | Safe, but if all members were unreachable in turn, one dead server would block the takeover for ever. |
+| **Either of the last two** | Kept. Until it holds, the leader also removes nobody, which would discard such members. |

@@ -51,6 +51,7 @@ class GroupState {
   bool is_resolved = false;          // The recovery rule has run in this epoch.
   bool has_recovered = false;        // It has run in this term, so `tables` and `commits` are valid.
   bool has_fenced_majority = false;  // In this term.
+  bool knows_stable_index = false;   // A current disk has certainly reported it in this term.
   TableDirectory tables;             // Of the last resolved epoch.
   CommitLog commits;
   absl::btree_map<RowKey, RollForward> roll_forwards;  // Not yet committed.

@@ -18,9 +18,8 @@ Member make_joiner(ServerId server, Epoch epoch) {
 }  // namespace
 
 bool MembershipPolicy::remove_members(GroupView& view) const {
-  // Without a majority this leader may be the one that is cut off, and does not know the stable index.
-  if (!group_.has_fenced_majority || group_.count_responsive_members() < context_.get_majority())
-    return false;
+  // Without a majority this leader may be the one that is cut off.
+  if (!group_.knows_stable_index || group_.count_responsive_members() < context_.get_majority()) return false;
   const std::vector<Member> previous = view.members;
   for (const Position position : group_.active) {
     if (!group_.followers[position].has_old_disk) continue;
@@ -69,7 +68,7 @@ bool MembershipPolicy::add_members(GroupView& view) {
       member.state = MemberState::kInSync;
       has_changed = true;
     } else if (member.accepts_empty_disk() && group_.followers[position].report.durable_index != 0) {
-      member.required_index = 1;
+      member.required_index = group_.followers[position].report.durable_index;
       has_changed = true;
     }
   }

@@ -10,6 +10,10 @@ uint64_t get_source_rank(const RowKey& row, Position source) {
   return mix_bits(mix_bits(row.stripe) + (uint64_t{row.slot} << 16U | source));
 }
 
+bool is_active_since(const Member& member, CommitIndex index) {
+  return member.is_active() && get_stamp_epoch(index) >= member.reachable_epoch;
+}
+
 }  // namespace
 
 void RecoveryRule::add_report(Position source, const DeltaReport& report) {
@@ -54,9 +58,19 @@ Recovery RecoveryRule::decide() const {
   return recovery;
 }
 
+bool is_stable_index_current(const GroupView& view, const PositionSet& replied, CommitIndex stable_index,
+                             size_t fault_limit) {
+  // A member that has been active since `stable_index` would have received any later one.
+  size_t witness_count = 0;
+  for (const Position position : replied)
+    witness_count += is_active_since(view.members[position], stable_index) ? 1 : 0;
+  // Every stable index was also sent to a majority of the positions.
+  const size_t silent_count = view.members.size() - replied.size();
+  return witness_count > fault_limit || silent_count + fault_limit <= view.members.size() / 2;
+}
+
 CommitIndex get_required_index(const Member& member, CommitIndex stable_index) {
-  const bool took_part = member.is_active() && get_stamp_epoch(stable_index) >= member.reachable_epoch;
-  return std::max(member.required_index, took_part ? stable_index : 0);
+  return std::max(member.required_index, is_active_since(member, stable_index) ? stable_index : 0);
 }
 
 bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index) {

@@ -44,6 +44,11 @@ class RecoveryRule {
   absl::btree_map<RowKey, absl::btree_map<Version, Candidate>> rows_;
 };
 
+// Returns whether `stable_index`, the highest that the `replied` positions reported, is the group's latest
+// even if `fault_limit` of their disks are empty or old copies.
+bool is_stable_index_current(const GroupView& view, const PositionSet& replied, CommitIndex stable_index,
+                             size_t fault_limit);
+
 // Returns the commit index that `member` has certainly made durable, given a stable index of the group.
 // A disk that reports less is empty or an old copy.
 CommitIndex get_required_index(const Member& member, CommitIndex stable_index);

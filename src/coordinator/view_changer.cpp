@@ -157,14 +157,22 @@ void ViewChanger::handle_fence_reply(Position position, FenceReply reply) {
   group_.commits.advance_stable_index(reply.stable_index);
   group_.followers[position].may_lack_table = reply.lacks_table;
   group_.followers[position].fence_reply = std::move(reply);
-  const auto reply_count =
-      static_cast<size_t>(std::count_if(group_.followers.begin(), group_.followers.end(),
-                                        [](const Follower& other) { return other.fence_reply.has_value(); }));
-  if (reply_count < context_.get_majority()) return;
+  PositionSet replied;
+  for (const Position other : group_.active) {
+    if (group_.followers[other].fence_reply) replied.insert(other);
+  }
+  if (replied.size() < context_.get_majority()) return;
   group_.has_fenced_majority = true;
-  if (reply_count < group_.active.size()) return;
-  // The stable index must come from enough disks to include a current one.
   const LayoutParameters& parameters = context_.get_parameters();
+  if (!group_.knows_stable_index &&
+      !is_stable_index_current(group_.view, replied, group_.commits.get_stable_index(),
+                               parameters.fault_limit)) {
+    BATCHSTORE_PROBE("recovery.stable_index_unconfirmed");
+    return;
+  }
+  group_.knows_stable_index = true;
+  if (replied != group_.active) return;
+  // With that many unreachable, a pending delta could be on none of the members that replied.
   if (!parameters.is_replicated && group_.unreachable.size() >= parameters.distance) return;
   check_disks() ? apply_recovery_rule() : propose_if_needed();
 }

@@ -1,4 +1,4 @@
-// Erased disks in a group some of whose members were absent from its first epoch.
+// Erased disks and old copies in a group some of whose members were absent from its first epoch.
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -24,10 +24,13 @@ class GroupStartsDegraded : public Scenario {
     run_for(5s);
   }
 
-  void check_row_after_disk_loss(int64_t row, const std::vector<ServerId>& restarted_servers) {
+  // Replaces the disk with the row's plain copy by `old_copy`, or erases it if there is none.
+  void check_row_after_disk_loss(int64_t row, const std::vector<ServerId>& restarted_servers,
+                                 const std::optional<DiskSnapshot>& old_copy = std::nullopt) {
     std::ranges::for_each(cluster_->servers, &Node::lose_power);
     std::ranges::for_each(cluster_->coordinators, &Node::lose_power);
-    cluster_->servers[get_plain_server(row)].get_disk().wipe();
+    SimulatedDisk& disk = cluster_->servers[get_plain_server(row)].get_disk();
+    old_copy ? disk.restore_snapshot(*old_copy) : disk.wipe();
     for (const ServerId id : restarted_servers) cluster_->servers[id].start();
     std::ranges::for_each(cluster_->coordinators, &Node::start);
     if (wait_for_call(start_read({row}, 1)) == ErrorCode::kOk) {
@@ -38,18 +41,25 @@ class GroupStartsDegraded : public Scenario {
     EXPECT_EQ(read_row(row, 1).put, 1) << "10 s after all servers returned";
   }
 
-  void check_restart_of_absent_servers(ServerId down_count) {
+  void check_restart_of_absent_servers(ServerId down_count, bool restores_old_copy = false) {
     start_degraded_cluster(down_count);
     int64_t row = 0;
     while (get_holders(row).contains(2) || get_plain_server(row) < 3) ++row;
+    std::optional<DiskSnapshot> old_copy;
+    if (restores_old_copy) old_copy = cluster_->servers[get_plain_server(row)].get_disk().take_snapshot();
     write_row(WriteKind::kPut, row);
     run_for(10s);
-    check_row_after_disk_loss(row, {0, 1, 2, get_plain_server(row)});
+    check_row_after_disk_loss(row, {0, 1, 2, get_plain_server(row)}, old_copy);
   }
 };
 
 TEST_F(GroupStartsDegraded, TwoAbsentServers) { check_restart_of_absent_servers(2); }
 TEST_F(GroupStartsDegraded, ThreeAbsentServers) { check_restart_of_absent_servers(3); }
+
+// The four servers that restart are a majority, but only the old copy has ever held a stable index.
+TEST_F(GroupStartsDegraded, AbsentServersCannotValidateAnOldCopy) {
+  check_restart_of_absent_servers(3, /*restores_old_copy=*/true);
+}
 
 TEST_F(GroupStartsDegraded, UnreachableMemberReturnsAndLosesItsDisk) {
   start_degraded_cluster(3);

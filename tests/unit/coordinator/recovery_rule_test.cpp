@@ -89,6 +89,26 @@ TEST(RecoveryRule, DropsARivalOfACommittedDelta) {
   EXPECT_THAT(rule.decide().roll_forwards, IsEmpty());
 }
 
+// Positions 0 to `reply_count` - 1 of 7 reply, and the first `returned_count` were absent until epoch 9.
+bool check_stable_index(size_t reply_count, size_t returned_count, CommitIndex stable_index) {
+  GroupView view{.members = std::vector<Member>(7)};
+  PositionSet replied;
+  for (size_t position = 0; position < reply_count; ++position) replied.insert(position);
+  for (size_t position = 0; position < returned_count; ++position) view.members[position].reachable_epoch = 9;
+  return is_stable_index_current(view, replied, stable_index, /*fault_limit=*/1);
+}
+
+TEST(StableIndexCheck, RequiresMoreThanFaultLimitMembersThatStayedActive) {
+  EXPECT_FALSE(check_stable_index(4, 3, make_stamp(8, 5)));
+  EXPECT_TRUE(check_stable_index(4, 2, make_stamp(8, 5)));
+  EXPECT_TRUE(check_stable_index(4, 3, make_stamp(9, 0)));
+}
+
+TEST(StableIndexCheck, AcceptsRepliesThatOverlapEveryMajorityInMoreThanFaultLimitPositions) {
+  EXPECT_FALSE(check_stable_index(4, 7, make_stamp(8, 5)));
+  EXPECT_TRUE(check_stable_index(5, 7, make_stamp(8, 5)));
+}
+
 TEST(DiskCheck, RequiresTheStableIndexOfAnActiveMember) {
   const Member member;
   EXPECT_TRUE(is_disk_current(member, {.applied_index = make_stamp(5, 9)}, make_stamp(5, 9)));
