@@ -2,20 +2,22 @@
 """Runs the benchmark matrix on local clusters, and writes its tables and plots. See docs/bench.md."""
 
 import argparse
+import contextlib
 import dataclasses
 import signal
 import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Hashable
 from pathlib import Path
 
 from reporting.matrix import DEFAULT_LAYOUTS, Point, Scale, Workload, list_points
 from reporting.plots import plot_bars, plot_codes
-from reporting.processes import BenchmarkError
-from reporting.results import ResultStore
+from reporting.processes import BenchmarkError, Result
+from reporting.results import ResultStore, get_commit
 from reporting.systems import Environment, start_system
-from reporting.tables import collect_grids, format_number, format_table, update_document
+from reporting.tables import collect_grids, find_outdated_cells, format_number, format_table, update_document
 
 ROOT = Path(__file__).resolve().parent.parent
 PLOTTED_TABLES = ("goodput", "latency", "throughput", "efficiency")
@@ -31,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rerun", action="store_true", help="measure stored points again")
     parser.add_argument("--list", action="store_true", help="print the selected points and exit")
     parser.add_argument("--tables-only", action="store_true", help="measure nothing")
+    parser.add_argument("--commit", help="the commit of the build, stored with each result; default: HEAD")
     parser.add_argument("--results-directory", type=Path, default=ROOT / "docs" / "results")
     parser.add_argument("--build-directory", type=Path, default=ROOT / "build" / "release")
     parser.add_argument("--data-directory", type=Path, default=Path(tempfile.gettempdir()))
@@ -54,8 +57,18 @@ def describe_point(point: Point) -> str:
     return f"{point.suite}: {point.layout}: {point.workload.name}{', cache' if point.has_cache else ''}"
 
 
+def print_result(point: Point, result: Result) -> None:
+    value = f"{point.workload.metric} {format_number(result[point.workload.metric])}"
+    print(f"{time.strftime('%X')} {describe_point(point)}: {value}", flush=True)
+
+
+def set_initial_rate(point: Point, store: ResultStore) -> Point:
+    """Start a search at the stored result, if any. It still needs a passed and a failed trial to end."""
+    return dataclasses.replace(point, initial_rate=store.get_passed_rate(point) or point.initial_rate)
+
+
 def measure_cluster(environment: Environment, points: list[Point], store: ResultStore, repeat: int) -> int:
-    """Measure `points`, which share one cluster. Return the number that failed."""
+    """Measure `points`, which share one cluster. Return the number of failed runs."""
     # Each run is one set of workers. Two suites may contain the same workload, which is measured once.
     runs: dict[tuple[int, bool, str], dict[Workload, list[Point]]] = defaultdict(lambda: defaultdict(list))
     for point in points:
@@ -64,32 +77,31 @@ def measure_cluster(environment: Environment, points: list[Point], store: Result
     failure_count = 0
     with start_system(environment, points[0]) as measure_run:
         for _, workloads in sorted(runs.items(), key=lambda run: run[0][0]):
+            run = [set_initial_rate(equal_points[0], store) for equal_points in workloads.values()]
             try:
-                results = measure_run([equal_points[0] for equal_points in workloads.values()])
+                with contextlib.closing(measure_run(run)) as results:
+                    for equal_points, result in zip(workloads.values(), results, strict=True):
+                        for point in equal_points:
+                            store.add_result(point, environment.scale, repeat, result)
+                            print_result(point, result)
             except BenchmarkError as error:
                 print(f"{points[0].layout}: {error}", file=sys.stderr)
-                failure_count += sum(map(len, workloads.values()))
-                continue
-            for equal_points, result in zip(workloads.values(), results, strict=True):
-                for point in equal_points:
-                    store.add_result(point, environment.scale, repeat, result)
-                    value = f"{point.workload.metric} {format_number(result[point.workload.metric])}"
-                    print(f"{time.strftime('%X')} {describe_point(point)}: {value}", flush=True)
+                failure_count += 1
     return failure_count
 
 
 def measure_points(environment: Environment, points: list[Point], store: ResultStore, repeat: int) -> int:
-    """Measure `points` on one cluster after another. Return the number that failed."""
-    points_by_cluster: dict[tuple[str, int], list[Point]] = defaultdict(list)
+    """Measure `points` on one cluster after another. Return the number of failed runs."""
+    points_by_cluster: dict[Hashable, list[Point]] = defaultdict(list)
     for point in points:
-        points_by_cluster[point.layout, point.read_budget].append(point)
+        points_by_cluster[point.get_cluster_key()].append(point)
     failure_count = 0
-    for (layout, _), cluster_points in points_by_cluster.items():
+    for cluster_points in points_by_cluster.values():
         try:
             failure_count += measure_cluster(environment, cluster_points, store, repeat)
         except BenchmarkError as error:
-            print(f"{layout}: {error}", file=sys.stderr)
-            failure_count += len(cluster_points)
+            print(f"{cluster_points[0].layout}: {error}", file=sys.stderr)
+            failure_count += 1
     return failure_count
 
 
@@ -97,7 +109,8 @@ def write_tables_and_plots(store: ResultStore) -> None:
     grids = collect_grids(store.records)
     if not grids:
         return
-    tables = {name: format_table(title, grid) for name, (title, grid) in grids.items()}
+    outdated_cells = find_outdated_cells(store.records["tokens"]) | find_outdated_cells(store.records["cpu"])
+    tables = {name: format_table(title, grid, outdated_cells) for name, (title, grid) in grids.items()}
     sections = "".join(f"\n## {name}\n\n{table}" for name, table in tables.items())
     (store.directory / "tables.md").write_text(f"# Tables generated by benchmarks/report.py\n{sections}")
     for document in store.directory.parent.glob("*.md"):
@@ -118,18 +131,21 @@ def main() -> None:
     if arguments.list:
         print("\n".join(map(describe_point, points)))
         return
-    store = ResultStore(arguments.results_directory.resolve())
+    store = ResultStore(arguments.results_directory.resolve(), arguments.commit or get_commit())
+    if not arguments.tables_only and not store.commit:
+        sys.exit(f"{ROOT} is not a Git repository; pass --commit.")
     if not arguments.tables_only and store.has_other_scale(scale):
         sys.exit(f"{store.directory} holds results at another scale; pass another --results-directory.")
     environment = Environment(scale, arguments.build_directory.resolve(), arguments.data_directory.resolve())
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    missing_repeats = {point: store.list_missing_repeats(point, scale, arguments.repeats) for point in points}
     failure_count = 0
     for repeat in range(0 if arguments.tables_only else arguments.repeats):
-        pending = [point for point in points if arguments.rerun or not store.has_result(point, scale, repeat)]
+        pending = [point for point in points if arguments.rerun or repeat in missing_repeats[point]]
         failure_count += measure_points(environment, pending, store, repeat)
     write_tables_and_plots(store)
     if failure_count:
-        sys.exit(f"{failure_count} points failed.")
+        sys.exit(f"{failure_count} runs failed.")
 
 
 if __name__ == "__main__":

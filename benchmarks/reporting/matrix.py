@@ -1,6 +1,6 @@
 """The benchmark matrix: which workloads run on which clusters."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
 DEFAULT_CODE = "simplex15,simplex15"
@@ -22,10 +22,19 @@ DEFAULT_LAYOUTS = {
         "replica14",
     ),
     "cpu": (DEFAULT_CODE, SOCKETS, REDIS),
+    "scaling": (DEFAULT_CODE,),
 }
 ZIPF_EXPONENTS = (0, 0.9, 0.99, 1.1, 1.3)
 UPDATES_PER_TOKEN = 200 / (480 * 500)
 DOWN_FRACTION = 0.05
+SCALING_FACTOR = 4
+# SCALING_FACTOR times the defaults, so that the larger cluster's heartbeats need no more CPU time.
+SCALING_SETTINGS = (
+    "timing.heartbeat_interval_ms=200",
+    "timing.eviction_timeout_ms=1000",
+    "timing.lease_duration_ms=1600",
+    "timing.delta_retention_ms=4000",
+)
 
 
 @dataclass(frozen=True)
@@ -55,16 +64,27 @@ class Workload:
     def list_options(self) -> list[str]:
         return [*self.client_options.split(), *self.load_options.split()]
 
+    def get_numeric_option(self, name: str) -> float:
+        """Return the value of the option `name`, or 0 if it is absent."""
+        options = self.list_options()
+        return float(options[options.index(name) + 1]) if name in options else 0
+
 
 @dataclass(frozen=True)
 class Point:
-    """One measurement. Points with equal layouts and read budgets share a cluster."""
+    """One measurement. Points with equal results of `get_cluster_key` share a cluster."""
 
     suite: str
     layout: str
     read_budget: int
     workload: Workload
     has_cache: bool = False
+    server_factor: int = 1  # Multiplies Scale.servers.
+    settings: tuple[str, ...] = ()  # Values for `cluster up --set`.
+    initial_rate: float = 0  # The first rate of a goodput search, in rows/s. With 0, `bench` estimates it.
+
+    def get_cluster_key(self) -> Hashable:
+        return self.layout, self.read_budget, self.server_factor, self.settings
 
 
 def list_large_lookup_workloads(scale: Scale, common_options: str) -> Iterator[Workload]:
@@ -102,6 +122,7 @@ def list_token_workloads(scale: Scale) -> list[Workload]:
         ),
         Workload("Burst on a cold row", clients, f"{light} --burst-interval 0.25", "burst_p99_ms"),
         Workload("Lock step, slowest batch", clients, f"{light} --lock-step", "step_p50_ms"),
+        Workload("Zipf 1.1, 512 B rows", f"{clients} --row-bytes 512", f"{search} --zipf 1.1"),
         *list_large_lookup_workloads(scale, steady),
         Workload("Zipf 1.1, 5% of servers down", clients, f"{search} --zipf 1.1", down_count=down_count),
     ]
@@ -126,11 +147,33 @@ def list_cpu_workloads(scale: Scale, layout: str) -> Iterator[Workload]:
             yield Workload(name, clients, load, "rows_per_second")
 
 
+def list_scaling_points(layout: str, scale: Scale) -> Iterator[Point]:
+    """Yield read-only searches, with few workers and small rows to bound the sockets and the disk space."""
+    clients = f"--workers {min(scale.workers, 64)} --row-bytes 512"
+    search = f"--seconds {scale.trial_seconds} --find-goodput --precision 0.05"
+    for factor in (1, SCALING_FACTOR):
+        for exponent in (0, 1.1):
+            name = f"Zipf {exponent}, {factor * scale.servers:,} servers"
+            yield Point(
+                "scaling",
+                layout,
+                scale.read_budget,
+                Workload(name, clients, f"{search} --zipf {exponent}"),
+                server_factor=factor,
+                settings=SCALING_SETTINGS,
+                initial_rate=factor * scale.get_token_rate(),
+            )
+
+
 def list_points(suite: str, layouts: Sequence[str], scale: Scale) -> Iterator[Point]:
     for layout in layouts or DEFAULT_LAYOUTS[suite]:
         if suite == "cpu":
             yield from (Point(suite, layout, 0, workload) for workload in list_cpu_workloads(scale, layout))
-        elif layout not in (REDIS, SOCKETS):
+        elif layout in (REDIS, SOCKETS):
+            continue
+        elif suite == "scaling":
+            yield from list_scaling_points(layout, scale)
+        else:
             for workload in list_token_workloads(scale):
                 if suite == "tokens":
                     yield Point(suite, layout, scale.read_budget, workload)

@@ -3,12 +3,14 @@
 import bisect
 import json
 import subprocess
+import tempfile
 import time
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from collections.abc import Generator, Sequence
+from pathlib import Path
 from typing import Any
 
 Result = dict[str, Any]
+ResultStream = Generator[Result, None, None]
 
 COMMAND_TIMEOUT_SECONDS = 3600  # One `bench` searches for the goodput of a dozen workloads.
 SAMPLE_INTERVAL_SECONDS = 0.2
@@ -18,14 +20,18 @@ class BenchmarkError(Exception):
     """A command failed. The message holds its standard error."""
 
 
+def check_exit_status(command: Sequence[str], exit_status: int, stderr: str) -> None:
+    if exit_status != 0:
+        raise BenchmarkError(f"{' '.join(command)} exited with {exit_status}:\n{stderr}")
+
+
 def run_command(arguments: Sequence[object]) -> str:
     command = [str(argument) for argument in arguments]
     try:
         process = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
     except (OSError, subprocess.TimeoutExpired) as error:
         raise BenchmarkError(str(error)) from error
-    if process.returncode != 0:
-        raise BenchmarkError(f"{' '.join(command)} exited with {process.returncode}:\n{process.stderr}")
+    check_exit_status(command, process.returncode, process.stderr)
     return process.stdout
 
 
@@ -48,20 +54,45 @@ def interpolate_samples(samples: Sequence[tuple[float, float]], instant: float) 
     return first + (last - first) * (instant - start) / (end - start)
 
 
-def run_with_cpu_usage(arguments: Sequence[object], server_process_ids: Sequence[int]) -> list[Result]:
-    """Run a load generator that prints one result per line, and add the servers' CPU time to each."""
+def add_cpu_usage(result: Result, server_samples: Sequence[tuple[float, float]]) -> Result:
+    """`server_samples` are (Unix time, CPU seconds). A result's own `server_cpu_seconds` has priority."""
+    start, seconds = result["start_time"], result["seconds"]
+    first, last = (interpolate_samples(server_samples, instant) for instant in (start, start + seconds))
+    cpu_seconds = result["client_cpu_seconds"] + result.setdefault("server_cpu_seconds", last - first)
+    return result | {"rows_per_cpu_second": result["rows_per_second"] * seconds / cpu_seconds}
+
+
+def stream_results(arguments: Sequence[object], server_process_ids: Sequence[int]) -> ResultStream:
+    """Run a load generator, and yield each JSON line as it is printed, with the servers' CPU time added.
+
+    Closing the generator terminates the load generator.
+    """
+    command = [str(argument) for argument in arguments]
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
     samples = [(time.time(), get_cpu_seconds(server_process_ids))]
-    with ThreadPoolExecutor(max_workers=1) as executor:
-        future = executor.submit(run_command, arguments)
-        while len(samples) < 2 or not future.done():
-            wait([future], timeout=SAMPLE_INTERVAL_SECONDS)
-            samples.append((time.time(), get_cpu_seconds(server_process_ids)))
-    results = [json.loads(line) for line in future.result().splitlines()]
-    for result in results:
-        start, seconds = result["start_time"], result["seconds"]
-        if server_process_ids:
-            first, last = (interpolate_samples(samples, instant) for instant in (start, start + seconds))
-            result["server_cpu_seconds"] = last - first
-        cpu_seconds = result["client_cpu_seconds"] + result["server_cpu_seconds"]
-        result["rows_per_cpu_second"] = result["rows_per_second"] * seconds / cpu_seconds
-    return results
+    with tempfile.NamedTemporaryFile() as stdout, tempfile.NamedTemporaryFile() as stderr:
+        try:
+            process = subprocess.Popen(command, stdout=stdout, stderr=stderr)
+        except OSError as error:
+            raise BenchmarkError(str(error)) from error
+        try:
+            line_count = 0
+            while process.returncode is None:
+                if time.monotonic() > deadline:
+                    raise BenchmarkError(f"{' '.join(command)} timed out after {COMMAND_TIMEOUT_SECONDS} s")
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+                process.poll()
+                lines = Path(stdout.name).read_text().split("\n")[line_count:-1]
+                line_count += len(lines)
+                samples.append((time.time(), get_cpu_seconds(server_process_ids)))
+                yield from (add_cpu_usage(json.loads(line), samples) for line in lines)
+        finally:
+            process.terminate()
+            process.wait()
+        check_exit_status(command, process.returncode, Path(stderr.name).read_text())
+
+
+def run_with_cpu_usage(arguments: Sequence[object], server_process_ids: Sequence[int]) -> Result:
+    """Run a load generator that prints exactly one result."""
+    (result,) = stream_results(arguments, server_process_ids)
+    return result

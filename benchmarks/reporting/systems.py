@@ -15,11 +15,20 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from reporting.matrix import REDIS, SOCKETS, Point, Scale
-from reporting.processes import BenchmarkError, Result, run_command, run_json_command, run_with_cpu_usage
+from reporting.processes import (
+    BenchmarkError,
+    Result,
+    ResultStream,
+    run_command,
+    run_json_command,
+    run_with_cpu_usage,
+    stream_results,
+)
 
 # Measures points that agree in client_options, has_cache and down_count.
-Measure = Callable[[list[Point]], list[Result]]
+Measure = Callable[[list[Point]], ResultStream]
 
+COLD_WARMUP_FACTOR = 4
 EVICTION_WAIT_SECONDS = 2
 REDIS_START_TIMEOUT_SECONDS = 60
 
@@ -31,18 +40,29 @@ class Environment:
     data_directory: Path
 
 
+def format_load_options(point: Point, scale: Scale, is_cache_cold: bool) -> str:
+    options = point.workload.load_options
+    if point.initial_rate:
+        options += f" --rate {point.initial_rate:g}"
+    if point.has_cache:
+        # The workers share the token rate, so the time to fill their caches is proportional to their number.
+        worker_fraction = point.workload.get_numeric_option("--workers") / scale.workers
+        seconds = scale.warmup_seconds * worker_fraction * (COLD_WARMUP_FACTOR if is_cache_cold else 1)
+        in_flight = point.workload.get_numeric_option("--in-flight") or 2
+        options += f" --warmup {seconds:g} --warmup-in-flight {in_flight:g}"
+    elif point.read_budget == 0:
+        options += " --warmup 0.5"
+    return options
+
+
 def list_bench_options(points: list[Point], scale: Scale) -> list[object]:
-    first = points[0]
-    warmup = ""
-    if first.has_cache:
-        warmup = f" --warmup {scale.warmup_seconds} --warmup-in-flight 2"
-    elif first.read_budget == 0:
-        warmup = " --warmup 0.5"
+    first_skewed = next((point for point in points if point.workload.get_numeric_option("--zipf")), None)
+    loads = [format_load_options(point, scale, is_cache_cold=point is first_skewed) for point in points]
     return [
-        *("--rows", scale.rows, "--cache-bytes", scale.cache_bytes if first.has_cache else 0),
-        *first.workload.list_options(),
-        *warmup.split(),
-        *(f"--then={point.workload.load_options}{warmup}" for point in points[1:]),
+        *("--rows", scale.rows, "--cache-bytes", scale.cache_bytes if points[0].has_cache else 0),
+        *points[0].workload.client_options.split(),
+        *loads[0].split(),
+        *(f"--then={load}" for load in loads[1:]),
     ]
 
 
@@ -60,19 +80,24 @@ def kill_servers(nodes: list[Result], down_count: int) -> None:
 @contextlib.contextmanager
 def start_batchstore(environment: Environment, first: Point, directory: Path) -> Iterator[Measure]:
     executable, scale = environment.build_directory / "batchstore", environment.scale
-    code = run_json_command([executable, "code", "info", first.layout, "--servers", scale.servers, "--json"])
+    server_count = scale.servers * first.server_factor
+    code = run_json_command([executable, "code", "info", first.layout, "--servers", server_count, "--json"])
     code.pop("generator_columns", None)
-    options: list[object] = ["--servers", scale.servers, "--code", first.layout]
+    options = ["--servers", server_count, "--code", first.layout, "--read-budget", first.read_budget]
     # Spares must not replace the servers that a workload has killed.
-    options += ["--read-budget", first.read_budget, "--set", "timing.replacement_delay_ms=3600000"]
+    options += [f"--set={setting}" for setting in ("timing.replacement_delay_ms=3600000", *first.settings)]
 
-    def measure_points(points: list[Point]) -> list[Result]:
+    def measure_points(points: list[Point]) -> ResultStream:
         nodes = run_json_command([executable, "cluster", "status", "--dir", directory, "--json"])["nodes"]
         kill_servers(nodes, points[0].workload.down_count)
         command = [executable, "bench", "--cluster", directory / "cluster.toml", "--json"]
         process_ids = [node["pid"] for node in nodes if node["pid"]]
-        results = run_with_cpu_usage([*command, *list_bench_options(points, scale)], process_ids)
-        return [result | {"code": code} for result in results]
+        results = stream_results([*command, *list_bench_options(points, scale)], process_ids)
+        with contextlib.closing(results):
+            for result in results:
+                if result["wrong_rows"] or result["stale_rows"]:
+                    raise BenchmarkError(f"{result['wrong_rows']} wrong, {result['stale_rows']} stale rows")
+                yield result | {"code": code}
 
     try:
         run_command([executable, "cluster", "up", "--dir", directory, *options])
@@ -113,7 +138,7 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
         run_command([*command, "--load-only"])
         process_ids = [process.pid for process in nodes.values()]
         modes = {"MGET": command, "GET": [*command, "--pipelined-gets"]}
-        results = {mode: run_with_cpu_usage(arguments, process_ids)[0] for mode, arguments in modes.items()}
+        results = {mode: run_with_cpu_usage(arguments, process_ids) for mode, arguments in modes.items()}
         metrics = ("rows_per_second", "rows_per_cpu_second")
         best = {metric: max(result[metric] for result in results.values()) for metric in metrics}
         return best | {"modes": results, "version": version}
@@ -131,7 +156,7 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
             os.sched_setscheduler(nodes[log_file].pid, os.SCHED_BATCH, os.sched_param(0))
         for log_file, process in nodes.items():
             wait_for_log_line(process, log_file, "Cluster state changed: ok")
-        yield lambda points: list(map(measure_point, points))
+        yield lambda points: (measure_point(point) for point in points)
     finally:
         for process in nodes.values():
             process.kill()
@@ -141,12 +166,12 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
 
 @contextlib.contextmanager
 def start_system(environment: Environment, first: Point) -> Iterator[Measure]:
-    """Start the system for the layout and read budget of `first`."""
+    """Start the system for the cluster key of `first`."""
     if first.layout == SOCKETS:
         command = [environment.build_directory / "socket_roofline", "--servers", environment.scale.servers]
-        yield lambda points: [
-            run_with_cpu_usage([*command, *point.workload.list_options()], [])[0] for point in points
-        ]
+        yield lambda points: (
+            run_with_cpu_usage([*command, *point.workload.list_options()], []) for point in points
+        )
         return
     with tempfile.TemporaryDirectory(prefix="batchstore-", dir=environment.data_directory) as name:
         if first.layout == REDIS:

@@ -3,7 +3,7 @@
 import re
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from pathlib import Path
 
 from reporting.processes import Result
@@ -37,6 +37,21 @@ def collect_code_grid(records: Iterable[Result]) -> Grid:
     return grid
 
 
+def collect_scaling_grid(records: Iterable[Result]) -> Grid:
+    grid: Grid = defaultdict(lambda: defaultdict(list))
+    for record in records:
+        skew, servers = record["name"].split(", ")
+        grid[f"{record['layout']}, {skew}"][servers].append(record["result"]["goodput"])
+    return grid
+
+
+def find_outdated_cells(records: Sequence[Result]) -> set[tuple[str, str]]:
+    """Return the row and column labels of the records whose commit differs from the newest record's."""
+    newest: Result = max(records, key=lambda record: record["date"], default={})
+    outdated = [record for record in records if record["commit"] != newest["commit"]]
+    return {(record["name"], get_series_label(record)) for record in outdated}
+
+
 def format_number(value: float) -> str:
     """Round to three significant digits."""
     return f"{float(f'{value:.3g}'):,.0f}" if value >= 100 else f"{value:.3g}"
@@ -53,12 +68,13 @@ def list_columns(grid: Grid) -> list[str]:
     return list(dict.fromkeys(column for row in grid.values() for column in row))
 
 
-def format_table(corner: str, grid: Grid) -> str:
+def format_table(corner: str, grid: Grid, outdated_cells: Container[tuple[str, str]] = ()) -> str:
+    def format_marked_cell(label: str, column: str) -> str:
+        return format_cell(grid[label].get(column, [])) + ("†" if (label, column) in outdated_cells else "")
+
     columns = list_columns(grid)
     lines = [[corner, *columns], ["---", *("---:" for _ in columns)]]
-    lines += [
-        [label, *(format_cell(row.get(column, [])) for column in columns)] for label, row in grid.items()
-    ]
+    lines += [[label, *(format_marked_cell(label, column) for column in columns)] for label in grid]
     return "".join(f"| {' | '.join(line)} |\n" for line in lines)
 
 
@@ -81,6 +97,7 @@ def collect_grids(records: dict[str, list[Result]]) -> dict[str, tuple[str, Grid
         "large-lookups": ("Rows/s under the read budget", collect_grid(large_lookups)),
         "large-lookup-tokens": ("Tokens per row", collect_grid(large_lookups, "tokens_per_row")),
         "codes": ("Layout", collect_code_grid(records["codes"])),
+        "scaling": ("Goodput, rows/s", collect_scaling_grid(records["scaling"])),
         "throughput": ("Rows/s without a read budget", collect_grid(records["cpu"])),
         "efficiency": ("Rows per CPU-second", collect_grid(records["cpu"], "rows_per_cpu_second")),
     }

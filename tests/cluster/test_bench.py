@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from support.local_cluster import EXECUTABLE, REPOSITORY, Cluster, Json, get_error, run_batchstore, wait_until
@@ -175,7 +176,7 @@ def test_interrupted_demo_cleans_up(tmp_path: Path) -> None:
 def test_report_writes_tables_and_resumes(tmp_path: Path) -> None:
     document = tmp_path / "performance.md"
     document.write_text("<!-- table: throughput -->\nold\n<!-- end table -->\n")
-    options = "--suite cpu --layout simplex7 --layout sockets --servers 7 --workers 2 --rows 500"
+    options = "--suite cpu --layout simplex7 --layout sockets --servers 7 --workers 2 --rows 500 --commit a"
     command = [
         *(sys.executable, REPOSITORY / "benchmarks/report.py", *options.split()),
         *("--workload", "64 ids, 1 in flight, 4,096 B", "--build-directory", EXECUTABLE.parent),
@@ -188,3 +189,32 @@ def test_report_writes_tables_and_resumes(tmp_path: Path) -> None:
     assert "| simplex7 | sockets |" in document.read_text()
     assert (tmp_path / "results/throughput.png").exists()
     assert not list_process_ids(str(tmp_path))
+
+
+def test_report_starts_at_the_stored_rate_and_keeps_commits_apart(tmp_path: Path) -> None:
+    def run_report(*arguments: str) -> list[dict[str, Any]]:
+        options = "--suite tokens --layout simplex3 --cache off --servers 3 --workers 2 --rows 500"
+        command = [
+            *(sys.executable, REPOSITORY / "benchmarks/report.py", *options.split(), *arguments),
+            *("--read-budget", "200", "--trial-seconds", "0.1", "--workload", "Zipf 1.1, batch 8"),
+            *("--build-directory", EXECUTABLE.parent, "--data-directory", tmp_path),
+            *("--results-directory", tmp_path / "results"),
+        ]
+        subprocess.check_output(command)
+        return list(json.loads(results_file.read_text())["records"])
+
+    results_file = tmp_path / "results/tokens.json"
+    search, lock_step = run_report("--commit", "old", "--workload", "Lock step, slowest batch")
+    search["repeat"] = 1
+    search["result"] |= {"goodput": 300, "offered_rate": 321}
+    lock_step["date"] = "2000-01-01"
+    results_file.write_text(json.dumps({"records": [search, lock_step]}))
+
+    new_search, kept_lock_step = run_report("--commit", "new")
+    assert (new_search["commit"], new_search["repeat"]) == ("new", 0)
+    assert new_search["result"]["trials"][0]["offered_rate"] == 321
+    assert kept_lock_step == lock_step
+    (marked_line,) = [
+        line for line in (tmp_path / "results/tables.md").read_text().split("\n") if "†" in line
+    ]
+    assert "Lock step" in marked_line
