@@ -11,6 +11,8 @@ constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
 constexpr uint32_t kUrgencyOffset = sizeof(DatagramKeys::outgoing);
 constexpr uint32_t kHeaderBytes = kUrgencyOffset + sizeof(Urgency);
 
+uint32_t get_capacity(const NetworkPath& path) { return path.max_datagram_bytes - kHeaderBytes; }
+
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
 size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
 
@@ -86,7 +88,7 @@ void DatagramChannels::send_probe(Channel& channel) {
     const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
     if (!path) return;
     channel.peer = path->peer;
-    channel.capacity = path->max_datagram_bytes - kHeaderBytes;
+    channel.capacity = get_capacity(*path);
     channel.socket = reserve_socket(path->local, get_reserved_bytes(channel.capacity));
   }
   if (channel.socket != nullptr) send_frames(channel, {}, Urgency::kImmediate);
@@ -149,7 +151,7 @@ void DatagramChannels::handle_probe(Channel& channel, DatagramSocket& socket, co
     if (!path || !is_same_host(path->peer, source)) return;
     channel.socket = &socket;
     channel.peer = source;
-    channel.capacity = path->max_datagram_bytes - kHeaderBytes;
+    channel.capacity = get_capacity(*path);
     send_frames(channel, {}, Urgency::kImmediate);
   }
   channel.is_confirmed = channel.socket == &socket;
