@@ -1,6 +1,8 @@
 find_package(CLI11 REQUIRED GLOBAL)
 add_executable(store_benchmark store_benchmark.cpp)
 target_link_libraries(store_benchmark PRIVATE batchstore_storage CLI11::CLI11)
+add_executable(sync_fan_out_benchmark sync_fan_out_benchmark.cpp)
+target_link_libraries(sync_fan_out_benchmark PRIVATE batchstore_storage CLI11::CLI11)
 
 # Adds the comparison in docs/storage.md. Off because no other target needs librocksdb-dev.
 option(BATCHSTORE_BUILD_ROCKSDB_BENCHMARK "Build the symbol store's comparison with RocksDB" OFF)
