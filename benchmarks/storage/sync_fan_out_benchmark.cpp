@@ -61,7 +61,8 @@ class Log {
  private:
   void write_batches(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    for (size_t offset = 0; has_work_.wait(lock, stop, [&] { return !queued_updates_.empty(); }); lock.lock()) {
+    for (size_t offset = 0; has_work_.wait(lock, stop, [&] { return !queued_updates_.empty(); });
+         lock.lock()) {
       const std::vector<Update*> batch = std::exchange(queued_updates_, {});
       lock.unlock();
       const Buffer blocks(get_batch_bytes(batch.size() * record_bytes_), std::byte{1});
@@ -109,7 +110,8 @@ void run_benchmark(const Options& options) {
   std::vector<Update> updates(1 + static_cast<size_t>(options.update_rate * options.seconds));
   run_updates(options, updates);
   std::vector<double> latencies(updates.size());
-  std::ranges::transform(updates, latencies.begin(), [](const Update& update) { return update.latency.count(); });
+  std::ranges::transform(updates, latencies.begin(),
+                         [](const Update& update) { return update.latency.count(); });
   std::ranges::sort(latencies);
   fmt::print("{} updates/s: p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n", options.update_rate,
              latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100], latencies.back());

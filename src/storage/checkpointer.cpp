@@ -11,6 +11,9 @@ namespace {
 // A busy store spends disk space on its log rather than take checkpoints more often than this.
 constexpr Duration kMinInterval = std::chrono::seconds(2);
 constexpr uint64_t kMaxLogFactor = 16;
+// Log files keep their size, so a store with few writes takes a checkpoint at this interval, once its log has
+// 1 / kMaxLogFactor of the limit.
+constexpr Duration kMaxInterval = std::chrono::seconds(30);
 // Bounds the imports that a crash can undo.
 constexpr uint64_t kMaxUnsyncedImportBytes = uint64_t{4} << 30U;
 
@@ -19,7 +22,7 @@ constexpr uint64_t kMaxUnsyncedImportBytes = uint64_t{4} << 30U;
 Checkpointer::Checkpointer(const Dependencies& store, uint64_t min_log_bytes, uint64_t replayed_bytes)
     : store_(store),
       min_log_bytes_(min_log_bytes),
-      due_log_bytes_(draw_staggered_log_bytes()),
+      stagger_factor_(draw_stagger_factor()),
       replayed_bytes_(replayed_bytes),
       last_start_time_(store.runtime.get_time()),
       start_timer_(store.runtime.create_timer([this] { start_checkpoint(); })) {}
@@ -41,16 +44,18 @@ void Checkpointer::sync_imports(Callback on_durable) {
 
 // All servers start or finish an import together, and their logs grow at one rate. If they share a disk,
 // their simultaneous checkpoints would delay its syncs by seconds.
-uint64_t Checkpointer::draw_staggered_log_bytes() const {
-  return min_log_bytes_ / 2 + store_.runtime.generate_random() % (min_log_bytes_ + 1);
+double Checkpointer::draw_stagger_factor() const {
+  return 0.5 + static_cast<double>(store_.runtime.generate_random() % 1024) / 1024;
 }
 
 bool Checkpointer::is_due() const {
   if (!waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
   const uint64_t log_bytes = replayed_bytes_ + store_.log.get_generation_bytes();
-  if (log_bytes < std::max(due_log_bytes_, 2 * last_checkpoint_bytes_)) return false;
-  return log_bytes / kMaxLogFactor >= min_log_bytes_ ||
-         store_.runtime.get_time() - last_start_time_ >= kMinInterval;
+  if (log_bytes < 2 * last_checkpoint_bytes_) return false;
+  const Duration interval = store_.runtime.get_time() - last_start_time_;
+  if (interval < kMinInterval) return log_bytes / kMaxLogFactor >= min_log_bytes_;
+  if (interval >= kMaxInterval * stagger_factor_) return log_bytes > min_log_bytes_ / kMaxLogFactor;
+  return static_cast<double>(log_bytes) >= static_cast<double>(min_log_bytes_) * stagger_factor_;
 }
 
 std::vector<Batch> Checkpointer::capture_state() const {
@@ -67,7 +72,7 @@ std::vector<Batch> Checkpointer::capture_state() const {
 void Checkpointer::start_checkpoint() {
   BATCHSTORE_PROBE("storage.checkpoint");
   is_running_ = true;
-  due_log_bytes_ = waiters_.empty() ? min_log_bytes_ : draw_staggered_log_bytes();
+  stagger_factor_ = waiters_.empty() ? 1 : draw_stagger_factor();
   last_start_time_ = store_.runtime.get_time();
   std::vector<Batch> batches = capture_state();
   replayed_bytes_ = imported_bytes_ = last_checkpoint_bytes_ = 0;

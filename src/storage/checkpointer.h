@@ -28,7 +28,7 @@ class Checkpointer {
   void sync_imports(Callback on_durable);
 
  private:
-  uint64_t draw_staggered_log_bytes() const;
+  double draw_stagger_factor() const;
   bool is_due() const;
   std::vector<Batch> capture_state() const;
   void start_checkpoint();
@@ -36,7 +36,7 @@ class Checkpointer {
 
   const Dependencies store_;
   const uint64_t min_log_bytes_;
-  uint64_t due_log_bytes_;  // Replaces min_log_bytes_ for the next checkpoint.
+  double stagger_factor_;  // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t replayed_bytes_;
   uint64_t imported_bytes_ = 0;  // Since the last capture.
   uint64_t last_checkpoint_bytes_ = 0;

@@ -50,8 +50,8 @@ class StoreObserver {
 
 struct StoreOptions {
   // Log growth that triggers a checkpoint. The store raises it to twice the size of the last checkpoint,
-  // and up to 16-fold while checkpoints would be less than 2 s apart. After open and sync_imports, it scales
-  // the first threshold by a random factor from 0.5 to 1.5.
+  // and up to 16-fold while checkpoints would be less than 2 s apart. After 30 s, 1/16 of it suffices. After
+  // open and sync_imports, the first threshold and those 30 s are scaled by a random factor from 0.5 to 1.5.
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
   uint64_t cache_bytes = uint64_t{32} << 20U;  // For verified symbols; allocated as it is used.

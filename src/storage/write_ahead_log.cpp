@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10U;
 constexpr uint64_t kMaxGrowthBytes = uint64_t{256} << 10U;
-constexpr uint64_t kMaxAllocationBytes = uint64_t{8} << 20U;
+constexpr uint64_t kMaxAllocationBytes = uint64_t{2} << 20U;
 // The first write to an allocated block also changes the file's metadata. From this batch size on, that costs
 // less than writing zeros in advance.
 constexpr uint64_t kLargeBatchBytes = uint64_t{32} << 10U;

@@ -100,6 +100,20 @@ TEST_F(SymbolStoreTest, CheckpointsBoundTheLogAndScaleWithTheSnapshot) {
   EXPECT_THAT(observer.snapshot_count, testing::AllOf(testing::Gt(3U), testing::Lt(20U)));
 }
 
+TEST_F(SymbolStoreTest, ALowWriteRateKeepsTheLogFilesSmall) {
+  options.checkpoint_log_bytes = 1024 * kBlockBytes;
+  ASSERT_TRUE(reopen_store().ok());
+  for (uint64_t id = 1; id <= 600; ++id) {
+    store->append_record(observer.add_record(id));
+    ASSERT_TRUE(sync_store());
+    events.run_for(std::chrono::milliseconds(500));
+  }
+  for (const char* name : {"log-0", "log-1"}) {
+    const std::shared_ptr<File> log = files->open_file(name, OpenMode::kExisting).value();
+    EXPECT_LT(log->get_size().value(), options.checkpoint_log_bytes / 4) << name;
+  }
+}
+
 TEST_F(SymbolStoreTest, SmallBatchesGrowTheLogWithoutAnExtraSync) {
   write_synced_symbols(1, 1);
   const uint64_t sync_count = disk.get_sync_count();
