@@ -221,3 +221,28 @@ when it advanced count towards a majority and know nothing. No degraded start is
 | Require a majority plus f replies | Safe, but a `simplex15` group could not change leaders with 5 to 7 servers down. |
 | Require f + 1 replies from members that have been active since the highest reported index | Safe, but if all members were unreachable in turn, one dead server would block the takeover for ever. |
 | **Either of the last two** | Kept. Until it holds, the leader also removes nobody, which would discard such members. |
+
+## A review of the disk check
+
+A checker that wrote none of the code read the coordinator and the server at 2bfd3eb against these invariants:
+
+1. An acknowledged write is durable on at least f + 1 holders that are in sync or unreachable.
+2. A disk that lacks it fails the disk check, or a current holder reports its delta. **Broken: findings 15 to 17.**
+3. A member is promoted only with every committed and pending delta of its rows.
+4. Leases do not overlap, and a row has one primary per epoch.
+5. A holder that lacks a committed request id has a forgotten index at or after that commit.
+
+Scenarios reproduced each finding with one lost disk. `old_copy_test.cpp` keeps those of the fixed ones.
+
+| # | symptom | cause | outcome |
+|---|---|---|---|
+| 15 | **An old copy served a stale row indefinitely, with a current holder in sync.** | The stable index reached only the row's holders, which were down at the takeover. They no longer reported the delta, and the new leader required the previous index. "Would have received" is not "has synced". | Fixed in three parts, and a scenario fails without each. Folds wait until all active members have synced the index. A holder reports a stable delta again if the view requires less of another holder, and if it was unreachable itself. |
+| 16 | **A lost write**, 5 s after it was acknowledged. | "A majority plus f" counted two spares, which knew nothing of what their positions had received. | Fixed: they count as silent. |
+| 17 | **A lost write**, from a copy that was 10 minutes old. | The leader and all three holders crashed 0.1 s after the write. The copy returned first and passed, since an idle group's indexes do not move. An evicted holder caught up from it, and the last current holder was then evicted. | **Open**, and now in the known limits, which had promised only a stale row for a while. Nothing tells this from a current disk whose last peer is lost for good. Never evicting an unreachable member would keep the write, but writes would then wait for an operator after such a loss. |
+| 18 | No takeover with two of three `replica3` servers up, one of them just demoted. | Only one member had been active since the stable index. | Fixed: replies from all members in sync or unreachable suffice. If a member in sync is silent and the third has just returned, the wait is needed; that is now a known limit. |
+
+For finding 15, a second stable index, logged and then confirmed, would need no report of stable deltas. It was not built: it
+changes the log format, and doubles the time for which commits are pinned.
+
+Since e123590, `ErasedDiskIsDetectedRightAfterTheFirstWrite` passed even when the leader admitted writes early, because the fixture
+did the waiting. It now starts without that wait, and fails with that planted bug.

@@ -143,6 +143,7 @@ void Leader::send_heartbeat(Position position) {
     heartbeat.roll_forwards = std::exchange(follower.unsent_roll_forwards, {});
     heartbeat.readable = group_.readable;
   }
+  heartbeat.durable_stable_index = durable_stable_index_;
   heartbeat.should_probe_peers = detector_.take_probe_request(position);
   grant_maintenance_rounds(position, heartbeat);
   context_.links.send_request(group_.view.members[position].server, heartbeat);
@@ -202,8 +203,11 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
 void Leader::advance_stable_index() {
   if (!group_.is_resolved) return;
   CommitIndex index = group_.commits.get_commit_index();
+  durable_stable_index_ = group_.commits.get_stable_index();
   for (const Position position : group_.active) {
-    index = std::min(index, group_.followers[position].report.durable_index);
+    const HeartbeatReply& report = group_.followers[position].report;
+    index = std::min(index, report.durable_index);
+    durable_stable_index_ = std::min(durable_stable_index_, report.durable_stable_index);
   }
   // An earlier index would not cover the commits that this epoch inherited.
   if (get_stamp_epoch(index) == group_.view.epoch) group_.commits.advance_stable_index(index);

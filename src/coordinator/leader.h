@@ -55,6 +55,7 @@ class Leader {
   PositionSet slow_members_;
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;
+  CommitIndex durable_stable_index_ = 0;
 };
 
 }  // namespace batchstore

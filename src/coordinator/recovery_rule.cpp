@@ -10,10 +10,6 @@ uint64_t get_source_rank(const RowKey& row, Position source) {
   return mix_bits(mix_bits(row.stripe) + (uint64_t{row.slot} << 16U | source));
 }
 
-bool is_active_since(const Member& member, CommitIndex index) {
-  return member.is_active() && get_stamp_epoch(index) >= member.reachable_epoch;
-}
-
 }  // namespace
 
 void RecoveryRule::add_report(Position source, const DeltaReport& report) {
@@ -60,17 +56,21 @@ Recovery RecoveryRule::decide() const {
 
 bool is_stable_index_current(const GroupView& view, const PositionSet& replied, CommitIndex stable_index,
                              size_t fault_limit) {
-  // A member that has been active since `stable_index` would have received any later one.
+  // Each row then has a current holder that reports either its deltas or a stable index that covers them.
+  const PositionSet copies =
+      view.get_positions(MemberState::kInSync) | view.get_positions(MemberState::kUnreachable);
+  if ((copies - replied).empty()) return true;
   size_t witness_count = 0;
-  for (const Position position : replied)
-    witness_count += is_active_since(view.members[position], stable_index) ? 1 : 0;
+  size_t silent_count = view.members.size() - replied.size();
+  for (const Position position : replied) {
+    const Member& member = view.members[position];
+    // A member that has been active since `stable_index` would have received any later one.
+    witness_count += is_active_since(member, stable_index) ? 1 : 0;
+    // A spare does not know what its position received earlier.
+    silent_count += std::min(member.joined_epoch, view.roster_epoch) > get_stamp_epoch(stable_index) ? 1 : 0;
+  }
   // Every stable index was also sent to a majority of the positions.
-  const size_t silent_count = view.members.size() - replied.size();
   return witness_count > fault_limit || silent_count + fault_limit <= view.members.size() / 2;
-}
-
-CommitIndex get_required_index(const Member& member, CommitIndex stable_index) {
-  return std::max(member.required_index, is_active_since(member, stable_index) ? stable_index : 0);
 }
 
 bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index) {

@@ -49,10 +49,6 @@ class RecoveryRule {
 bool is_stable_index_current(const GroupView& view, const PositionSet& replied, CommitIndex stable_index,
                              size_t fault_limit);
 
-// Returns the commit index that `member` has certainly made durable, given a stable index of the group.
-// A disk that reports less is empty or an old copy.
-CommitIndex get_required_index(const Member& member, CommitIndex stable_index);
-
 // Returns whether the disk behind `reply` holds all that `member` is known to have stored.
 bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index);
 

@@ -1,6 +1,7 @@
 // A group's membership in one epoch, as stored in etcd.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -46,6 +47,16 @@ struct Member {
     return state == MemberState::kInSync && joined_epoch == 0 && required_index == 0;
   }
 };
+
+inline bool is_active_since(const Member& member, CommitIndex index) {
+  return member.is_active() && get_stamp_epoch(index) >= member.reachable_epoch;
+}
+
+// Returns the commit index that `member` has certainly made durable, given a stable index of the group.
+// A disk that reports less is empty or an old copy.
+inline CommitIndex get_required_index(const Member& member, CommitIndex stable_index) {
+  return std::max(member.required_index, is_active_since(member, stable_index) ? stable_index : 0);
+}
 
 struct GroupView {
   Epoch epoch = 0;

@@ -88,9 +88,11 @@ struct Heartbeat {
   PositionSet readable;
   std::vector<Round> idle_rounds;
   std::vector<Round> reserved_rounds;
-  bool should_probe_peers = false;  // The server is at one end of a stalled Prepare.
+  bool should_probe_peers = false;       // The server is at one end of a stalled Prepare.
+  CommitIndex durable_stable_index = 0;  // Every active member has synced this stable index.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
-                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers)
+                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers,
+                    durable_stable_index)
 };
 
 // Promises to answer no other term's Fence for Timing::lease_duration.
@@ -111,9 +113,11 @@ struct HeartbeatReply {
   uint32_t reserved_round_demand = 0;
   bool lacks_table = false;                 // An import left it out, and it has not rebuilt that table yet.
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
+  CommitIndex durable_stable_index = 0;
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers)
+                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers,
+                    durable_stable_index)
 };
 
 // The sender has stopped leading, and relies on no promise that was made on this connection.

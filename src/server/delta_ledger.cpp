@@ -71,6 +71,20 @@ void DeltaLedger::mark_stable(CommitIndex index, Duration now,
   }
 }
 
+void DeltaLedger::mark_unstable(absl::FunctionRef<bool(const RowKey&, const Delta&)> is_needed) {
+  for (auto& [stripe, entry] : stripes_) {
+    for (auto& [slot, chain] : entry.rows) {
+      const RowKey row{stripe.stripe, stripe.table, slot};
+      for (Delta& delta : chain.deltas) {
+        if (!delta.is_stable || !is_needed(row, delta)) continue;
+        BATCHSTORE_PROBE("delta.marked_unstable");
+        delta.is_stable = false;
+        unstable_commits_.insert({delta.index, row, delta.version});
+      }
+    }
+  }
+}
+
 void DeltaLedger::absorb_versions(StripeKey stripe, std::span<const Version> versions) {
   for (uint32_t slot = 0; slot < versions.size(); ++slot) {
     if (versions[slot] == 0 || !has_deltas(stripe)) continue;

@@ -23,6 +23,8 @@ class DeltaLedger {
   void mark_committed(const CommitEntry& entry);
   // Marks the deltas announced at or before `index` as stable, except those of rows that `is_blocked`.
   void mark_stable(CommitIndex index, Duration now, absl::FunctionRef<bool(const RowKey&)> is_blocked);
+  // Reverts mark_stable for the retained deltas that `is_needed`.
+  void mark_unstable(absl::FunctionRef<bool(const RowKey&, const Delta&)> is_needed);
   // The stored symbol of `stripe` now has these versions, by slot.
   void absorb_versions(StripeKey stripe, std::span<const Version> versions);
   void restore_delta(const RowKey& row, Delta delta, Duration now);

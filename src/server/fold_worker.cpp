@@ -14,10 +14,17 @@ constexpr int kCongestionDelayRetentions = 30;
 
 }  // namespace
 
-Duration FoldWorker::get_fold_horizon() const {
-  return context_.get_time() -
-         std::max(context_.get_timing().delta_retention,
-                  kMinRetentionRounds * context_.environment.config.get_round_duration());
+void FoldWorker::confirm_stable_index(CommitIndex index) {
+  if (index < awaited_index_) return;
+  // Another heartbeat can make more deltas stable at the same clock reading.
+  confirmed_time_ = std::exchange(awaited_time_, context_.get_time() - Duration(1));
+  awaited_index_ = context_.state.get_stable_index();
+}
+
+Duration FoldWorker::get_fold_horizon(Duration delay) const {
+  const Duration retention = std::max(context_.get_timing().delta_retention,
+                                      kMinRetentionRounds * context_.environment.config.get_round_duration());
+  return std::min(context_.get_time() - retention - delay, confirmed_time_);
 }
 
 // A fold logs as many bytes as a PREPARE. So the slower the syncs, the more deltas are retained, up to 3/8 of
@@ -34,7 +41,7 @@ Duration FoldWorker::get_congestion_delay() const {
 }
 
 void FoldWorker::start_folds() {
-  const Duration latest_queue_time = get_fold_horizon() - get_congestion_delay();
+  const Duration latest_queue_time = get_fold_horizon(get_congestion_delay());
   while (active_count_ < kMaxActiveFolds) {
     const std::optional<StripeKey> next = context_.state.get_ledger().pop_fold(latest_queue_time);
     if (!next) return;

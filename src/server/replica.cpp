@@ -120,11 +120,13 @@ void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes sym
 void Replica::sync(Callback on_durable) {
   progress_timer_->cancel();
   sync_start_times_.push_back(environment_.runtime.get_time());
-  store_->sync([this, index = state_->get_applied_index(), on_durable = std::move(on_durable)]() mutable {
+  store_->sync([this, index = state_->get_applied_index(), stable_index = state_->get_stable_index(),
+                on_durable = std::move(on_durable)]() mutable {
     last_sync_end_time_ = environment_.runtime.get_time();
     sync_latency_ += (last_sync_end_time_ - sync_start_times_.front() - sync_latency_) / 8;
     sync_start_times_.pop_front();
     durable_index_ = index;
+    durable_stable_index_ = stable_index;
     on_durable();
   });
 }

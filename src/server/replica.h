@@ -36,6 +36,7 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
+  CommitIndex get_durable_stable_index() const { return durable_stable_index_; }
   // Returns the age of the oldest unfinished sync.
   Duration get_sync_delay() const;
   // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
@@ -59,6 +60,7 @@ class Replica : private StoreObserver {
   Duration sync_latency_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
+  CommitIndex durable_stable_index_ = 0;
   bool has_unknown_record_ = false;
 };
 

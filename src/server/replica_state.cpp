@@ -59,6 +59,19 @@ void ReplicaState::apply_record(const ViewRecord& record) {
     const bool is_unresolvable = member.state == MemberState::kCatchingUp && delta.index == 0;
     return is_unresolvable || is_gone(row.table);
   });
+  if (member.state == MemberState::kInSync) mark_unchecked_deltas_unstable();
+}
+
+// A leader that has not heard of this server's stable index accepts an old disk without the deltas that the
+// index covers. Only their report makes that disk's server repair them.
+void ReplicaState::mark_unchecked_deltas_unstable() {
+  const bool was_unreachable = !is_active_since(member_, stable_index_);
+  ledger_.mark_unstable([&](const RowKey& row, const Delta& delta) {
+    for (const Position holder : tables_.get_holders(row) & (in_sync_ | unreachable_)) {
+      if (get_required_index(view_.members[holder], stable_index_) < delta.index) return true;
+    }
+    return was_unreachable;
+  });
 }
 
 void ReplicaState::apply_record(const ProgressRecord& record) {

@@ -56,6 +56,8 @@ class ReplicaState {
   bool lacks_table() const;
 
  private:
+  void mark_unchecked_deltas_unstable();
+
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;
   GroupView view_;

@@ -124,6 +124,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
                     .lacks_table = context_.lacks_durable_table(),
                     .unreachable_peers = prober_.list_unreachable_peers(),
+                    .durable_stable_index = context_.replica.get_durable_stable_index(),
                 });
 }
 
@@ -139,6 +140,7 @@ void ServerParts::follow_leader(const Heartbeat& heartbeat) {
   }
   links_.open_next_links(session_.readable);
   primary_.start_batches();
+  folds_.confirm_stable_index(heartbeat.durable_stable_index);
   folds_.start_folds();
   repairer_.start_batches();
   catch_up_.advance();

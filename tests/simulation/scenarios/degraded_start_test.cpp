@@ -10,16 +10,7 @@ class GroupStartsDegraded : public Scenario {
   void start_degraded_cluster(ServerId down_count) {
     cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, ClusterOptions{});
     for (ServerId id = 0; id < down_count; ++id) cluster_->servers[id].crash();
-    ClientNode& client = cluster_->add_client({.cache_bytes = 0});
-    cluster_->add_client({.cache_bytes = 0});
-    const auto spec = cluster_->run_call<Result<TableSpec>>(
-        [&](TableCallback on_complete) {
-          client.start_creation("rows", {.row_count = 1000, .dimension = 256}, kCallTimeout,
-                                std::move(on_complete));
-        },
-        2 * kCallTimeout);
-    ASSERT_EQ(spec.get_status().message, "");
-    table_ = &cluster_->add_table(*spec);
+    ASSERT_NO_FATAL_FAILURE(create_clients_and_table());
     ASSERT_GE(cluster_->layout->get_parameters().fault_limit, 1);
     run_for(5s);
   }

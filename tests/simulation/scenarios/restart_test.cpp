@@ -50,10 +50,13 @@ TEST_F(OldDiskLooksHealthy, CopyFromJustBeforeAnAcknowledgedWriteIsRepaired) {
   restart_cluster_after_power_loss();
   for (int count = 0; count < 100; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
   EXPECT_GT(get_probe_count("recovery.delta_rolled_forward"), 0);
+  EXPECT_EQ(get_probe_count("membership.old_disk_demoted"), 0);
 }
 
 TEST_F(OldDiskLooksHealthy, ErasedDiskIsDetectedRightAfterTheFirstWrite) {
-  start_cluster({});
+  cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, ClusterOptions{});
+  ASSERT_NO_FATAL_FAILURE(create_clients_and_table());
+  ASSERT_TRUE(cluster_->get_view(0).members[get_plain_server(kRow)].accepts_empty_disk());
   ServerNode& server = cluster_->servers[get_plain_server(kRow)];
   write_row(WriteKind::kPut, kRow);
   server.crash();

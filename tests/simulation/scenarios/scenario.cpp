@@ -10,6 +10,16 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (const char* level = std::getenv("SCENARIO_TRACE")) set_trace_level(spdlog::level::from_str(level));
   cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, options);
+  ASSERT_NO_FATAL_FAILURE(create_clients_and_table(client_options, table_options));
+  // The start-up ends with the view change that admits writes.
+  wait_until(
+      [&] { return std::ranges::none_of(cluster_->get_view(0).members, &Member::accepts_empty_disk); });
+  EXPECT_EQ(wait_for_call(start_read({0})), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kRecoveryTimeout));
+}
+
+void Scenario::create_clients_and_table(const ClientOptions& client_options,
+                                        const TableOptions& table_options) {
   ClientNode& client = cluster_->add_client(client_options);
   cluster_->add_client({.cache_bytes = 0});
   const auto spec = cluster_->run_call<Result<TableSpec>>(
@@ -19,11 +29,6 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
       2 * kCallTimeout);
   ASSERT_EQ(spec.get_status().message, "");
   table_ = &cluster_->add_table(*spec);
-  // The start-up ends with the view change that admits writes.
-  wait_until(
-      [&] { return std::ranges::none_of(cluster_->get_view(0).members, &Member::accepts_empty_disk); });
-  EXPECT_EQ(wait_for_call(start_read({0})), ErrorCode::kOk);
-  ASSERT_TRUE(cluster_->wait_until_in_sync(kRecoveryTimeout));
 }
 
 void Scenario::TearDown() {

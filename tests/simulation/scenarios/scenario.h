@@ -22,6 +22,9 @@ class Scenario : public ::testing::Test {
   // Client 0 has `client_options`, and client 1 has no cache.
   void start_cluster(const ClusterOptions& options, const ClientOptions& client_options = {.cache_bytes = 0},
                      const TableOptions& table_options = {.row_count = 1000, .dimension = 256});
+  // For a test that creates cluster_ itself. Does not wait for the start-up to end.
+  void create_clients_and_table(const ClientOptions& client_options = {.cache_bytes = 0},
+                                const TableOptions& table_options = {.row_count = 1000, .dimension = 256});
   void TearDown() override;
 
   PendingCall start_read(std::vector<int64_t> ids, size_t client = 0, Duration timeout = kCallTimeout);

@@ -1,0 +1,162 @@
+// Old disk copies that return after a takeover at which the latest stable index was on few disks.
+#include "protocol/leader_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class OldCopy : public Scenario {
+ protected:
+  // Selects a row whose primary is its last holder, which is also the last to be evicted.
+  void start_with_layout(const ClusterOptions& options) {
+    start_cluster(options);
+    while (get_holders(row_).find_next(get_plain_server(row_) + 1) != kMaxPositions) ++row_;
+    for (ServerId id = 0; id < cluster_->layout->get_parameters().position_count; ++id) {
+      (get_holders(row_).contains(id) ? holders_ : non_holders_).push_back(id);
+    }
+  }
+
+  ServerNode& get_holder(size_t index) { return cluster_->servers[holders_[index]]; }
+  ServerNode& get_primary() { return cluster_->servers[holders_.back()]; }
+
+  void wait_for_state(ServerId id, MemberState state) {
+    wait_until([&] { return cluster_->get_view(0).members[id].state == state; });
+  }
+
+  void restart_coordinators() {
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+  }
+
+  int64_t row_ = 0;
+  std::vector<ServerId> holders_;
+  std::vector<ServerId> non_holders_;
+};
+
+class StableIndexReachesOnlyHolders : public OldCopy {
+ protected:
+  // Ends with all holders down, no leader yet, and a copy from before the write on the primary's disk.
+  void SetUp() override {
+    start_with_layout({.code = "replica3", .layout_server_count = 7, .coordinators_per_group = 1});
+    run_for(1s);
+    const DiskSnapshot old_copy = get_primary().get_disk().take_snapshot();
+    const CommitIndex write_index = make_stamp(cluster_->get_view(0).epoch, 1);
+    cluster_->set_frame_hook([&](const FrameInfo& info) {
+      const auto is_destination = [&](ServerId id) {
+        return info.destination == cluster_->servers[id].get_name();
+      };
+      Heartbeat heartbeat;
+      const bool is_held = decode_message(info.frame, heartbeat) && heartbeat.stable_index >= write_index &&
+                           std::ranges::any_of(non_holders_, is_destination);
+      return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    write_row(WriteKind::kPut, row_);
+    run_for(5s);                                                      // Longer than delta_retention.
+    std::ranges::for_each(cluster_->servers, &Node::begin_shutdown);  // Syncs any fold.
+    run_for(3s);
+    restart_coordinators();
+    cluster_->set_frame_hook(nullptr);
+    get_primary().get_disk().restore_snapshot(old_copy);
+    for (const ServerId id : non_holders_) cluster_->servers[id].start();
+  }
+};
+
+TEST_F(StableIndexReachesOnlyHolders, OldCopyReturnsAfterACurrentDiskAndAnotherTakeover) {
+  run_for(5s);
+  get_holder(1).start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+  restart_coordinators();
+  get_primary().start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(StableIndexReachesOnlyHolders, OldCopyReturnsBeforeACurrentDisk) {
+  run_for(5s);
+  get_primary().start();
+  run_for(5s);
+  get_holder(1).start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(StableIndexReachesOnlyHolders, CurrentDiskRepliesAfterTheOldCopyIsMarkedUnreachable) {
+  run_for(cluster_->config.timing.lease_duration / 2);
+  get_holder(1).start();  // Its promise delays its reply to the first Fence.
+  wait_for_state(holders_.back(), MemberState::kUnreachable);
+  ASSERT_EQ(cluster_->get_view(0).members[holders_[1]].state, MemberState::kInSync);
+  run_for(5s);
+  get_primary().start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(OldCopy, IsRepairedByTheOnlyHolderThatSyncedTheStableIndex) {
+  start_with_layout({.code = "replica3", .layout_server_count = 7, .timing = {.delta_retention = 20s}});
+  get_holder(0).crash();
+  run_for(20s);
+  const DiskSnapshot old_copy = get_primary().get_disk().take_snapshot();
+  write_row(WriteKind::kPut, row_);
+  run_for(6s);  // The servers sync the commit after 5 s, and the stable index after 10 s.
+  cluster_->world.metadata.is_available = false;  // A new epoch would make all members sync.
+  get_holder(1).begin_shutdown();
+  wait_until([&] { return get_holder(1).get_process() == nullptr; });
+  cluster_->world.metadata.is_available = true;
+  wait_for_state(holders_[1], MemberState::kUnreachable);
+  get_primary().crash();
+  get_primary().get_disk().restore_snapshot(old_copy);
+  restart_cluster_after_power_loss();
+  for (const size_t index : {0, 1}) get_holder(index).crash();
+  run_for(5s);
+  ASSERT_EQ(get_probe_count("membership.old_disk_demoted"), 0);
+  get_holder(1).start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(OldCopy, IsNotValidatedBySpares) {
+  start_with_layout({.spares_per_group = 2, .timing = {.replacement_delay = 3s}});
+  for (const size_t index : {0, 1}) get_holder(index).crash();
+  wait_for_state(holders_[1], MemberState::kOut);
+  intercept_frames(MessageType::kDigestRequest, FrameAction::kReset);  // Keeps these two catching up.
+  for (const size_t index : {0, 1}) get_holder(index).start();
+  run_for(1s);
+  for (const ServerId id : non_holders_) cluster_->servers[id].crash();
+  run_for(2s);
+  const DiskSnapshot old_copy = get_primary().get_disk().take_snapshot();
+  write_row(WriteKind::kPut, row_);
+  run_for(5s);
+
+  // Spares replace two of the four servers with the stable index, in epochs that are never resolved.
+  cluster_->set_frame_hook(nullptr);
+  for (const size_t index : {0, 1}) get_holder(index).crash();
+  run_for(1s);
+  for (const ServerId id : non_holders_) cluster_->servers[id].start();
+  wait_for_state(holders_[1], MemberState::kOut);
+  restart_coordinators();
+  for (const size_t index : {2, 3}) get_holder(index).crash();
+  get_primary().get_disk().restore_snapshot(old_copy);
+  get_primary().start();
+  run_for(10s);
+  ASSERT_NE(cluster_->get_view(0).members[holders_[1]].server, holders_[1]);
+  get_holder(2).start();
+  run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(OldCopy, DoesNotBlockATakeoverAfterItsDemotion) {
+  start_with_layout({.code = "replica3"});
+  get_holder(0).crash();
+  write_row(WriteKind::kPut, row_);
+  run_for(1s);
+  get_primary().crash();
+  get_primary().get_disk().wipe();
+  get_primary().start();
+  wait_for_state(holders_.back(), MemberState::kCatchingUp);
+  restart_coordinators();
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
