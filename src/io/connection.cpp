@@ -27,7 +27,8 @@ Connection::Connection(ConnectionContext& context, ConnectionId id, NetworkHandl
 
 Connection::~Connection() { close_socket(); }
 
-void Connection::prepare_outgoing(const std::string& address) {
+void Connection::prepare_outgoing(const std::string& address, SentByteCounter sent_bytes) {
+  sent_bytes_ = std::move(sent_bytes);
   begin_setup(Handshake::create_initiator(context_.role, context_.secret, generate_nonce()), address);
 }
 
@@ -168,6 +169,7 @@ size_t Connection::try_send_frames(std::span<const SplitFrame> frames) {
       break;
     }
     sent_size -= framed_size;
+    if (sent_bytes_) sent_bytes_->fetch_add(framed_size, std::memory_order_relaxed);
   }
   return frame_count;
 }

@@ -47,7 +47,7 @@ class Connection final : private DescriptorHandler {
   ~Connection() override;
 
   // An outgoing connection starts with prepare_outgoing, and gets its socket later.
-  void prepare_outgoing(const std::string& address);
+  void prepare_outgoing(const std::string& address, SentByteCounter sent_bytes);
   void start_outgoing(absl::StatusOr<FileDescriptor> socket);
   // With a `sent_bytes` counter, the handler is taken to know the connection before its first frame.
   void start_accepted(FileDescriptor socket, SentByteCounter sent_bytes);
@@ -55,7 +55,7 @@ class Connection final : private DescriptorHandler {
   // Returns null if the frame is to be discarded.
   std::byte* append_frame(size_t size);
   // If no output is queued, offers a prefix of `frames` to the socket, without a copy. Returns the number of
-  // frames that it has taken; the unsent end of the last one is queued. Requires no SentByteCounter.
+  // frames that it has taken; the unsent end of the last one is queued.
   size_t try_send_frames(std::span<const SplitFrame> frames);
   // Makes one attempt to send the queued output, if the connection is authenticated.
   void flush_output();

@@ -19,6 +19,25 @@ Connection& ConnectionTable::add_connection(ConnectionId id, NetworkHandler& han
   return *(connections_[id] = std::make_unique<Connection>(context_, id, handler));
 }
 
+void ConnectionTable::add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address,
+                                   SentByteCounter sent_bytes) {
+  Connection& connection = add_connection(id, handler);
+  connection.prepare_outgoing(address, std::move(sent_bytes));
+  const absl::StatusOr<HostAndPort> parsed = parse_address(address);
+  if (!parsed.ok()) return connection.start_outgoing(parsed.status());
+  resolver_.find_address(parsed->host, [this, id, port = parsed->port](const auto& ip_address) {
+    start_outgoing(id, ip_address, port);
+  });
+}
+
+void ConnectionTable::start_outgoing(ConnectionId id, const absl::StatusOr<IpAddress>& address,
+                                     uint16_t port) {
+  Connection* connection = find_connection(id);
+  if (connection == nullptr) return;
+  if (!address.ok()) return connection->start_outgoing(address.status());
+  connection->start_outgoing(open_connecting_socket(*address, port, context_.options.dead_peer_timeout));
+}
+
 void ConnectionTable::add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket,
                                    SentByteCounter sent_bytes) {
   ++accepted_count_;

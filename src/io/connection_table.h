@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "io/connection.h"
+#include "io/resolver.h"
 
 namespace batchstore {
 
@@ -11,8 +12,9 @@ class ConnectionTable {
  public:
   ConnectionTable(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options);
 
-  // Adds a connection whose setup is still to be started. `id` must be new.
-  Connection& add_connection(ConnectionId id, NetworkHandler& handler);
+  // `id` must be new. `sent_bytes` may be null.
+  void add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address,
+                    SentByteCounter sent_bytes);
   void add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket,
                     SentByteCounter sent_bytes);
   // Returns null once the connection was closed or its failure was reported.
@@ -27,6 +29,8 @@ class ConnectionTable {
  private:
   using MemoryGetter = size_t (*)(const Connection&);
 
+  Connection& add_connection(ConnectionId id, NetworkHandler& handler);
+  void start_outgoing(ConnectionId id, const absl::StatusOr<IpAddress>& address, uint16_t port);
   void finish_turn();
   void report_failures();
   void enforce_limit(const size_t& total, size_t limit, std::string_view name, MemoryGetter get_bytes);
@@ -35,6 +39,7 @@ class ConnectionTable {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::vector<std::unique_ptr<Connection>> closed_connections_;  // Destroyed at the end of the turn.
   size_t accepted_count_ = 0;
+  Resolver resolver_{context_.loop};
 };
 
 }  // namespace batchstore

@@ -9,15 +9,17 @@ namespace {
 
 // Small, so that overload queues in the peers' sockets and does not lengthen the main loop's turns.
 constexpr size_t kMaxPendingInputBytes = size_t{256} << 10U;
+// From this size on, avoiding the copy of a frame saves more than merging its write with others.
+constexpr size_t kMinUncopiedFrameBytes = size_t{32} << 10U;
 
 }  // namespace
 
 // The main thread never blocks on outbound_; append_frame bounds it per connection.
-IoThread::IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, const Secret& node_secret,
+IoThread::IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, Role role, const Secret& secret,
                    const TcpOptions& options)
     : options_(options),
       io_loop_(std::move(io_loop)),
-      connections_(*io_loop_, Role::kNode, node_secret, options),
+      connections_(*io_loop_, role, secret, options),
       inbound_(*io_loop_, main_loop, kMaxPendingInputBytes,
                [this](const Mailbox::Event& event, Bytes payload) { handle_inbound_event(event, payload); }),
       outbound_(
@@ -33,9 +35,19 @@ IoThread::~IoThread() {
 
 void IoThread::add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket) {
   auto sent_bytes = std::make_shared<std::atomic<uint64_t>>(0);
-  proxies_[id] = {.handler = &handler, .sent_bytes = sent_bytes};
+  proxies_[id] = {.handler = &handler, .sent_bytes = sent_bytes, .is_accepted = true};
+  ++accepted_count_;
   io_loop_->post([this, id, socket = std::move(socket), sent_bytes]() mutable {
     connections_.add_accepted(id, *this, std::move(socket), std::move(sent_bytes));
+  });
+}
+
+void IoThread::add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address) {
+  auto sent_bytes = std::make_shared<std::atomic<uint64_t>>(0);
+  proxies_[id] = {.handler = &handler, .sent_bytes = sent_bytes, .is_known_to_handler = true};
+  // Unlike EventLoop::post, this cannot be overtaken by the connection's first frames.
+  outbound_.append_callback([this, id, address, sent_bytes]() mutable {
+    connections_.add_outgoing(id, *this, address, std::move(sent_bytes));
   });
 }
 
@@ -59,7 +71,14 @@ size_t IoThread::get_queued_bytes(ConnectionId id) const {
 }
 
 void IoThread::close_connection(ConnectionId id) {
-  if (proxies_.erase(id) != 0) outbound_.append_event({.connection = id, .kind = Mailbox::Kind::kClose});
+  if (erase_proxy(id)) outbound_.append_event({.connection = id, .kind = Mailbox::Kind::kClose});
+}
+
+bool IoThread::erase_proxy(ConnectionId id) {
+  const auto node = proxies_.extract(id);
+  if (node.empty()) return false;
+  if (node.mapped().is_accepted) --accepted_count_;
+  return true;
 }
 
 void IoThread::handle_inbound_event(const Mailbox::Event& event, Bytes payload) {
@@ -72,7 +91,7 @@ void IoThread::handle_inbound_event(const Mailbox::Event& event, Bytes payload) 
     return;
   }
   const bool is_known_to_handler = entry->second.is_known_to_handler;
-  proxies_.erase(entry);
+  erase_proxy(event.connection);
   if (is_known_to_handler) handler.on_disconnect(event.connection, Mailbox::decode_failure(event, payload));
 }
 
@@ -81,12 +100,18 @@ void IoThread::handle_outbound_event(const Mailbox::Event& event, Bytes payload)
   if (connection == nullptr) return;
   switch (event.kind) {
     case Mailbox::Kind::kFrame:
+      if (const SplitFrame frame{payload};
+          payload.size() >= kMinUncopiedFrameBytes && connection->try_send_frames({&frame, 1}) == 1) {
+        break;
+      }
       if (std::byte* frame = connection->append_frame(payload.size())) {
         std::memcpy(frame, payload.data(), payload.size());
       }
       break;
     case Mailbox::Kind::kFailure:
       connection->abort_connection(Mailbox::decode_failure(event, payload));
+      break;
+    case Mailbox::Kind::kCallback:  // Mailbox runs these itself.
       break;
     case Mailbox::Kind::kClose:
       connections_.close_connection(event.connection);

@@ -36,6 +36,19 @@ absl::Status Mailbox::decode_failure(const Event& event, Bytes payload) {
   return {event.failure_code, {reinterpret_cast<const char*>(payload.data()), payload.size()}};
 }
 
+void Mailbox::append_callback(Callback callback) {
+  append_event({.kind = Kind::kCallback});
+  const std::scoped_lock lock(mutex_);
+  callbacks_.push_back(std::move(callback));
+}
+
+Callback Mailbox::take_callback() {
+  const std::scoped_lock lock(mutex_);
+  Callback callback = std::move(callbacks_.front());
+  callbacks_.pop_front();
+  return callback;
+}
+
 void Mailbox::release_sender() {
   const std::scoped_lock lock(mutex_);
   max_pending_bytes_ = SIZE_MAX;
@@ -66,7 +79,11 @@ void Mailbox::deliver_events() {
   for (Bytes input = delivered_events_; !input.empty();) {
     Event event;
     std::memcpy(&event, input.data(), sizeof event);
-    on_event_(event, input.subspan(sizeof event, event.payload_size));
+    if (event.kind == Kind::kCallback) {
+      take_callback()();
+    } else {
+      on_event_(event, input.subspan(sizeof event, event.payload_size));
+    }
     input = input.subspan(sizeof event + event.payload_size);
   }
   delivered_events_.clear();

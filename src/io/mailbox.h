@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <memory>
 #include <mutex>
 
@@ -14,7 +15,7 @@ namespace batchstore {
 // sender is running on another thread.
 class Mailbox {
  public:
-  enum class Kind : uint8_t { kFrame, kFailure, kClose };
+  enum class Kind : uint8_t { kFrame, kFailure, kClose, kCallback };
   struct Event {
     ConnectionId connection = 0;
     uint32_t payload_size = 0;
@@ -31,6 +32,8 @@ class Mailbox {
   std::byte* append_event(const Event& event);
   void append_failure(ConnectionId connection, const absl::Status& cause);
   static absl::Status decode_failure(const Event& event, Bytes payload);
+  // For the sender's thread. Runs `callback` on the receiver's thread, in order with the events.
+  void append_callback(Callback callback);
 
   // Thread-safe. The sender no longer blocks.
   void release_sender();
@@ -38,6 +41,7 @@ class Mailbox {
  private:
   void publish_events();
   void deliver_events();
+  Callback take_callback();
 
   EventLoop& receiver_;
   EventCallback on_event_;
@@ -49,6 +53,7 @@ class Mailbox {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable space_available_;
   Buffer pending_events_;
+  std::deque<Callback> callbacks_;  // One for each undelivered kCallback event.
   size_t max_pending_bytes_;
 };
 

@@ -33,7 +33,9 @@ struct SplitFrame {
   Bytes body;
 
   size_t size() const { return head.size() + body.size(); }
-  void copy_to(std::byte* output) const { std::ranges::copy(body, std::ranges::copy(head, output).out); }
+  void copy_to(std::byte* output) const {
+    std::copy_n(body.data(), body.size(), std::copy_n(head.data(), head.size(), output));
+  }
 };
 
 // Handlers run on the runtime's thread, never inside a call to Network.

@@ -7,7 +7,6 @@
 #include "io/connection_table.h"
 #include "io/io_thread.h"
 #include "io/listener.h"
-#include "io/resolver.h"
 
 namespace batchstore {
 namespace {
@@ -23,8 +22,7 @@ class TcpNetwork final : public Network {
         role_(role),
         secret_(secret),
         options_(options),
-        connections_(loop, role, secret, options),
-        resolver_(loop) {}
+        connections_(loop, role, secret, options) {}
 
   absl::Status listen(const std::string& address, NetworkHandler& handler) override {
     if (role_ != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
@@ -34,15 +32,13 @@ class TcpNetwork final : public Network {
   }
 
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
-    const ConnectionId id = ++last_id_;
-    Connection& connection = connections_.add_connection(id, handler);
-    connection.prepare_outgoing(address);
-    if (const absl::StatusOr<HostAndPort> parsed = parse_address(address); parsed.ok()) {
-      resolver_.find_address(parsed->host, [this, id, port = parsed->port](const auto& ip_address) {
-        start_outgoing(id, ip_address, port);
-      });
+    start_io_threads().IgnoreError();  // The loop's thread serves the connection if no I/O thread starts.
+    // A node's heartbeats must not queue behind the requests of its clients.
+    const ConnectionId id = role_ == Role::kNode ? ++last_id_ : allocate_id();
+    if (IoThread* thread = find_io_thread(id)) {
+      thread->add_outgoing(id, handler, address);
     } else {
-      connection.start_outgoing(parsed.status());
+      connections_.add_outgoing(id, handler, address, nullptr);
     }
     return id;
   }
@@ -121,16 +117,15 @@ class TcpNetwork final : public Network {
     while (io_threads_.size() < options_.io_thread_count) {
       absl::StatusOr<std::unique_ptr<EventLoop>> io_loop = EventLoop::create();
       if (!io_loop.ok()) return io_loop.status();
-      io_threads_.push_back(std::make_unique<IoThread>(loop_, *std::move(io_loop), secret_, options_));
+      io_threads_.push_back(std::make_unique<IoThread>(loop_, *std::move(io_loop), role_, secret_, options_));
     }
     return absl::OkStatus();
   }
 
-  void start_outgoing(ConnectionId id, const absl::StatusOr<IpAddress>& address, uint16_t port) {
-    Connection* connection = connections_.find_connection(id);
-    if (connection == nullptr) return;
-    if (!address.ok()) return connection->start_outgoing(address.status());
-    connection->start_outgoing(open_connecting_socket(*address, port, options_.dead_peer_timeout));
+  // Assigns connections to the I/O threads round-robin.
+  ConnectionId allocate_id() {
+    const ConnectionId id = ++last_id_;
+    return io_threads_.empty() ? id : (id % io_threads_.size() + 1) << kThreadShift | id;
   }
 
   void admit_connection(FileDescriptor socket, NetworkHandler& handler) {
@@ -140,11 +135,13 @@ class TcpNetwork final : public Network {
       const absl::Status cause = absl::ResourceExhaustedError(
           fmt::format("the limit of {} connections is reached", options_.max_accepted_connections));
       send_immediately(socket.get(), encode_error_frame(cause)).IgnoreError();
-    } else if (io_threads_.empty()) {
-      connections_.add_accepted(++last_id_, handler, std::move(socket), nullptr);
+      return;
+    }
+    const ConnectionId id = allocate_id();
+    if (IoThread* thread = find_io_thread(id)) {
+      thread->add_accepted(id, handler, std::move(socket));
     } else {
-      const size_t index = next_io_thread_++ % io_threads_.size();
-      io_threads_[index]->add_accepted((index + 1) << kThreadShift | ++last_id_, handler, std::move(socket));
+      connections_.add_accepted(id, handler, std::move(socket), nullptr);
     }
   }
 
@@ -153,12 +150,10 @@ class TcpNetwork final : public Network {
   const Secret secret_;
   const TcpOptions options_;
   ConnectionTable connections_;
-  Resolver resolver_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   Buffer discarded_frame_;
   ConnectionId last_id_ = 0;
-  size_t next_io_thread_ = 0;
 };
 
 }  // namespace

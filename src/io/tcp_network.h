@@ -24,9 +24,10 @@ struct TcpOptions {
   // Above either limit, the connection with the largest share is disconnected. Each applies per thread.
   size_t max_total_queued_bytes = 16 * kMaxFrameBytes;
   size_t max_buffered_input_bytes = 16 * kMaxFrameBytes;
-  // Threads that do the socket work of accepted connections; handlers still run on the loop's thread.
-  // Raises the message rate beyond what one core can send. Off by default because each message then
-  // crosses threads twice; a coordinator with spare cores turns it on. See journal/transport.md.
+  // Threads that do the socket work of a node's accepted connections, or of a client's outgoing ones;
+  // handlers still run on the loop's thread. Raises the rate beyond what one core can send. Off by default
+  // because each message is then copied between threads. A coordinator with spare cores turns it on
+  // (journal/transport.md), and so does an import (journal/parallel-import.md).
   uint32_t io_thread_count = 0;
   // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
   bool accepts_datagrams = false;

@@ -1,4 +1,4 @@
-// A listening node and a client on one event loop. The parameter is the node's io_thread_count.
+// A listening node and a client on one event loop. The parameter is the io_thread_count of both.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -69,7 +69,8 @@ class NetworkTest : public LoopTest, public testing::WithParamInterface<uint32_t
   RecordingHandler node_handler_;
   RecordingHandler client_handler_;
   std::unique_ptr<Network> node_;
-  std::unique_ptr<Network> client_ = create_tcp_network(*loop_, Role::kClient, client_secret_);
+  std::unique_ptr<Network> client_ =
+      create_tcp_network(*loop_, Role::kClient, client_secret_, {.io_thread_count = GetParam()});
 };
 
 }  // namespace batchstore
