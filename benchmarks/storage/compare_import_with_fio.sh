@@ -1,14 +1,15 @@
 #!/usr/bin/env bash
-# Alternates fio's sequential writes with imports of a file of 4 KiB rows into a local cluster, once for each
+# Alternates fio's sequential writes with imports of a file into a local cluster, once for each
 # part count, and exports and compares the first table. Needs the packages in packages/benchmarks.txt.
 # Usage: compare_import_with_fio.sh DIRECTORY BATCHSTORE SERVER_COUNT ROW_COUNT PART_COUNT...
+# Environment: ROW_BYTES (4096), REPEATS (3), and FIO_SIZE (3g), which should be near the size of the symbols.
 set -euo pipefail
 directory=$(mktemp -d "$1/compare.XXXXXX")
-batchstore=$2 server_count=$3 row_count=$4
+batchstore=$2 server_count=$3 row_count=$4 row_bytes=${ROW_BYTES:-4096}
 trap '"$batchstore" cluster down --dir "$directory/cluster" >/dev/null; rm -rf "$directory"' EXIT
 "$batchstore" cluster up --dir "$directory/cluster" --servers "$server_count" --read-budget 0 >/dev/null
 table=(--cluster "$directory/cluster/cluster.toml" rows)
-head -c $((row_count * 4096)) /dev/urandom >"$directory/input"
+head -c $((row_count * row_bytes)) /dev/urandom >"$directory/input"
 
 run_measured() { /usr/bin/time -a -o "$directory/peak-kib" -f %M "$batchstore" "$@" &>>"$directory/log"; }
 
@@ -30,13 +31,13 @@ print_rate() {
 }
 
 count_symbol_bytes() { find "$directory/cluster" -name 'symbols-*' -print0 | du -cB1 --files0-from=- | tail -1 | cut -f1; }
-count_row_bytes() { echo $((row_count * 4096)); }
+count_row_bytes() { echo $((row_count * row_bytes)); }
 
 import_parts() {
   local index process processes=() part=()
   for ((index = 0; index < $1; ++index)); do
     (($1 == 1)) || part=(--part "$index/$1")
-    run_measured import "${table[@]}" "$directory/input" --shape "$row_count,4096" --dtype uint8 "${part[@]}" &
+    run_measured import "${table[@]}" "$directory/input" --shape "$row_count,$row_bytes" --dtype uint8 "${part[@]}" &
     processes+=($!)
   done
   for process in "${processes[@]}"; do wait "$process" || return; done
@@ -49,8 +50,9 @@ drop_table() {
 
 for _ in $(seq "${REPEATS:-3}"); do
   sync -f "$directory"
-  fio --name=fio --filename="$directory/fio" --size=3g --direct=1 --ioengine=libaio --rw=write --bs=1m --iodepth=8 \
-    --end_fsync=1 --unlink=1 --output-format=json | jq -j '"fio: \(.jobs[0].write.bw_bytes / 1e6 | round) MB/s; "'
+  fio --name=fio --filename="$directory/fio" --size="${FIO_SIZE:-3g}" --direct=1 --ioengine=libaio --rw=write \
+    --bs=1m --iodepth=8 --end_fsync=1 --unlink=1 --output-format=json |
+    jq -j '"fio: \(.jobs[0].write.bw_bytes / 1e6 | round) MB/s; "'
   for part_count in "${@:5}"; do
     print_rate "import in $part_count" count_symbol_bytes import_parts "$part_count"
     if [[ $part_count == "$5" ]]; then

@@ -100,10 +100,13 @@ class Table {
 
 // Supplies the rows of an import.
 struct RowSource {
-  // Copies row `id` into `row`. Called once per row, in no particular order, possibly from several threads.
+  // Copies row `id` into `row`. Called once per row, in no particular order.
   std::function<Status(uint64_t id, std::span<std::byte> row)> read_row;
   // Optional. Receives the number of rows that all parts have sent; returning false cancels the import.
   std::function<bool(uint64_t row_count)> on_progress;
+  // Lets several threads call `read_row` at once, which is faster if it reads a file or computes the rows.
+  // By default, only the thread inside import_table calls it.
+  bool is_thread_safe = false;
 };
 
 // Calls still in progress are cancelled when the last Client and Table handle is destroyed.

@@ -27,7 +27,8 @@ Result<Table> open_or_load_table(const Client& client, const BenchOptions& optio
             fill_row(id, kImportedTag, row);
             return Status{};
           },
-      .on_progress = [&](uint64_t row_count) { return on_progress(row_count, options.row_count); }};
+      .on_progress = [&](uint64_t row_count) { return on_progress(row_count, options.row_count); },
+      .is_thread_safe = true};
   table = options.is_sparse ? client.create_table(name, table_options)
                             : client.import_table(name, table_options, source, options.import_part);
   return table.get_status().code == ErrorCode::kAlreadyExists ? client.open_table(name) : table;

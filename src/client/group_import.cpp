@@ -9,6 +9,8 @@ constexpr size_t kTotalWindowBytes = size_t{192} << 20U;  // Over all servers of
 constexpr size_t kMinWindowRequests = 3;
 constexpr size_t kMaxRequestBytes = size_t{512} << 10U;
 constexpr size_t kTimeSliceBytes = size_t{1} << 20U;
+// Of all groups together. Also the queue depth at which an uncached file is read.
+constexpr size_t kReaderThreadCount = 16;
 constexpr size_t kMaxCachedEncoders = 512;
 constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
@@ -27,6 +29,10 @@ ImportShape choose_shape(const ClientContext& context, const TableContext& table
           std::min<size_t>(request_stripes, table.placement.get_stripe_count()), window_requests};
 }
 
+size_t choose_reader_thread_count(const ClientContext& context, const RowSource& source) {
+  return source.is_thread_safe ? std::max<size_t>(kReaderThreadCount / context.config.group_count, 1) : 0;
+}
+
 }  // namespace
 
 GroupImport::GroupImport(ClientContext& context, const TableContext& table, const RowSource& source,
@@ -34,8 +40,9 @@ GroupImport::GroupImport(ClientContext& context, const TableContext& table, cons
                          const std::function<void()>& on_change)
     : context_(context),
       table_(table),
-      source_(source),
       group_(group),
+      reader_(table, context.layout->get_parameters().slot_count, source, group,
+              choose_reader_thread_count(context, source)),
       symbols_(view.members.size()),
       progress_time_(context.runtime.get_time()) {
   select_stripes(part);
@@ -65,14 +72,7 @@ void GroupImport::select_stripes(ImportPart part) {
     pattern_stripe_counts_[placement.get_pattern(stripe)] += bucket_stripes;
     stripe_count += bucket_stripes;
   }
-  uint64_t skip_count = stripe_count * part.index / part.count;
-  remaining_stripe_count_ = stripe_count * (part.index + 1) / part.count - skip_count;
-  while (skip_count != 0) {
-    const bool is_in_group = placement.get_group(next_stripe_) == group_;
-    const uint64_t step = is_in_group ? std::min<uint64_t>(skip_count, bucket_stripes) : bucket_stripes;
-    if (is_in_group) skip_count -= step;
-    next_stripe_ += step;
-  }
+  reader_.start_reading(stripe_count * part.index / part.count, stripe_count * (part.index + 1) / part.count);
 }
 
 void GroupImport::update_blocked_positions() {
@@ -88,49 +88,39 @@ const StripeEncoder& GroupImport::get_encoder(Pattern pattern) {
 }
 
 Status GroupImport::send_stripes() {
-  const Placement& placement = table_.placement;
   update_blocked_positions();
   for (size_t sent_bytes = 0; can_send() && sent_bytes < kTimeSliceBytes;) {
-    if (remaining_stripe_count_ == 0) {
+    if (reader_.has_next_stripe()) {
+      const Result<StripeRecords> next = reader_.read_next_stripe();
+      if (!next.ok()) return next.get_status();
+      sent_bytes += send_stripe(next->stripe, next->records);
+    } else {
       for (ImportStream& stream : streams_) stream.flush_symbols();
       is_sent_ = true;
-    } else if (placement.get_group(next_stripe_) != group_) {
-      next_stripe_ += placement.get_bucket_stripes();
-    } else {
-      const Pattern pattern = placement.get_pattern(next_stripe_);
-      const StripeEncoder& encoder = get_encoder(pattern);
-      if (Status status = send_stripe(next_stripe_++, pattern, encoder); !status.ok()) return status;
-      --remaining_stripe_count_;
-      sent_bytes += encoder.get_positions().size() * get_record_bytes(table_.row_bytes);
     }
     progress_time_ = context_.runtime.get_time();
   }
   return {};
 }
 
-Status GroupImport::send_stripe(StripeId stripe, Pattern pattern, const StripeEncoder& encoder) {
+size_t GroupImport::send_stripe(StripeId stripe, Bytes records) {
+  const Pattern pattern = table_.placement.get_pattern(stripe);
+  const StripeEncoder& encoder = get_encoder(pattern);
   const size_t record_bytes = get_record_bytes(table_.row_bytes);
   for (const Position position : encoder.get_positions()) {
     symbols_[position] = streams_[position].append_symbol(stripe);
   }
   for (Slot slot = 0; slot < context_.layout->get_parameters().slot_count; ++slot) {
-    const MutableBytes record(symbols_[context_.layout->get_plain_position(pattern, slot)], record_bytes);
-    const std::optional<uint64_t> row = table_.placement.find_row(stripe, slot);
-    if (!row) {
-      std::ranges::fill(record, std::byte{0});
-      continue;
-    }
-    const MutableBytes content = record.first(table_.row_bytes);
-    if (Status status = source_.read_row(*row, content); !status.ok()) return status;
-    write_trailer(record, make_trailer(table_.spec.id, *row, kImportedVersion, content));
-    ++row_count_;
+    const Bytes record = records.subspan(slot * record_bytes, record_bytes);
+    std::memcpy(symbols_[context_.layout->get_plain_position(pattern, slot)], record.data(), record_bytes);
+    if (read_trailer(record).version == kImportedVersion) ++row_count_;
   }
   encoder.encode_stripe(symbols_, record_bytes);
   for (const Position position : encoder.get_positions()) {
     streams_[position].flush_if_full();
     if (!streams_[position].accepts_symbol()) blocked_positions_.insert(position);
   }
-  return {};
+  return encoder.get_positions().size() * record_bytes;
 }
 
 bool GroupImport::is_complete() const {

@@ -7,6 +7,7 @@
 
 #include "client/import_stream.h"
 #include "client/stripe_encoder.h"
+#include "client/stripe_reader.h"
 #include "protocol/group_view.h"
 
 namespace batchstore::client {
@@ -37,19 +38,18 @@ class GroupImport {
   void update_blocked_positions();
   PositionSet get_left_out_positions() const;
   const StripeEncoder& get_encoder(Pattern pattern);
-  Status send_stripe(StripeId stripe, Pattern pattern, const StripeEncoder& encoder);
+  // Returns the size of the stripe's symbols.
+  size_t send_stripe(StripeId stripe, Bytes records);
 
   ClientContext& context_;
   const TableContext& table_;
-  const RowSource& source_;
   GroupId group_;
+  StripeReader reader_;
   std::deque<ImportStream> streams_;  // By position.
   PositionSet blocked_positions_;
   absl::node_hash_map<Pattern, StripeEncoder> encoders_;
   std::vector<std::byte*> symbols_;
   std::vector<uint64_t> pattern_stripe_counts_;  // Of all parts.
-  StripeId next_stripe_ = 0;
-  uint64_t remaining_stripe_count_ = 0;
   uint64_t row_count_ = 0;
   bool is_sent_ = false;
   Duration progress_time_;

@@ -20,6 +20,10 @@ ImportStream::ImportStream(ClientContext& context, const ImportShape& shape, Pos
       peer_(context, context.config.servers[server], server, Duration{}, *this),
       request_{.table = shape.table, .position = position},
       symbols_(shape.request_stripes * shape.record_bytes),
+      // A shorter first request staggers the streams. Otherwise the same stripe would fill all their buffers,
+      // and encoding would alternate with bursts of sending.
+      flush_threshold_(shape.request_stripes -
+                       shape.request_stripes * position / context.layout->get_parameters().position_count),
       probe_timer_(context.runtime.create_timer([this] { send_request(); })) {}
 
 void ImportStream::start() {
@@ -44,7 +48,9 @@ std::byte* ImportStream::append_symbol(StripeId stripe) {
 }
 
 void ImportStream::flush_if_full() {
-  if (phase_ == Phase::kStreaming && buffered_count_ == shape_.request_stripes) send_request();
+  if (phase_ != Phase::kStreaming || buffered_count_ < flush_threshold_) return;
+  flush_threshold_ = shape_.request_stripes;
+  send_request();
 }
 
 void ImportStream::flush_symbols() {

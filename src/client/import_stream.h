@@ -48,6 +48,7 @@ class ImportStream final : private PeerLink::Observer {
   Phase phase_ = Phase::kConnecting;
   ImportRequest request_;
   Buffer symbols_;
+  size_t flush_threshold_;  // In symbols.
   size_t buffered_count_ = 0;
   size_t unanswered_count_ = 0;
   uint32_t probe_count_ = 0;

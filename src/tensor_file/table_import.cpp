@@ -84,7 +84,8 @@ Result<Table> import_files(const Client& client, const std::string& name,
   const auto read_row = [&](uint64_t id, MutableBytes row) {
     return convert_file_status(shards.read_row(id, row));
   };
-  return client.import_table(name, table_options, {.read_row = read_row, .on_progress = report_progress},
+  return client.import_table(name, table_options,
+                             {.read_row = read_row, .on_progress = report_progress, .is_thread_safe = true},
                              options.part);
 }
 

@@ -5,6 +5,9 @@
 namespace batchstore {
 namespace {
 
+// The socket work of an import takes twice the CPU time of its encoding.
+constexpr uint32_t kImportIoThreadCount = 4;
+
 // Returns the published tables after the action.
 Result<std::vector<TableSpec>> update_catalog(const Client::State& client, CatalogAction action,
                                               const TableSpec& table) {
@@ -66,7 +69,7 @@ Result<Table> Client::create_table(const std::string& name, const TableOptions& 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
                                    const RowSource& source, ImportPart part) const {
-  const auto engine = client::ClientEngine::create(state_->access, state_->options);
+  const auto engine = client::ClientEngine::create(state_->access, state_->options, kImportIoThreadCount);
   if (!engine.ok()) return engine.get_status();
   EventLoop& loop = *(*engine)->loop;
   std::optional<Result<TableSpec>> spec;

@@ -23,13 +23,15 @@ Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::file
 }
 
 Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const ClusterAccess> access,
-                                                           const ClientOptions& options) {
+                                                           const ClientOptions& options,
+                                                           uint32_t io_thread_count) {
   absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::create();
   if (!loop.ok()) return convert_status(ErrorCode::kUnavailable, loop.status());
   auto engine = std::make_unique<ClientEngine>();
   engine->access = std::move(access);
   engine->loop = *std::move(loop);
-  engine->network = create_tcp_network(*engine->loop, Role::kClient, engine->access->secret);
+  engine->network = create_tcp_network(*engine->loop, Role::kClient, engine->access->secret,
+                                       {.io_thread_count = io_thread_count});
   engine->core = std::make_unique<ClientCore>(engine->access->config, engine->access->layout, *engine->loop,
                                               *engine->network, options);
   return engine;

@@ -21,7 +21,8 @@ inline constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365 * 10);
 
 struct ClientEngine {
   static Result<std::unique_ptr<ClientEngine>> create(std::shared_ptr<const ClusterAccess> access,
-                                                      const ClientOptions& options);
+                                                      const ClientOptions& options,
+                                                      uint32_t io_thread_count = 0);
 
   std::shared_ptr<const ClusterAccess> access;
   std::unique_ptr<EventLoop> loop;
