@@ -25,7 +25,10 @@ absl::Status OutputFile::open_file(const std::filesystem::path& path) {
 
 absl::Status OutputFile::append_bytes(Bytes data) {
   const size_t written_bytes = std::fwrite(data.data(), 1, data.size(), file_.get());
-  return written_bytes == data.size() ? absl::OkStatus() : make_file_error(path_, "cannot write");
+  if (written_bytes != data.size()) return make_file_error(path_, "cannot write");
+  // Otherwise the device would be idle until commit_file, whose fsync also reports a failed writeback.
+  sync_file_range(fileno(file_.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
+  return absl::OkStatus();
 }
 
 absl::Status OutputFile::commit_file() {

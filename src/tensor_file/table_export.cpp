@@ -12,10 +12,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMaxLookupsInFlight = 8;
+constexpr size_t kMaxLookupsInFlight = 4;
 constexpr size_t kMinLookupRows = 16;
-constexpr size_t kMaxLookupRows = 8192;
-constexpr size_t kMaxLookupBytes = 4 << 20;
+// Large enough to read several rows per request from each of hundreds of servers.
+constexpr size_t kMaxLookupRows = 32768;
+constexpr size_t kMaxLookupBytes = 16 << 20;
 // Lookups double in size while they are faster than this, and halve otherwise. That keeps them inside the
 // client's timeout at any read budget.
 constexpr auto kTargetLatency = std::chrono::milliseconds(250);
