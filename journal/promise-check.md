@@ -238,7 +238,7 @@ Scenarios reproduced each finding with one lost disk. `old_copy_test.cpp` keeps 
 |---|---|---|---|
 | 15 | **An old copy served a stale row indefinitely, with a current holder in sync.** | The stable index reached only the row's holders, which were down at the takeover. They no longer reported the delta, and the new leader required the previous index. "Would have received" is not "has synced". | Fixed in three parts, and a scenario fails without each. Folds wait until all active members have synced the index. A holder reports a stable delta again if the view requires less of another holder, and if it was unreachable itself. |
 | 16 | **A lost write**, 5 s after it was acknowledged. | "A majority plus f" counted two spares, which knew nothing of what their positions had received. | Fixed: they count as silent. |
-| 17 | **A lost write**, from a copy that was 10 minutes old. | The leader and all three holders crashed 0.1 s after the write. The copy returned first and passed, since an idle group's indexes do not move. An evicted holder caught up from it, and the last current holder was then evicted. | **Open**, and now in the known limits, which had promised only a stale row for a while. Nothing tells this from a current disk whose last peer is lost for good. Never evicting an unreachable member would keep the write, but writes would then wait for an operator after such a loss. |
+| 17 | **A lost write**, from a copy that was 10 minutes old. | The leader and all three holders crashed 0.1 s after the write. The copy returned first and passed, since an idle group's indexes do not move. An evicted holder caught up from it, and the last current holder was then evicted. | Fixed, [at a cost in availability](#restarted-servers-wait-for-their-peers). Nothing tells this from a current disk whose last peer is lost for good. |
 | 18 | No takeover with two of three `replica3` servers up, one of them just demoted. | Only one member had been active since the stable index. | Fixed: replies from all members in sync or unreachable suffice. If a member in sync is silent and the third has just returned, the wait is needed; that is now a known limit. |
 
 For finding 15, a second stable index, logged and then confirmed, would need no report of stable deltas. It was not built: it
@@ -246,3 +246,16 @@ changes the log format, and doubles the time for which commits are pinned.
 
 Since e123590, `ErasedDiskIsDetectedRightAfterTheFirstWrite` passed even when the leader admitted writes early, because the fixture
 did the waiting. It now starts without that wait, and fails with that planted bug.
+
+### Restarted servers wait for their peers
+
+| option for finding 17 | verdict |
+|---|---|
+| State it as a limit | It loses an acknowledged write with one bad disk, and a damaged log tail has the same effect as a restored copy. |
+| Never evict an unreachable member | Keeps the write, but the row is stale meanwhile, and no spare could replace such a member. |
+| A restarted server checks its view for rows with too few holders in sync | Needs no message, but also blocks a restart under a leader that remembers every commit. |
+| **The leader tracks whose deltas it has recovered, and says who may start to serve** | Kept. Only a server that restarts under a new leader, past the eviction limit, waits. |
+
+A report alone is not enough: the reporting holder can fail before its roll-forward, and the next epoch forgets the delta. So a
+member counts once the roll-forwards are replicated. The simulator had given old copies only to phases with fewer faulty servers
+than the distance; now all unlimited phases get them. 2,000 such seeds did not find the bug, so two scenarios cover it.

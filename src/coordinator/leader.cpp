@@ -22,6 +22,7 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
              {.on_fenced = [this] { handle_fenced(); },
               .on_resolved =
                   [this] {
+                    verify_members();
                     update_write_admission();
                     send_all_heartbeats();
                   },
@@ -76,6 +77,7 @@ void Leader::run_tick() {
   health_ = judge_health();
   advance_stable_index();
   accept_commits();
+  verify_members();
   update_write_admission();
   views_.propose_if_needed();
   if (slice_index_ / slice_count_ % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
@@ -114,6 +116,24 @@ bool Leader::update_write_admission() {
   return accepts_writes_;
 }
 
+void Leader::verify_members() {
+  const auto is_replicated = [](const auto& entry) { return entry.second.is_replicated; };
+  if (!group_.is_resolved || !std::ranges::all_of(group_.roll_forwards, is_replicated) ||
+      std::exchange(verified_epoch_, group_.view.epoch) == group_.view.epoch) {
+    return;
+  }
+  const PositionSet in_sync = group_.view.get_positions(MemberState::kInSync);
+  recovered_members_ = recovered_members_ | in_sync;
+  verified_members_ =
+      find_verified_positions(*context_.environment.layout, in_sync | group_.unreachable, recovered_members_);
+  const PositionSet unverified = in_sync - verified_members_;
+  if (unverified.empty()) return;
+  BATCHSTORE_PROBE("recovery.members_unverified");
+  spdlog::warn(
+      "epoch {}: {} servers cannot serve after a restart until more of the {} unreachable ones return",
+      group_.view.epoch, unverified.size(), group_.unreachable.size());
+}
+
 std::optional<Position> Leader::find_fenced_position(ServerId server) const {
   const auto entry = positions_.find(server);
   return entry != positions_.end() && group_.is_fenced(entry->second) ? std::optional(entry->second)
@@ -144,6 +164,7 @@ void Leader::send_heartbeat(Position position) {
     heartbeat.readable = group_.readable;
   }
   heartbeat.durable_stable_index = durable_stable_index_;
+  heartbeat.may_start_serving = verified_members_.contains(position);
   heartbeat.should_probe_peers = detector_.take_probe_request(position);
   grant_maintenance_rounds(position, heartbeat);
   context_.links.send_request(group_.view.members[position].server, heartbeat);

@@ -35,6 +35,7 @@ class Leader {
   void advance_stable_index();
   void accept_commits();
   bool update_write_admission();
+  void verify_members();
   void handle_fenced();
   void step_down();
   std::optional<Position> find_fenced_position(ServerId server) const;
@@ -56,6 +57,10 @@ class Leader {
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;
   CommitIndex durable_stable_index_ = 0;
+  PositionSet
+      recovered_members_;  // All deltas that they reported in an epoch of this term have been replicated.
+  PositionSet verified_members_;
+  Epoch verified_epoch_ = 0;
 };
 
 }  // namespace batchstore

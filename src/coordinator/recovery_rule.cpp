@@ -78,4 +78,21 @@ bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex 
          (member.state == MemberState::kCatchingUp || reply.caught_up_epoch == member.joined_epoch);
 }
 
+PositionSet find_verified_positions(const Layout& layout, const PositionSet& copies,
+                                    const PositionSet& recovered) {
+  const PositionSet missing = copies - recovered;
+  if (missing.empty()) return recovered;
+  const LayoutParameters& parameters = layout.get_parameters();
+  PositionSet verified = recovered;
+  for (Pattern pattern = 0; pattern < parameters.pattern_count; ++pattern) {
+    for (uint32_t slot = 0; slot < parameters.slot_count; ++slot) {
+      const PositionSet holders = layout.get_holders(pattern, static_cast<Slot>(slot));
+      if (holders.intersects(missing) && (holders & recovered).size() <= parameters.fault_limit) {
+        verified = verified - holders;
+      }
+    }
+  }
+  return verified;
+}
+
 }  // namespace batchstore

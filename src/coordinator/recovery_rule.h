@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "code/layout.h"
 #include "protocol/leader_messages.h"
 
 namespace batchstore {
@@ -51,5 +52,11 @@ bool is_stable_index_current(const GroupView& view, const PositionSet& replied, 
 
 // Returns whether the disk behind `reply` holds all that `member` is known to have stored.
 bool is_disk_current(const Member& member, const FenceReply& reply, CommitIndex stable_index);
+
+// Returns the positions whose rows have no write unknown to a leader that has recovered the deltas of the
+// `recovered` positions. An old copy passes is_disk_current if it lacks only unstable writes, so each row
+// needs all of its holders in `copies`, or more than f.
+PositionSet find_verified_positions(const Layout& layout, const PositionSet& copies,
+                                    const PositionSet& recovered);
 
 }  // namespace batchstore

@@ -13,7 +13,7 @@
 namespace batchstore {
 
 // Increase with every incompatible change to the framing, the handshake or a message in src/protocol.
-inline constexpr uint16_t kWireVersion = 2;
+inline constexpr uint16_t kWireVersion = 3;
 
 using Nonce = std::array<uint8_t, 32>;
 

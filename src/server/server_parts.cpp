@@ -131,7 +131,9 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
 void ServerParts::follow_leader(const Heartbeat& heartbeat) {
   context_.replica.log_progress({heartbeat.commits, heartbeat.commit_index, heartbeat.stable_index});
   session_.is_resolved = true;
-  session_.is_serving = context_.state.get_member().state == MemberState::kInSync;
+  // A process that has been serving cannot have lost a write since, whatever a new leader knows.
+  session_.is_serving = context_.state.get_member().state == MemberState::kInSync &&
+                        (session_.is_serving || heartbeat.may_start_serving);
   session_.accepts_writes = heartbeat.accepts_writes;
   session_.readable = heartbeat.readable;
   for (const RowKey& row : heartbeat.roll_forwards) replicator_.roll_forward(row);

@@ -12,7 +12,7 @@ import struct
 import pytest
 from support.workload import assert_table_equals, import_random_table
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 ERROR_FLAG = 1 << 31
 MAX_FRAME_BYTES = 16 << 20
 STATUS_REQUEST = 13

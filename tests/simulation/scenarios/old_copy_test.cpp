@@ -65,7 +65,8 @@ TEST_F(StableIndexReachesOnlyHolders, OldCopyReturnsAfterACurrentDiskAndAnotherT
   run_for(5s);
   get_holder(1).start();
   run_for(5s);
-  EXPECT_EQ(read_row(row_).put, 1);
+  EXPECT_EQ(wait_for_call(start_read({row_})),
+            ErrorCode::kUnavailable);  // One restarted holder is unverified.
   restart_coordinators();
   get_primary().start();
   run_for(5s);
@@ -142,6 +143,53 @@ TEST_F(OldCopy, IsNotValidatedBySpares) {
   ASSERT_NE(cluster_->get_view(0).members[holders_[1]].server, holders_[1]);
   get_holder(2).start();
   run_for(5s);
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+// Only the row's last current holder can show that the copy lacks the write.
+class OldCopyHasTheLatestStableIndex : public OldCopy {
+ protected:
+  // Ends with that holder down, and the copy and the evicted third holder running under a new leader.
+  void SetUp() override {
+    start_with_layout({.code = "replica3", .layout_server_count = 7});
+    get_holder(0).crash();
+    run_for(5s);
+    const DiskSnapshot old_copy = get_primary().get_disk().take_snapshot();
+    write_row(WriteKind::kPut, row_);
+    get_holder(1).crash();
+    get_primary().crash();
+    get_primary().get_disk().restore_snapshot(old_copy);
+    restart_coordinators();
+    get_primary().start();
+    get_holder(0).start();
+    run_for(10s);
+  }
+};
+
+TEST_F(OldCopyHasTheLatestStableIndex, ServesNothingUntilTheCurrentHolderReturns) {
+  EXPECT_EQ(wait_for_call(start_read({row_})), ErrorCode::kUnavailable);
+  get_holder(1).start();
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(OldCopyHasTheLatestStableIndex, ServesNothingIfTheCurrentHolderFailsBeforeItsRollForward) {
+  intercept_frames(MessageType::kPrepare, FrameAction::kReset);
+  get_holder(1).start();
+  wait_for_interception();
+  get_holder(1).crash();
+  run_for(5s);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(start_read({row_})), ErrorCode::kUnavailable);
+  get_holder(1).start();
+  EXPECT_EQ(read_row(row_).put, 1);
+}
+
+TEST_F(OldCopy, LastHolderServesAfterARestartUnderTheSameLeader) {
+  start_with_layout({.code = "replica3", .layout_server_count = 7});
+  write_row(WriteKind::kPut, row_);
+  for (const size_t index : {0, 1, 2}) get_holder(index).crash();
+  run_for(5s);
+  get_primary().start();
   EXPECT_EQ(read_row(row_).put, 1);
 }
 

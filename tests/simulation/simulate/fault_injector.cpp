@@ -76,10 +76,10 @@ void FaultInjector::choose_faults() {
                 {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
                  &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,
                  &Self::hold_message_type});
-  permit_faults(mode_ == FaultMode::kRollback && !damaged_servers_.empty(), {&Self::corrupt_log});
+  permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(), {&Self::corrupt_log});
   random_.shuffle_elements(permitted);
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
-  permit_faults(mode_ == FaultMode::kRollback && !damaged_servers_.empty(),
+  permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(),
                 {&Self::archive_disk, &Self::restore_old_disk});
   faults_ = std::move(permitted);
 }

@@ -10,7 +10,7 @@ namespace batchstore::simulation {
 enum class FaultMode : uint8_t {
   // Any number of nodes fail at once. At most f servers of a group lose stored data.
   kUnlimited,
-  // At most f servers of a group also get an old disk. Fewer servers than the distance have any fault.
+  // Like kUnlimited, but fewer servers than the distance have any fault.
   kRollback,
   // At most f servers of a group have any fault, and either the metadata store or one coordinator per
   // group, the latter at most once in two seconds. Every lookup must succeed.
