@@ -83,6 +83,7 @@ def start_batchstore(environment: Environment, first: Point, directory: Path) ->
     server_count = scale.servers * first.server_factor
     code = run_json_command([executable, "code", "info", first.layout, "--servers", server_count, "--json"])
     code.pop("generator_columns", None)
+    file_system = run_command(["df", "--output=fstype", directory]).split()[-1]
     options = ["--servers", server_count, "--code", first.layout, "--read-budget", first.read_budget]
     # Spares must not replace the servers that a workload has killed.
     options += [f"--set={setting}" for setting in ("timing.replacement_delay_ms=3600000", *first.settings)]
@@ -97,7 +98,7 @@ def start_batchstore(environment: Environment, first: Point, directory: Path) ->
             for result in results:
                 if result["wrong_rows"] or result["stale_rows"]:
                     raise BenchmarkError(f"{result['wrong_rows']} wrong, {result['stale_rows']} stale rows")
-                yield result | {"code": code}
+                yield result | {"code": code, "file_system": file_system}
 
     try:
         run_command([executable, "cluster", "up", "--dir", directory, *options])

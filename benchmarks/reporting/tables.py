@@ -88,10 +88,11 @@ def collect_grids(records: dict[str, list[Result]]) -> dict[str, tuple[str, Grid
     latencies = filter_records(records["tokens"], lambda metric: metric.endswith("_ms"))
     large_lookups = filter_records(records["tokens"], lambda metric: metric == "rows_per_second")
     cached = [record for record in searches if record["has_cache"]]
+    on_disk = [record for record in searches if record["result"].get("file_system") != "tmpfs"]
     grids = {
         "goodput": ("Goodput, rows/s", collect_grid(searches)),
         "tokens-per-row": ("Tokens per row at the goodput", collect_grid(searches, "tokens_per_row")),
-        "write-latency": ("Write p99 at the goodput, ms", collect_grid(searches, "write_p99_ms")),
+        "write-latency": ("Write p99 at the goodput, ms", collect_grid(on_disk, "write_p99_ms")),
         "cache-hit-rate": ("Cache hit rate", collect_grid(cached, "cache_hit_rate")),
         "latency": ("Latency at a quarter of the token rate, ms", collect_grid(latencies)),
         "large-lookups": ("Rows/s under the read budget", collect_grid(large_lookups)),
