@@ -54,6 +54,7 @@ Duration Links::draw_delay(const Host& source, const Host& destination) {
   if (random.draw_boolean(options_.spike_probability)) {
     delay += random.draw_duration({}, options_.max_spike_delay);
   }
+  if (delay_hook_) delay += delay_hook_(source, destination);
   return delay + source.extra_delay + destination.extra_delay;
 }
 

@@ -53,6 +53,7 @@ struct FrameInfo {
 };
 
 using FrameHook = std::function<FrameAction(const FrameInfo&)>;
+using DelayHook = std::function<Duration(const Host& source, const Host& destination)>;
 
 class Links {
  public:
@@ -77,6 +78,8 @@ class Links {
   void set_frame_hook(FrameHook hook);
   // Passes the held frames to the hook again, and those of ended partitions.
   void retry_held_frames();
+  // The result of `hook` is added to each delay that is drawn.
+  void set_delay_hook(DelayHook hook) { delay_hook_ = std::move(hook); }
 
   // For SimulatedNetwork and SimulatedMetadataStore.
   bool can_reach(const Host& source, const Host& destination) const;
@@ -90,6 +93,7 @@ class Links {
   std::map<std::string, Host, std::less<>> hosts_;
   absl::flat_hash_set<std::pair<uint32_t, uint32_t>> blocked_links_;
   FrameHook hook_;
+  DelayHook delay_hook_;
   std::vector<Callback> retry_callbacks_;
 };
 
