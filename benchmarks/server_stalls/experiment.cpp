@@ -88,7 +88,8 @@ class Experiment {
     const std::vector<ServerId> servers = select_servers(0, cluster_.servers.size());
     for (size_t index = 0; index < servers.size() && options_.pause_share > 0; ++index) {
       // The quantiles of an exponential distribution.
-      const double weight = -std::log((static_cast<double>(index) + 0.5) / static_cast<double>(servers.size()));
+      const double weight =
+          -std::log((static_cast<double>(index) + 0.5) / static_cast<double>(servers.size()));
       const double share = options_.has_even_pauses ? options_.pause_share
                                                     : std::min(weight * options_.pause_share, kMaxPauseShare);
       starvation_.start_pauses(servers[index], share, to_duration(options_.max_pause_ms / 1000));
@@ -97,7 +98,8 @@ class Experiment {
       starvation_.limit_frame_rate(server, options_.limited_rate);
     }
     for (const ServerId server : select_servers(2, options_.distant_count)) {
-      links.get_host(cluster_.servers[server].get_name()).extra_delay = to_duration(options_.distant_ms / 2000);
+      links.get_host(cluster_.servers[server].get_name()).extra_delay =
+          to_duration(options_.distant_ms / 2000);
     }
   }
 
@@ -113,7 +115,8 @@ class Experiment {
     const Counters first = read_counters();
     sample_cluster_until_end();
     const Counters last = read_counters();
-    result_.completed_row_rate = static_cast<double>((last.lookups - first.lookups) * kBatchSize) / options_.seconds;
+    result_.completed_row_rate =
+        static_cast<double>((last.lookups - first.lookups) * kBatchSize) / options_.seconds;
     result_.symbols_per_row =
         static_cast<double>(last.symbols - first.symbols) / static_cast<double>(last.rows - first.rows);
     result_.leader_busy_count = last.leader_busy - first.leader_busy;
@@ -143,8 +146,10 @@ class Experiment {
       counters.symbols += server.get_status().symbols_served;
       counters.server_busy += server.get_status().busy_replies;
     }
-    for (const CoordinatorNode& node : cluster_.coordinators) counters.leader_busy += node.get_status().busy_replies;
-    for (ClientNode& client : cluster_.clients) counters.hedges += client.get_core().get_statistics().hedged_reads;
+    for (const CoordinatorNode& node : cluster_.coordinators)
+      counters.leader_busy += node.get_status().busy_replies;
+    for (ClientNode& client : cluster_.clients)
+      counters.hedges += client.get_core().get_statistics().hedged_reads;
     return counters;
   }
 
@@ -205,7 +210,7 @@ class Experiment {
   const ExperimentOptions& options_;
   SimulatedCluster cluster_;
   EventQueue& events_ = cluster_.world.events;
-  CpuStarvation starvation_{cluster_};
+  CpuStarvation starvation_{cluster_, mix_bits(options_.seed)};
   RandomSource random_;
   ZipfDistribution ranks_;
   TableSpec table_;

@@ -35,7 +35,7 @@ int FailureDetector::get_timeout_factor(const PositionSet& late) const {
 
 void FailureDetector::record_round_trip(Position position, Duration round_trip) {
   Duration& estimate = records_[position].round_trip;
-  estimate += (round_trip - estimate) / (round_trip > estimate ? 4 : 64);
+  estimate += (round_trip - estimate) / (round_trip > estimate ? 16 : 64);
 }
 
 PositionSet FailureDetector::find_slow_members(const PositionSet& readable) const {
@@ -47,7 +47,11 @@ PositionSet FailureDetector::find_slow_members(const PositionSet& readable) cons
   std::ranges::sort(members, std::greater());
   const Duration margin =
       std::max(kMinSlowMargin, kSlowMarginRounds * context_.environment.config.get_round_duration());
-  const Duration threshold = members[members.size() / 2].first * 3 / 2 + margin;
+  // On saturated machines all round trips vary widely, so a slow member must also be an outlier among them.
+  const Duration upper_quartile = members[(members.size() + 3) / 4].first;
+  const Duration lower_quartile = members[members.size() * 3 / 4].first;
+  const Duration outlier_limit = upper_quartile + 2 * (upper_quartile - lower_quartile);
+  const Duration threshold = std::max(members[members.size() / 2].first * 3 / 2, outlier_limit) + margin;
   PositionSet slow;
   for (const auto& [round_trip, position] : std::span(members).first(parameters.fault_limit - down_count)) {
     if (round_trip <= threshold) break;

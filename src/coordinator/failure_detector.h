@@ -37,7 +37,7 @@ class FailureDetector {
     Duration last_stall_time{};
     Duration return_time{};
     ConnectionId connection = 0;  // The last one on which it answered.
-    Duration round_trip{};  // Rises fast and falls slowly, since a server speeds up once it gets no reads.
+    Duration round_trip{};        // Rises faster than it falls, since a server speeds up without reads.
     uint32_t reconnect_count = 0;
     Duration last_reconnect_time{};
   };

@@ -74,6 +74,7 @@ void Leader::run_slice() {
 void Leader::run_tick() {
   detector_.update_verdicts();
   update_readable_positions();
+  plans_.update_transit_time();
   health_ = judge_health();
   advance_stable_index();
   accept_commits();
@@ -100,7 +101,7 @@ void Leader::update_readable_positions() {
     (is_readable ? group_.readable : down).insert(position);
   }
   slow_members_ = detector_.find_slow_members(group_.readable);
-  plans_.get_scheduler().set_down_positions(down | slow_members_);
+  plans_.get_scheduler().set_down_positions(down, slow_members_);
 }
 
 bool Leader::update_write_admission() {
@@ -214,6 +215,7 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds));
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
+  plans_.compensate_lag(position, reply);
   follower.may_lack_table = reply.lacks_table;
   if (reply.is_serving && follower.serving_connection != follower.fenced_connection) {
     follower.serving_connection = follower.fenced_connection;

@@ -85,6 +85,15 @@ void PlanService::refuse_waiting_requests(ReplyCode code) {
   }
 }
 
+void PlanService::compensate_lag(Position position, const HeartbeatReply& reply) {
+  if (round_duration_ == Duration{}) return;
+  const Duration now = context_.get_time();
+  const LagReport report{reply.queue_lag, reply.newest_read_round,
+                         get_round(now - Duration(reply.leader_nanoseconds))};
+  scheduler_.withhold_rounds(position, get_round(now), lags_.record_report(position, get_round(now), report),
+                             static_cast<uint32_t>(get_round(context_.get_timing().heartbeat_interval)));
+}
+
 void PlanService::plan_waiting_requests() {
   // Every request arrived before this check, so no other leader has committed anything that it must see.
   if (!group_.has_lease()) {
@@ -154,6 +163,7 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.pins.clear();
   if (!is_busy) commits.list_pins(message.table, message.items, reply_.pins);
   context_.send(request.connection, reply_);
+  if (round_duration_ != Duration{}) lags_.record_grants(round, reply_.grants);
 
   CoordinatorStatus& status = context_.status;
   status.busy_replies += is_busy ? 1 : 0;

@@ -16,6 +16,10 @@ class PlanService {
   // Answers the requests that are still waiting for their round with `code`.
   void refuse_waiting_requests(ReplyCode code);
 
+  // Withholds the rounds that the sender of `reply` needs to catch up with its grants.
+  void compensate_lag(Position position, const HeartbeatReply& reply);
+  void update_transit_time() { lags_.update_transit_time(group_.readable); }
+
   RoundScheduler& get_scheduler() { return scheduler_; }
   Round get_round(Duration time) const {
     return round_duration_ == Duration{} ? 0 : static_cast<Round>(time / round_duration_);
@@ -46,6 +50,7 @@ class PlanService {
   GroupState& group_;
   const Duration round_duration_;
   RoundScheduler scheduler_;
+  LagTracker lags_{context_.get_parameters().position_count};
   std::unique_ptr<Timer> timer_;
   std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.
   size_t waiting_count_ = 0;

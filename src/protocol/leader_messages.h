@@ -112,13 +112,15 @@ struct HeartbeatReply {
   PositionSet stalled_holders;         // Peers that have not answered its Prepare in time.
   uint32_t idle_round_demand = 0;
   uint32_t reserved_round_demand = 0;
-  bool lacks_table = false;                 // An import left it out, and it has not rebuilt that table yet.
+  uint32_t queue_lag = 0;       // Rounds that it needs for the overdue reads in its queue.
+  Round newest_read_round = 0;  // The highest round of any read that it has received in this term.
+  bool lacks_table = false;     // An import left it out, and it has not rebuilt that table yet.
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
   CommitIndex durable_stable_index = 0;
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand, lacks_table, unreachable_peers,
-                    durable_stable_index)
+                    idle_round_demand, reserved_round_demand, queue_lag, newest_read_round, lacks_table,
+                    unreachable_peers, durable_stable_index)
 };
 
 // The sender has stopped leading, and relies on no promise that was made on this connection.

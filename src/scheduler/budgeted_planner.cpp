@@ -21,6 +21,12 @@ BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout)
       admission_(layout_->get_parameters().position_count),
       retry_pacer_(layout_->get_parameters().position_count) {}
 
+void BudgetedPlanner::set_down_positions(const PositionSet& down, const PositionSet& slow) {
+  down_ = down;
+  slow_ = slow;
+  prices_.set_slow_positions(slow);
+}
+
 void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs) {
   if (jobs.empty()) return;
   const uint32_t max_backlog = find_max_backlog(calendar);
@@ -72,7 +78,7 @@ BudgetedPlanner::BatchGuarantee BudgetedPlanner::find_guarantee(const Calendar& 
                                                                 uint32_t max_backlog) const {
   const size_t batch_size = layout_->get_parameters().batch_size;
   size_t request_count = 0;
-  PositionSet unavailable = down_;
+  PositionSet unavailable = down_ | slow_;
   for (const PlanJob* job : jobs) {
     request_count += job->requests.size();
     if (request_count > batch_size) return {};

@@ -18,7 +18,7 @@ class BudgetedPlanner {
  public:
   explicit BudgetedPlanner(std::shared_ptr<const Layout> layout);
 
-  void set_down_positions(const PositionSet& down) { down_ = down; }
+  void set_down_positions(const PositionSet& down, const PositionSet& slow);
 
   // Plans from the calendar's current round, from which the grants' offsets count.
   void plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs);
@@ -49,6 +49,7 @@ class BudgetedPlanner {
   AdmissionControl admission_;
   RetryPacer retry_pacer_;
   PositionSet down_;
+  PositionSet slow_;
   uint64_t job_count_ = 0;
   std::vector<PlanJob*> lookup_jobs_;
   std::vector<PlanJob*> deferred_jobs_;

@@ -19,15 +19,23 @@ constexpr uint32_t kBurstGrowthBacklog = 36;
 constexpr Round kBurstRounds = 24;
 constexpr uint32_t kMaxQuietBacklog = 8;
 
+// A slow position costs more than an idle pair, but is read when tokens are scarce.
+constexpr uint8_t kSlowPenaltyRounds = 10;
+
 }  // namespace
 
-PriceTable::PriceTable(uint32_t position_count) : prices_(position_count) {
+PriceTable::PriceTable(uint32_t position_count) : prices_(position_count), penalties_(position_count) {
   sustained_curve_[0] = burst_curve_[0] = 1;
   for (uint32_t backlog = 0; backlog < kMaxPricedBacklog; ++backlog) {
     sustained_curve_[backlog + 1] = sustained_curve_[backlog] * kGrowthPerRound;
     burst_curve_[backlog + 1] =
         burst_curve_[backlog] * (backlog < kBurstGrowthBacklog ? kGrowthPerRound : kBurstGrowthPerRound);
   }
+}
+
+void PriceTable::set_slow_positions(const PositionSet& slow) {
+  std::ranges::fill(penalties_, 0);
+  for (const Position position : slow) penalties_[position] = kSlowPenaltyRounds;
 }
 
 void PriceTable::start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline) {

@@ -15,11 +15,15 @@ class PriceTable {
  public:
   explicit PriceTable(uint32_t position_count);
 
+  // From the next start_round, these positions are priced as if their backlog were longer.
+  void set_slow_positions(const PositionSet& slow);
+
   // Reprices every position. Positions with a backlog above `deadline` become a last resort.
   void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline);
 
   void update_price(Position position, uint32_t backlog) {
     const PriceCurve& curve = is_burst_ ? burst_curve_ : sustained_curve_;
+    backlog += penalties_[position];
     prices_[position] = backlog > deadline_ ? kLastResortPrice : curve[std::min(backlog, kMaxPricedBacklog)];
   }
   void exclude_position(Position position);
@@ -40,6 +44,7 @@ class PriceTable {
   Round burst_end_ = 0;
   bool is_burst_ = false;
   std::vector<float> prices_;
+  std::vector<uint8_t> penalties_;  // In rounds.
   float min_price_ = 0;
   uint32_t deadline_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace batchstore {
 namespace {
 
@@ -22,8 +24,11 @@ RoundScheduler::RoundScheduler(std::shared_ptr<const Layout> layout, SchedulerOp
     all_positions_.insert(position);
 }
 
-void RoundScheduler::set_down_positions(const PositionSet& down) {
-  std::visit([&](auto& planner) { planner.set_down_positions(clip_positions(down)); }, planner_);
+void RoundScheduler::set_down_positions(const PositionSet& down, const PositionSet& slow) {
+  if (auto* planner = std::get_if<UnbudgetedPlanner>(&planner_)) {
+    return planner->set_down_positions(clip_positions(down | slow));
+  }
+  std::get<BudgetedPlanner>(planner_).set_down_positions(clip_positions(down), clip_positions(slow));
 }
 
 void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
@@ -50,7 +55,12 @@ void RoundScheduler::claim_idle_rounds(Position position, Round round, uint32_t 
   for (Round age = 1; age <= max_age && rounds.size() - first < count; ++age) {
     if (calendar_.try_take_round(position, round - age)) rounds.push_back(round - age);
   }
-  std::ranges::reverse(std::span(rounds).subspan(first));
+  std::erase_if(withheld_[position].rounds, [&](Round withheld) {
+    if (withheld >= round || rounds.size() - first == count) return false;
+    rounds.push_back(withheld);
+    return true;
+  });
+  std::ranges::sort(std::span(rounds).subspan(first));
 }
 
 void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t count, uint32_t interval,
@@ -66,6 +76,40 @@ void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t cou
     calendar_.try_take_round(position, reserved);
     rounds.push_back(reserved);
   }
+}
+
+void RoundScheduler::withhold_rounds(Position position, Round round, const LagEstimate& estimate,
+                                     uint32_t interval) {
+  if (estimate.lag == 0 && estimate.withheld_share == 0) return;
+  BATCHSTORE_PROBE("scheduler.rounds_withheld");
+  calendar_.advance_to(round);
+  const Round start = calendar_.get_round();
+  WithheldRounds& withheld = withheld_[position];
+  std::erase_if(withheld.rounds, [&](Round old) { return old + Calendar::kPastRounds < start; });
+  const auto withhold_round = [&](Round candidate) {
+    if (calendar_.try_take_round(position, candidate)) withheld.rounds.push_back(candidate);
+  };
+
+  // Consecutive rounds raise the backlog, and so the price, by the time that a new read would really wait.
+  auto count = std::ranges::count_if(
+      withheld.rounds, [&](Round earlier) { return earlier >= start && earlier < withheld.lag_end; });
+  Round next = calendar_.find_free_round(position, start);
+  for (; count < estimate.lag && next < start + kMaxReservationInterval; ++count) {
+    withhold_round(next);
+    withheld.lag_end = next + 1;
+    next = calendar_.find_free_round(position, next);
+  }
+
+  // Lookups take rounds up to a horizon ahead, so the share must be withheld before they can.
+  const Round end =
+      start + std::min(interval + kExtendedHorizonRounds + kMaxAgingRounds, kMaxReservationInterval);
+  for (next = std::max(next, withheld.share_end); next < end; ++next) {
+    withheld.share_remainder += estimate.withheld_share;
+    if (withheld.share_remainder < 1) continue;
+    withheld.share_remainder -= 1;
+    withhold_round(next);
+  }
+  withheld.share_end = next;
 }
 
 uint32_t RoundScheduler::get_backlog(Position position, Round round) const {

@@ -9,6 +9,7 @@
 #include "code/layout.h"
 #include "scheduler/budgeted_planner.h"
 #include "scheduler/calendar.h"
+#include "scheduler/lag_tracker.h"
 #include "scheduler/plan_job.h"
 #include "scheduler/unbudgeted_planner.h"
 
@@ -24,7 +25,8 @@ class RoundScheduler {
  public:
   RoundScheduler(std::shared_ptr<const Layout> layout, SchedulerOptions options);
 
-  void set_down_positions(const PositionSet& down);
+  // Plans never name `down`. With a read budget, they name `slow` once the alternatives have a backlog.
+  void set_down_positions(const PositionSet& down, const PositionSet& slow = {});
 
   // Plans together the jobs that arrived during one round. No grant is earlier than `round`, which never
   // decreases from call to call.
@@ -39,15 +41,27 @@ class RoundScheduler {
   void reserve_rounds(Position position, Round round, uint32_t count, uint32_t interval,
                       std::vector<Round>& rounds);
 
+  // Grants nobody the next `estimate.lag` free rounds of `position`, less those already withheld, and
+  // `estimate.withheld_share` of the rest until the next call, which is due in `interval` rounds.
+  void withhold_rounds(Position position, Round round, const LagEstimate& estimate, uint32_t interval);
+
   // Returns how many rounds a new request for `position` would wait.
   uint32_t get_backlog(Position position, Round round) const;
 
  private:
+  struct WithheldRounds {
+    std::vector<Round> rounds;  // Once past, they count as idle.
+    Round lag_end = 0;          // One past the last round that was withheld for lag.
+    Round share_end = 0;        // The share has been applied to all earlier rounds.
+    double share_remainder = 0;
+  };
+
   // Drops the members of `positions` that the layout does not have.
   PositionSet clip_positions(const PositionSet& positions) const { return positions & all_positions_; }
 
   PositionSet all_positions_;
   Calendar calendar_;
+  std::vector<WithheldRounds> withheld_{calendar_.get_backlogs().size()};  // By position.
   std::variant<BudgetedPlanner, UnbudgetedPlanner> planner_;
 };
 

@@ -8,7 +8,6 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxInputDelay = std::chrono::milliseconds(4);
-constexpr int64_t kMaxReportedLag = 128;
 constexpr size_t kClockSampleCount = 16;
 constexpr Round kMaxRoundsAhead = 65536;
 constexpr size_t kRoundWordCount = 2 * kMaxRoundsAhead / 64;
@@ -33,6 +32,7 @@ void RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
   if (is_new_term) {
     // A previous process of this server may have served any earlier round.
     first_round_ = static_cast<Round>(leader_time / round_duration_);
+    newest_read_round_ = 0;
     used_rounds_.assign(kRoundWordCount, {});
     clock_offset_samples_.clear();
     spare_rounds_.clear();
@@ -82,6 +82,7 @@ RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey st
   }
   if (queued_read_count_ >= environment_.config.limits.queued_reads) return Admission::kQueueFull;
   if (!claim_round(round)) return Admission::kInvalidGrant;
+  newest_read_round_ = std::max(newest_read_round_, round);
   const Duration now = environment_.runtime.get_time();
   const bool is_first = queue_.empty() || round < queue_.begin()->first;
   if (!is_first || now < get_round_start(round) || now < get_token_time(1)) return Admission::kMustQueue;
@@ -117,20 +118,20 @@ uint32_t RoundGate::get_idle_round_demand() const {
 
 uint32_t RoundGate::get_reserved_round_demand(size_t overdue_count) const {
   const size_t replenishment = spare_rounds_.size() < kUrgentRoundReserve / 2 ? 2 : 0;
-  const size_t demand = overdue_count + urgent_waiters_.size() + replenishment + count_lag_rounds();
+  const size_t demand = overdue_count + urgent_waiters_.size() + replenishment;
   return static_cast<uint32_t>(demand - std::min(demand, queue_.size() - queued_read_count_));
 }
 
-size_t RoundGate::count_lag_rounds() const {
+uint32_t RoundGate::count_lag_rounds(uint32_t limit) const {
   if (round_duration_ == Duration{}) return 0;
   const Duration now = environment_.runtime.get_time();
   int64_t lag = (std::max(bucket_full_time_, now) - now) / round_duration_ -
                 (environment_.config.limits.token_burst * 3 + 3) / 4;
   for (const auto& [round, read] : queue_) {
-    if (lag >= kMaxReportedLag || get_round_start(round) > now) break;
+    if (lag >= limit || get_round_start(round) > now) break;
     if (read.on_token) ++lag;
   }
-  return static_cast<size_t>(std::max<int64_t>(lag, 0));
+  return static_cast<uint32_t>(std::clamp<int64_t>(lag, 0, limit));
 }
 
 void RoundGate::run_maintenance(std::deque<Maintenance>& waiters, Round round, Duration now) {
@@ -146,7 +147,7 @@ void RoundGate::run_queue_head(Duration now) {
     --queued_read_count_;
     spend_token(head.key(), head.mapped().stripe, false, now);
     head.mapped().on_token(true);
-  } else if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds() == 0) {
+  } else if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds(1) == 0) {
     BATCHSTORE_PROBE("gate.reserved_round_used");
     run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, head.key(), now);
   } else if (spare_rounds_.size() < kSpareRoundTarget) {

@@ -38,7 +38,15 @@ class RoundGate {
   // `overdue_count` is the maintenance that spare tokens have failed to cover.
   uint32_t get_reserved_round_demand(size_t overdue_count) const;
 
+  // Returns how many tokens, up to `limit`, the bucket lacks to serve the reads that are due and stay a
+  // quarter full. A server whose every round is granted never recovers from a pause or from urgent
+  // maintenance by itself, so the leader withholds rounds from it.
+  uint32_t count_lag_rounds(uint32_t limit = kMaxReportedLag) const;
+  Round get_newest_read_round() const { return newest_read_round_; }
+
  private:
+  static constexpr uint32_t kMaxReportedLag = 512;
+
   struct QueuedRead {
     StripeKey stripe;
     GateCallback on_token;  // Empty for a reserved maintenance round.
@@ -52,10 +60,6 @@ class RoundGate {
     uint64_t used_bits = 0;
   };
 
-  // Returns how many tokens the bucket lacks to serve the reads that are due and stay a quarter full. A
-  // server whose every round is granted never recovers from a pause or from urgent maintenance by itself,
-  // so it asks for that many reserved rounds and leaves them unused.
-  size_t count_lag_rounds() const;
   bool claim_round(Round round);
   Duration get_round_start(Round round) const;
   // Returns when the bucket will hold `token_count` tokens.
@@ -77,6 +81,7 @@ class RoundGate {
 
   Epoch term_ = 0;
   Round first_round_ = 0;
+  Round newest_read_round_ = 0;
   std::deque<Duration> clock_offset_samples_;
   Duration clock_offset_{};  // Leader time minus local time; message delay makes it too low, never too high.
   std::vector<RoundWord> used_rounds_;

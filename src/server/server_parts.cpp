@@ -122,6 +122,8 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .stalled_holders = replicator_.get_stalled_holders(),
                     .idle_round_demand = gate_.get_idle_round_demand(),
                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
+                    .queue_lag = gate_.count_lag_rounds(),
+                    .newest_read_round = gate_.get_newest_read_round(),
                     .lacks_table = context_.lacks_durable_table(),
                     .unreachable_peers = prober_.list_unreachable_peers(),
                     .durable_stable_index = context_.replica.get_durable_stable_index(),

@@ -2,16 +2,14 @@
 
 namespace batchstore::simulation {
 
-CpuStarvation::CpuStarvation(SimulatedCluster& cluster) : cluster_(cluster) {
+CpuStarvation::CpuStarvation(SimulatedCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {
   cluster.world.links.set_delay_hook(
       [this](const Host& source, const Host& destination) { return queue_frame(source, destination); });
 }
 
 void CpuStarvation::start_pauses(ServerId server, double share, Duration max_pause) {
   EventQueue& events = cluster_.world.events;
-  const auto draw_pause = [&] {
-    return events.get_random().draw_log_duration(std::chrono::milliseconds(1), max_pause);
-  };
+  const auto draw_pause = [&] { return random_.draw_log_duration(std::chrono::milliseconds(1), max_pause); };
   const Duration pause = draw_pause();
   const auto run_time = std::chrono::duration_cast<Duration>(draw_pause() * (1 - share) / share);
   cluster_.servers[server].pause();

@@ -10,7 +10,8 @@ namespace batchstore::simulation {
 // Must outlive every later run of the cluster's events.
 class CpuStarvation {
  public:
-  explicit CpuStarvation(SimulatedCluster& cluster);
+  // The pauses depend only on `seed`, so that two versions of the system get the same ones.
+  CpuStarvation(SimulatedCluster& cluster, uint64_t seed);
   CpuStarvation(const CpuStarvation&) = delete;
   CpuStarvation& operator=(const CpuStarvation&) = delete;
   ~CpuStarvation() { cluster_.world.links.set_delay_hook(nullptr); }
@@ -31,6 +32,7 @@ class CpuStarvation {
   Duration queue_frame(const Host& source, const Host& destination);
 
   SimulatedCluster& cluster_;
+  Random random_;
   absl::flat_hash_map<uint32_t, SocketQueue> queues_;  // By host index.
   uint64_t restore_count_ = 0;
 };

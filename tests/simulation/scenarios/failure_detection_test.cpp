@@ -106,6 +106,13 @@ TEST_F(SlowMember, GetsNoReadsUntilItRecovers) {
   EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
 }
 
+TEST_F(SlowMember, KeepsItsReadsIfAllRoundTripsVaryWidely) {
+  start_cluster({.code = "replica3", .layout_server_count = 7});
+  for (ServerId server = 0; server < 7; ++server) set_delay(server, server * 7ms);
+  run_for(1s);
+  EXPECT_EQ(find_unused_servers(), std::set<ServerId>{});
+}
+
 TEST_F(SlowMember, LeavesAtMostFPositionsUnused) {
   start_cluster({.code = "replica3", .layout_server_count = 7});
   ASSERT_EQ(cluster_->layout->get_parameters().fault_limit, 1);

@@ -76,14 +76,16 @@ TEST_F(RoundGateTest, LateGrantsExceedOneSymbolPerRoundOnlyByTheBurst) {
   EXPECT_GE(tokens_.back().time - tokens_.front().time, 46 * kRound);
 }
 
-TEST_F(RoundGateTest, AsksForRoundsWhenItLagsBehindItsGrants) {
+TEST_F(RoundGateTest, ReportsItsLagAndItsNewestRead) {
   start_gate(16);
   run_rounds(100);
-  const uint32_t idle_demand = gate_->get_reserved_round_demand(0);
   for (Round round = kStart; round < kStart + 50; ++round) read_symbol(round);
-  EXPECT_GE(gate_->get_reserved_round_demand(0), idle_demand + 50 - 16);
+  EXPECT_GE(gate_->count_lag_rounds(), 50 - 16);
+  EXPECT_EQ(gate_->get_newest_read_round(), kStart + 49);
   run_rounds(100);
-  EXPECT_EQ(gate_->get_reserved_round_demand(0), idle_demand);
+  EXPECT_EQ(gate_->count_lag_rounds(), 0);
+  gate_->observe_heartbeat(2, Duration{});
+  EXPECT_EQ(gate_->get_newest_read_round(), 0);
 }
 
 TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {

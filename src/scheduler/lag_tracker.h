@@ -1,0 +1,48 @@
+// Estimates how far each server is behind its grants, and what share of its budget it cannot serve.
+// See docs/scheduler.md and journal/server-stalls.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/bit_set.h"
+#include "protocol/read_messages.h"
+
+namespace batchstore {
+
+// From one heartbeat reply.
+struct LagReport {
+  uint32_t queue_lag = 0;  // Rounds that the server needs for the overdue reads in its queue.
+  Round newest_round = 0;  // The highest round of any read that it has received.
+  Round round_trip_rounds = 0;
+};
+
+struct LagEstimate {
+  uint32_t lag = 0;           // Rounds to leave without grants, so that the server catches up.
+  double withheld_share = 0;  // Of its later rounds.
+};
+
+class LagTracker {
+ public:
+  explicit LagTracker(uint32_t position_count) : records_(position_count) {}
+
+  // The offsets of `grants` count from `round`.
+  void record_grants(Round round, std::span<const Grant> grants);
+  LagEstimate record_report(Position position, Round round, const LagReport& report);
+  // Call once per heartbeat interval.
+  void update_transit_time(const PositionSet& readable);
+
+ private:
+  struct Record {
+    std::vector<Round> unreceived_rounds;  // Of read grants, in any order.
+    Round newest_round = 0;
+    Round report_round = 0;
+    Round transit_rounds = 0;  // From a grant's round to the first report that could include it.
+    double withheld_share = 0;
+  };
+
+  std::vector<Record> records_;
+  Round max_transit_rounds_ = 0;  // An older grant that is unreceived counts as waiting in a socket buffer.
+};
+
+}  // namespace batchstore
