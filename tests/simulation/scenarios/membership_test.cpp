@@ -93,5 +93,24 @@ TEST_F(UnreachableHolder, IsNotEvictedInFavorOfAMemberThatLacksACommit) {
   EXPECT_EQ(cluster_->get_view(0).members[holders_[2]].state, MemberState::kCatchingUp);
 }
 
+TEST_F(UnreachableHolder, KeepsARollForwardFromCommittingInTheNextView) {
+  start_with_layout({.code = "replica3", .layout_server_count = 7});
+  get_holder(2).crash();
+  wait_for_state(2, MemberState::kOut);
+  write_row(WriteKind::kPut, kRow);
+  get_holder(1).crash();
+  cluster_->clients[0].start_write(*table_, WriteKind::kPut, {kRow}, /*timeout=*/100ms, [](const Status&) {});
+  wait_until([&] { return get_probe_count("leader.roll_forward_awaits_holder") != 0; });
+  // Every active holder has answered the roll-forward, but that is only the primary.
+  cluster_->request_drain(holders_[2], true);
+  run_for(1s);
+  EXPECT_EQ(read_row(kRow).put, 1);
+  get_holder(0).crash();
+  get_holder(0).get_disk().wipe();
+  get_holder(1).start();
+  cluster_->request_drain(holders_[2], false);
+  EXPECT_EQ(read_row(kRow).put, 1);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

@@ -18,13 +18,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Disk
       random_(cluster.world.events.get_random()),
       mode_(mode),
       can_fail_metadata_(mode != FaultMode::kSurvivable || random_.draw_boolean(0.3)),
-      mean_fault_interval_(random_.draw_log_duration(30ms, 500ms)),
+      mean_fault_interval_(random_.draw_log_duration(30ms, 500ms) * (mode == FaultMode::kOutage ? 10 : 1)),
       max_fault_duration_(mode == FaultMode::kSurvivable ? random_.draw_element({1s, 60s})
                                                          : random_.draw_log_duration(200ms, 5s)) {
   choose_victims();
   choose_faults();
   cluster.set_frame_hook([this](const FrameInfo& info) { return inspect_frame(info); });
   schedule_fault();
+  if (mode == FaultMode::kOutage) schedule_outage();
 }
 
 void FaultInjector::choose_victims() {
@@ -34,7 +35,7 @@ void FaultInjector::choose_victims() {
   for (const Position position : holders) hot_holders_.insert(view.members[position].server);
   const size_t group_size = cluster_.servers.size() / cluster_.config.group_count;
   const size_t coordinator_count = cluster_.coordinators.size() / cluster_.config.group_count;
-  const size_t faulty_count = mode_ == FaultMode::kUnlimited  ? group_size
+  const size_t faulty_count = is_unlimited()                  ? group_size
                               : mode_ == FaultMode::kRollback ? parameters.distance - 1
                                                               : parameters.fault_limit;
   for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
@@ -72,10 +73,9 @@ void FaultInjector::choose_faults() {
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
   permit_faults(cluster_.world.links.get_options().datagram_capacity != 0, {&Self::disturb_datagrams});
-  permit_faults(mode_ == FaultMode::kUnlimited,
-                {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
-                 &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,
-                 &Self::hold_message_type});
+  permit_faults(is_unlimited(), {&Self::crash_servers_and_leaders, &Self::cut_cluster_power,
+                                 &Self::pause_cluster, &Self::block_random_links, &Self::split_cluster,
+                                 &Self::delay_random_frames, &Self::hold_message_type});
   permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(), {&Self::corrupt_log});
   random_.shuffle_elements(permitted);
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));

@@ -8,13 +8,16 @@
 namespace batchstore::simulation {
 
 enum class FaultMode : uint8_t {
-  // Any number of nodes fail at once. At most f servers of a group lose stored data.
+  // Any number of nodes fail at once. At most f servers of a group lose stored data, or get an old disk
+  // that lacks a stable index.
   kUnlimited,
   // Like kUnlimited, but fewer servers than the distance have any fault.
   kRollback,
   // At most f servers of a group have any fault, and either the metadata store or one coordinator per
   // group, the latter at most once in two seconds. Every lookup must succeed.
   kSurvivable,
+  // As kUnlimited with fewer faults, but each group is repeatedly reduced to another majority of its members.
+  kOutage,
 };
 
 // Earlier contents of each server's disk. They outlast a phase.
@@ -22,7 +25,7 @@ using DiskArchive = std::map<ServerId, DiskSnapshot>;
 
 class FaultInjector {
  public:
-  // The cluster must be in sync with no damaged symbol. Faults begin at once.
+  // The cluster must have no damaged symbol, and be in sync unless `mode` is kOutage. Faults begin at once.
   FaultInjector(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive, FaultMode mode);
 
   bool can_fail_metadata() const { return can_fail_metadata_; }
@@ -35,6 +38,7 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)();
 
+  bool is_unlimited() const { return mode_ == FaultMode::kUnlimited || mode_ == FaultMode::kOutage; }
   void choose_victims();
   void choose_faults();
   void schedule_fault();
@@ -78,6 +82,12 @@ class FaultInjector {
   void wipe_disk();
   void archive_disk();
   void restore_old_disk();
+  bool may_lose_data(ServerId id) const { return std::ranges::count(damaged_servers_, id) != 0; }
+  // In outage_faults.cpp.
+  void schedule_outage();
+  std::set<ServerId> draw_surviving_servers(GroupId group);
+  void replace_running_servers(GroupId group);
+  void replace_disk(ServerId id);
 
   void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links);
   // Returns the servers and coordinators.

@@ -24,7 +24,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   };
   const std::map<std::string, FaultMode> modes = {{"unlimited", FaultMode::kUnlimited},
                                                   {"rollback", FaultMode::kRollback},
-                                                  {"survivable", FaultMode::kSurvivable}};
+                                                  {"survivable", FaultMode::kSurvivable},
+                                                  {"outage", FaultMode::kOutage}};
   const std::map<std::string, spdlog::level::level_enum> levels = {
       {"events", spdlog::level::info}, {"calls", spdlog::level::debug}, {"frames", spdlog::level::trace}};
   app.add_option("--seed", run.first_seed, "The first seed")->capture_default_str();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "simulation/cluster/final_checks.h"
 #include "simulation/simulate/random_options.h"
 
@@ -31,7 +33,7 @@ void run_faults(SimulatedCluster& cluster, Duration duration) {
 }
 
 bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive, FaultMode mode) {
-  static constexpr std::array kModeNames = {"unlimited", "rollback", "survivable"};
+  static constexpr std::array kModeNames = {"unlimited", "rollback", "survivable", "outage"};
   spdlog::info("phase with {} faults", kModeNames.at(static_cast<size_t>(mode)));
   Random& random = cluster.world.events.get_random();
   FaultInjector faults(cluster, workload, archive, mode);
@@ -44,7 +46,7 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
     workload.stop_workers();  // Before the faults end.
   } else {
     workload.start_workers({random.draw_element({10ms, 500ms}), 5s});
-    run_faults(cluster, random.draw_duration(1s, 5s));
+    run_faults(cluster, random.draw_duration(1s, 5s) * (mode == FaultMode::kOutage ? 2 : 1));
   }
   check_histories(cluster);
   spdlog::info("ending all faults");
@@ -60,6 +62,32 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   }
   faults.restart_corrupted_servers();
   return check_stored_symbols(cluster, client);
+}
+
+// Stops a minority of each group's first members before the first epoch. An import could exceed the eviction
+// limit, so the table is created.
+bool start_degraded(SimulatedCluster& cluster, Workload& workload) {
+  Random& random = cluster.world.events.get_random();
+  const size_t group_size = cluster.servers.size() / cluster.config.group_count;
+  std::vector<size_t> positions(cluster.layout->get_parameters().position_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  const size_t minority = (positions.size() - 1) / 2;
+  for (GroupId group = 0; group < cluster.config.group_count; ++group) {
+    random.shuffle_elements(positions);
+    const size_t absent_count = random.draw_boolean(0.5) ? minority : random.draw_integer(0, minority);
+    for (const size_t position : std::span(positions).first(absent_count)) {
+      ServerNode& server = cluster.servers[group * group_size + position];
+      spdlog::info("start without {}", server.get_name());
+      server.crash();
+    }
+  }
+  return workload.add_initial_table(/*is_imported=*/false);
+}
+
+bool start_in_sync(SimulatedCluster& cluster, Workload& workload) {
+  return cluster.wait_until_in_sync(kRecoveryTimeout) &&
+         workload.add_initial_table(/*is_imported=*/cluster.world.events.get_random().draw_boolean(0.5)) &&
+         cluster.wait_until_in_sync(kRecoveryTimeout);
 }
 
 uint64_t count_successful_operations(const SimulatedCluster& cluster) {
@@ -82,12 +110,13 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   Random& random = cluster.world.events.get_random();
   Workload workload(cluster);
   DiskArchive archive;
-  bool is_passing = cluster.wait_until_in_sync(kRecoveryTimeout) &&
-                    workload.add_initial_table(/*is_imported=*/random.draw_boolean(0.5)) &&
-                    cluster.wait_until_in_sync(kRecoveryTimeout);
+  using enum FaultMode;
+  bool is_passing = options.mode.value_or(kOutage) == kOutage && random.draw_boolean(0.15)
+                        ? start_degraded(cluster, workload) && run_phase(cluster, workload, archive, kOutage)
+                        : start_in_sync(cluster, workload);
   for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
-    using enum FaultMode;
-    const FaultMode mode = random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable});
+    const FaultMode mode =
+        random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable, kOutage});
     is_passing = run_phase(cluster, workload, archive, options.mode.value_or(mode));
   }
   return {cluster.monitor.get_violation().value_or(""), cluster.world.events.get_digest(),
