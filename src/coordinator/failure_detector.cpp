@@ -1,5 +1,7 @@
 #include "coordinator/failure_detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -20,7 +22,7 @@ constexpr uint32_t kMaxReconnectCount = 2;
 
 void FailureDetector::update_verdicts() {
   suspected_ = {};
-  failed_ = {};
+  previously_failed_ = std::exchange(failed_, {});
   judge_silence();
   judge_stalls();
   judge_reconnects();
@@ -84,10 +86,10 @@ void FailureDetector::judge_silence() {
     const Duration silence = link.get_silence(now);
     if (silence > (factor == 1 ? timeout / 2 : timeout)) suspected_.insert(position);
     // A closed connection is no sign of overload.
-    if (silence > timeout * (link.has_replied ? factor : 1) ||
-        (group_.is_fenced(position) && group_.followers[position].report.is_stopping)) {
+    const bool is_silent = silence > timeout * (link.has_replied ? factor : 1);
+    if (is_silent || (group_.is_fenced(position) && group_.followers[position].report.is_stopping)) {
       suspected_.insert(position);
-      failed_.insert(position);
+      record_failure(position, is_silent ? "does not answer" : "is shutting down");
     }
   }
 }
@@ -105,13 +107,13 @@ void FailureDetector::judge_stalls() {
   for (const Position position : late) {
     if (get_delay(position) <= 2 * timeout * factor) continue;
     BATCHSTORE_PROBE("detector.disk_stalled");
-    record_stall(position);
+    record_stall(position, "has a stalled disk");
   }
   const bool is_calm = late.empty() && suspected_.empty();
   for (const Position position :
        partitions_.find_partitioned_members(late | suspected_, is_calm ? timeout : 4 * timeout)) {
     BATCHSTORE_PROBE("detector.peer_link_failed");
-    record_stall(position);
+    record_stall(position, "is cut off from a peer");
   }
 }
 
@@ -136,15 +138,22 @@ void FailureDetector::judge_reconnects() {
   if (get_timeout_factor(looping) != 1) return;  // This leader's own connections are failing.
   for (const Position position : looping) {
     BATCHSTORE_PROBE("detector.crash_loop");
-    record_stall(position);
+    record_stall(position, "keeps reconnecting");
   }
 }
 
-void FailureDetector::record_stall(Position position) {
+void FailureDetector::record_failure(Position position, std::string_view symptom) {
+  failed_.insert(position);
+  if (previously_failed_.contains(position)) return;
+  spdlog::info("{} {}", context_.environment.config.servers[group_.view.members[position].server].name,
+               symptom);
+}
+
+void FailureDetector::record_stall(Position position, std::string_view symptom) {
   const Duration now = context_.get_time();
   const Duration timeout = context_.get_timing().eviction_timeout;
   Record& record = records_[position];
-  failed_.insert(position);
+  record_failure(position, symptom);
   if (now < record.return_time) return;
   if (now - record.last_stall_time > kStallMemoryTimeouts * timeout) record.stall_count = 0;
   record.last_stall_time = now;

@@ -47,7 +47,8 @@ class FailureDetector {
   void judge_silence();
   void judge_stalls();
   void judge_reconnects();
-  void record_stall(Position position);
+  void record_failure(Position position, std::string_view symptom);
+  void record_stall(Position position, std::string_view symptom);
 
   const CoordinatorContext& context_;
   const GroupState& group_;
@@ -55,6 +56,7 @@ class FailureDetector {
   PartitionDetector partitions_{context_, group_};
   PositionSet suspected_;
   PositionSet failed_;
+  PositionSet previously_failed_;  // Their symptoms have been logged.
 };
 
 }  // namespace batchstore
