@@ -26,6 +26,9 @@ ReadWindow::ReadWindow(const ClusterConfig& config, const LayoutParameters& layo
     max_window_ = std::max(kMaxWindowRounds * server_count, 4 * plan_cost_);
     window_ = 2 * plan_cost_;
     hard_limit_ = kMaxBudgetedRows;
+    // A row takes at most one read from each server, so such a plan fits an empty queue. A refused read would
+    // waste its round, and the tokens of the rest of its recovery set.
+    plan_cost_ = std::min<size_t>(plan_cost_, config.limits.queued_reads);
   } else {
     max_window_ = std::clamp(kWindowBytesPerServer * server_count, kMinWindowBytes, kMaxWindowBytes);
     window_ = hard_limit_ = max_window_;

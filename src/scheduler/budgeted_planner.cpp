@@ -33,7 +33,8 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   const BatchGuarantee guarantee = find_guarantee(calendar, jobs, max_backlog);
   admission_.start_round(calendar.get_round(), max_backlog);
   if (max_backlog == 0) retry_pacer_.clear_queue();  // The queued lookups were abandoned.
-  prices_.start_round(calendar, down_, guarantee.deadline);
+  // A short queue is full before its backlog makes a larger recovery set the cheaper one.
+  prices_.start_round(calendar, down_, std::min(guarantee.deadline, jobs.front()->queue_capacity - 1));
   // Every usable position has the same price, so the solver's smallest sets are also the cheapest.
   if (guarantee.is_tight) {
     for (PlanJob* job : jobs) job->clear_result();
