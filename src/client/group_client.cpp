@@ -38,7 +38,9 @@ bool GroupClient::on_peer_frame(PeerLink& peer, Bytes frame) {
     return true;
   }
   return dispatch_message<WriteReply>(
-      frame, [&](const WriteReply& reply) { writer_.handle_reply(peer.get_index(), reply); });
+             frame, [&](const WriteReply& reply) { writer_.handle_reply(peer.get_index(), reply); }) ||
+         dispatch_message<WriteInvitation>(
+             frame, [&](const WriteInvitation& invitation) { writer_.handle_invitation(invitation); });
 }
 
 void GroupClient::on_peer_failure(PeerLink& peer) {

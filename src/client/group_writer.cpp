@@ -160,6 +160,11 @@ void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
   schedule_retry(write, reply.code);
 }
 
+void GroupWriter::handle_invitation(const WriteInvitation& invitation) {
+  const auto entry = writes_.find(invitation.request_id);
+  if (entry != writes_.end() && !entry->second.server) set_due_time(entry->second, Duration{});
+}
+
 void GroupWriter::on_server_failure(ServerId server) {
   for (auto& [request_id, write] : writes_) {
     if (write.server == server) schedule_retry(write, ReplyCode::kUnavailable);

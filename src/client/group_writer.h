@@ -20,6 +20,7 @@ class GroupWriter {
   std::optional<Status> describe_delay(const WriteCall& call) const;
 
   void handle_reply(ServerId server, const WriteReply& reply);
+  void handle_invitation(const WriteInvitation& invitation);
   void on_server_failure(ServerId server);
   void on_view_change();
 

@@ -26,6 +26,7 @@ enum class MessageType : uint8_t {
   kProtocolError,
   kImportPartRequest,
   kImportPartReply,
+  kWriteInvitation,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

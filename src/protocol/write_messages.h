@@ -37,6 +37,14 @@ struct WriteReply {
   BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version, commit_index)
 };
 
+// The primary has room for a write that it answered with kBusy, so the client may end its backoff. It
+// reserves nothing, and says nothing about any attempt.
+struct WriteInvitation {
+  static constexpr MessageType kType = MessageType::kWriteInvitation;
+  uint64_t request_id = 0;
+  BATCHSTORE_FIELDS(request_id)
+};
+
 // Symbols for a table in TableState::kImporting. Each part of the import has one connection per server.
 // The client keeps at most kMaxImportWindowBytes unanswered per server, or one request if that is larger.
 struct ImportRequest {

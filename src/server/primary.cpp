@@ -29,13 +29,15 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   const TableEntry* table = context_.state.get_tables().find_visible_table(request.table);
   ReplyCode code =
       table != nullptr && !is_valid_write(*table, request) ? ReplyCode::kInvalidArgument : check_row(id);
-  if (code == ReplyCode::kOk && queued_bytes_ >= context_.environment.config.limits.queued_write_bytes) {
+  if (code == ReplyCode::kOk && is_queue_full()) {
     BATCHSTORE_PROBE("primary.queue_full");
     ++context_.status.busy_replies;
+    refused_writes_.record_refusal(request.request_id, connection, context_.get_time());
     code = ReplyCode::kBusy;
   }
   if (code != ReplyCode::kOk) return send_reply(connection, {request.request_id, code});
 
+  refused_writes_.record_admission(request.request_id);
   queued_bytes_ += request.content.size() + kWriteOverheadBytes;
   Write write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()};
   write.request.content = {};
@@ -244,6 +246,12 @@ void Primary::finish_write(const Write& write, ReplyCode code, Version version) 
   if (code == ReplyCode::kOk) {
     ++context_.status.writes_committed;
     context_.status.write_latency.add_sample(context_.get_time() - write.arrival_time);
+  }
+  // Before the reply, which may prompt a new write.
+  if (const auto refused =
+          is_queue_full() ? std::nullopt : refused_writes_.invite_next_write(context_.get_time())) {
+    BATCHSTORE_PROBE("primary.refused_write_invited");
+    context_.send(refused->connection, WriteInvitation{refused->request_id});
   }
   send_reply(write.connection, {write.request.request_id, code, write.is_in_doubt, version});
 }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "server/history_lookup.h"
+#include "server/refused_writes.h"
 #include "server/repairer.h"
 #include "server/replicator.h"
 
@@ -51,6 +52,9 @@ class Primary {
   };
 
   ReplyCode check_row(RowId id) const;
+  bool is_queue_full() const {
+    return queued_bytes_ >= context_.environment.config.limits.queued_write_bytes;
+  }
   void queue_write(Write write);
   void load_record(RowId id);
   void start_batch(RowId id, Row& row);
@@ -78,6 +82,7 @@ class Primary {
   // Nobody else writes these rows in this epoch. Keeping them spares the token of a hot row's busiest server.
   std::deque<std::pair<RowId, Buffer>> recent_records_;
   uint64_t queued_bytes_ = 0;
+  RefusedWrites refused_writes_;
   uint32_t version_counter_ = 0;
 };
 

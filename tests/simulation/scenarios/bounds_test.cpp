@@ -74,5 +74,32 @@ TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   EXPECT_GT(server.get_status().busy_replies, 0);
 }
 
+// A refused read wastes its round, and the tokens of the rest of its recovery set.
+TEST_F(UnboundedState, PlansFitShortReadQueues) {
+  start_cluster(
+      {.code = "simplex3,simplex3", .read_budget = 500, .limits = {.token_burst = 1, .queued_reads = 4}},
+      {.cache_bytes = 0, .deduplicate = false});
+  // The row has 4 disjoint sets, so these 2,000 reads need at least 1 s.
+  std::vector<PendingCall> reads(20);
+  for (PendingCall& read : reads) read = start_read(std::vector<int64_t>(100, kRow), 0, /*timeout=*/1500ms);
+  for (const PendingCall& read : reads) EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+}
+
+TEST_F(UnboundedState, RefusedWritesEnterTheQueueInOrderOnceItHasRoom) {
+  start_cluster({.limits = {.queued_write_bytes = 1}});
+  intercept_frames(MessageType::kCommitReply, FrameAction::kHold);
+  std::vector<PendingCall> puts(10);
+  for (PendingCall& put : puts) {
+    put = start_write(WriteKind::kPut, {kRow});
+    run_for(20ms);
+  }
+  // The oldest writes now have the longest backoff.
+  cluster_->set_frame_hook(nullptr);
+  for (const PendingCall& put : puts) {
+    EXPECT_FALSE(put->has_value()) << "it overtook an earlier write";
+    EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
+  }
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
