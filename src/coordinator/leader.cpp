@@ -10,6 +10,7 @@ namespace {
 // Heartbeats leave in slices, so that planning never waits for hundreds of system calls.
 constexpr size_t kServersPerSlice = 12;
 constexpr uint64_t kTicksPerCatalogRefresh = 4;
+constexpr uint64_t kTicksPerTermCheck = 100;
 constexpr uint32_t kMaxIdleRounds = 1024;
 
 }  // namespace
@@ -82,6 +83,7 @@ void Leader::run_tick() {
   update_write_admission();
   views_.propose_if_needed();
   if (slice_index_ / slice_count_ % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
+  if ((slice_index_ / slice_count_ + 1) % kTicksPerTermCheck == 0) views_.check_stored_term();
 }
 
 LeaderHealth Leader::judge_health() const {

@@ -134,6 +134,19 @@ void ViewChanger::reread_view() {
       });
 }
 
+void ViewChanger::check_stored_term() {
+  if (std::exchange(is_checking_term_, true)) return;
+  context_.environment.metadata.read_key(
+      get_view_key(context_.get_group()),
+      [self = std::weak_ptr(self_)](const absl::StatusOr<MetadataEntry>& entry) {
+        if (self.expired()) return;
+        ViewChanger& changer = **self.lock();
+        changer.is_checking_term_ = false;
+        const absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
+        if (stored.ok() && stored->value.term > changer.group_.view.term) changer.callbacks_.on_deposed();
+      });
+}
+
 void ViewChanger::set_drained(ServerId server, bool is_drained) {
   std::erase(drained_, server);
   if (is_drained) drained_.insert(std::lower_bound(drained_.begin(), drained_.end(), server), server);

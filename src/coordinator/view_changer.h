@@ -22,6 +22,9 @@ class ViewChanger {
   // Starts a view change if one is needed and none is being written.
   void propose_if_needed();
   void handle_fence_reply(Position position, FenceReply reply);
+  // Steps down if the metadata store has a later term. No server reports one whose coordinator ended before
+  // its first Fence, and this leader would otherwise learn of it only when it must evict a member.
+  void check_stored_term();
   void set_drained(ServerId server, bool is_drained);
 
   // Returns how long a needed view change has been failing at the metadata store.
@@ -45,6 +48,7 @@ class ViewChanger {
   int64_t revision_ = 0;
   // A view of this leader that the store holds although its write seemed to fail. It was never fenced.
   std::optional<GroupView> unfenced_view_;
+  bool is_checking_term_ = false;
   bool is_writing_ = false;
   // A failed write may still be applied. Until a later one succeeds, the store could hold an unfenced view.
   bool has_failed_write_ = false;

@@ -101,7 +101,7 @@ struct HeartbeatReply {
   static constexpr MessageType kType = MessageType::kHeartbeatReply;
   Epoch epoch = 0;
   int64_t leader_nanoseconds = 0;   // Echoed.
-  int64_t promise_nanoseconds = 0;  // The server's Timing::lease_duration.
+  int64_t promise_nanoseconds = 0;  // How long the server's promise still lasts.
   bool is_serving = false;
   bool is_stopping = false;
   bool needs_new_epoch = false;  // For example, its version counter is nearly exhausted.

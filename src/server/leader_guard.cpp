@@ -90,8 +90,15 @@ bool LeaderGuard::accept_heartbeat(ConnectionId connection, const Heartbeat& hea
     send_probe_reply(connection, 0);
     return false;
   }
-  promise_end_time_ = context_.get_time() + context_.get_timing().lease_duration;
+  // An isolated leader would not receive the promise, but its successor would have to wait for it.
+  if (heartbeat.health != LeaderHealth::kIsolated) {
+    promise_end_time_ = context_.get_time() + context_.get_timing().lease_duration;
+  }
   return true;
+}
+
+Duration LeaderGuard::get_remaining_promise() const {
+  return std::max(promise_end_time_ - context_.get_time(), Duration{});
 }
 
 }  // namespace batchstore

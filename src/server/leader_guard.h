@@ -16,8 +16,10 @@ class LeaderGuard {
   void handle_probe(ConnectionId connection, const LeaderProbe& probe);
   // Returns false if the Fence is not for this server.
   bool handle_fence(ConnectionId connection, Fence fence);
-  // Returns whether the server follows this heartbeat. If so, the promise is renewed.
+  // Returns whether the server follows this heartbeat. If so, the promise is renewed, unless the leader is
+  // isolated.
   bool accept_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
+  Duration get_remaining_promise() const;
   void handle_release(ConnectionId connection);
   void handle_disconnect(ConnectionId connection);
 

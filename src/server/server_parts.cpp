@@ -111,7 +111,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                 HeartbeatReply{
                     .epoch = heartbeat.epoch,
                     .leader_nanoseconds = heartbeat.leader_nanoseconds,
-                    .promise_nanoseconds = context_.get_timing().lease_duration.count(),
+                    .promise_nanoseconds = guard_.get_remaining_promise().count(),
                     .is_serving = session_.is_serving && session_.is_resolved,
                     .is_stopping = session_.is_stopping,
                     .needs_new_epoch = primary_.needs_new_epoch() || replicator_.needs_new_epoch(),

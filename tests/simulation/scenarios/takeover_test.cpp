@@ -78,5 +78,31 @@ TEST_F(Takeover, ReplacesALeaderThatAloneCannotReachEtcd) {
   EXPECT_NE(cluster_->find_leader(0), leader);
 }
 
+// The leader's heartbeats still arrive, but must not prolong the promises that its successor waits for.
+TEST_F(Takeover, FromALeaderThatHearsNoServerTakesOneTimeoutAndOneLease) {
+  start_cluster({});
+  write_row(WriteKind::kPut, kRow);
+  const std::string leader = cluster_->find_leader(0)->get_name();
+  for (const ServerNode& server : cluster_->servers)
+    cluster_->world.links.block_link(server.get_name(), leader);
+  const Duration start_time = cluster_->world.events.get_time();
+  write_row(WriteKind::kPut, kRow);
+  const Timing& timing = cluster_->config.timing;
+  EXPECT_LT((cluster_->world.events.get_time() - start_time) / 1ms,
+            (timing.eviction_timeout + timing.lease_duration + 3 * timing.heartbeat_interval) / 1ms);
+}
+
+TEST_F(Takeover, IsRepeatedIfTheSuccessorCrashesBeforeItsFirstFence) {
+  start_cluster({});
+  CoordinatorNode& leader = *cluster_->find_leader(0);
+  const Epoch term = cluster_->get_view(0).term;
+  leader.pause();
+  wait_until([&] { return cluster_->get_view(0).term != term; });
+  cluster_->coordinators[&leader == &cluster_->coordinators[0] ? 1 : 0].crash();
+  leader.resume();
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(0), &leader);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
