@@ -19,6 +19,8 @@ constexpr int kPollMilliseconds = 20;
 constexpr Duration kConnectTimeout = std::chrono::seconds(5);
 // Limits the handshakes in progress, so that start-up does not look like a failure of the servers.
 constexpr size_t kMaxStartingWorkers = 8;
+// Likewise, each exit closes a connection to every server, and so wakes them all.
+constexpr size_t kMaxExitingWorkers = 4;
 
 void send_reply(int socket, std::string_view reply) {
   send(socket, reply.data(), reply.size(), MSG_NOSIGNAL);
@@ -47,8 +49,12 @@ absl::Status make_system_error(std::string_view action) {
 }  // namespace
 
 WorkerPool::~WorkerPool() {
-  for (const Child& child : children_) kill(child.process_id, SIGKILL);
-  for (const Child& child : children_) {
+  size_t killed_count = 0;
+  for (size_t index = 0; index < children_.size(); ++index) {
+    for (; killed_count < std::min(index + kMaxExitingWorkers, children_.size()); ++killed_count) {
+      kill(children_[killed_count].process_id, SIGKILL);
+    }
+    const Child& child = children_[index];
     waitpid(child.process_id, nullptr, 0);
     close(child.socket);
   }
