@@ -14,6 +14,7 @@ class Scale:
     code: str
     timing_options: tuple[str, ...]
     bench_rows: int
+    import_rows: int  # Of 16 KiB.
     worker_count: int
     rows_per_second: int
     updates_per_second: int
@@ -29,6 +30,7 @@ QUICK_SCALE = Scale(
     code="simplex15",
     timing_options=TOLERANT_TIMING,
     bench_rows=500,
+    import_rows=1200,
     worker_count=2,
     rows_per_second=1000,
     updates_per_second=10,
@@ -44,6 +46,7 @@ FULL_SCALE = Scale(
     code="simplex15,simplex15",
     timing_options=(),
     bench_rows=50_000,
+    import_rows=4000,
     worker_count=300,
     rows_per_second=150_000,
     updates_per_second=200,
