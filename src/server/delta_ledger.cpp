@@ -169,11 +169,11 @@ bool DeltaLedger::advance_to_stable(const TableEntry& table, StripeId stripe, Du
                       [&](Slot, const DeltaChain& chain) { return chain.find_version_stable_since(time); });
 }
 
-void DeltaLedger::queue_fold(StripeKey stripe, Duration now) {
+void DeltaLedger::queue_fold(StripeKey stripe, Duration time) {
   const auto entry = stripes_.find(stripe);
   if (entry == stripes_.end() || entry->second.awaits_fold) return;
   entry->second.awaits_fold = true;
-  fold_queue_.emplace_back(now, stripe);
+  fold_queue_.emplace(fold_queue_.begin() + static_cast<ptrdiff_t>(count_folds(time)), time, stripe);
 }
 
 std::optional<StripeKey> DeltaLedger::pop_fold(Duration time) {
@@ -185,15 +185,15 @@ std::optional<StripeKey> DeltaLedger::pop_fold(Duration time) {
   return std::nullopt;
 }
 
-void DeltaLedger::finish_fold(StripeKey stripe, Duration now) {
+void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
   const auto entry = stripes_.find(stripe);
   if (entry == stripes_.end()) return;
   entry->second.awaits_fold = false;
-  const auto& rows = entry->second.rows;
-  if (std::any_of(rows.begin(), rows.end(),
-                  [&](const auto& row) { return row.second.find_version_stable_since(now) != 0; })) {
-    queue_fold(stripe, now);
-  }
+  std::optional<Duration> last_stable_time;
+  visit_deltas(stripe, stripe, [&](const RowKey&, const Delta& delta) {
+    if (delta.is_stable && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
+  });
+  if (last_stable_time) queue_fold(stripe, is_urgent ? *last_stable_time : now);
 }
 
 size_t DeltaLedger::count_folds(Duration time) const {

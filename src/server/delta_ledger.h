@@ -46,7 +46,8 @@ class DeltaLedger {
 
   // Removes and returns a stripe that has waited for a fold since `time`. Call finish_fold afterwards.
   std::optional<StripeKey> pop_fold(Duration time);
-  void finish_fold(StripeKey stripe, Duration now);
+  // Remaining stable deltas wait from `now`, or if `is_urgent`, from when the last of them became stable.
+  void finish_fold(StripeKey stripe, Duration now, bool is_urgent = false);
   // Returns how many stripes have waited for a fold since `time`.
   size_t count_folds(Duration time) const;
 
@@ -70,7 +71,7 @@ class DeltaLedger {
 
   // Runs `modify` on the row's chain, keeping retained_bytes_ exact and leaving no empty chain.
   void modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify);
-  void queue_fold(StripeKey stripe, Duration now);
+  void queue_fold(StripeKey stripe, Duration time);
   bool advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
                     absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target);
 

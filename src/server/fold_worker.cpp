@@ -50,7 +50,7 @@ void FoldWorker::start_folds() {
       load_symbol<ReadMode::kBeforeWrite>(
           context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes stored) {
             if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
-            context_.state.get_ledger().finish_fold(stripe, context_.get_time());
+            context_.state.get_ledger().finish_fold(stripe, context_.get_time(), is_short_of_memory());
             --active_count_;
             start_folds();
           });
@@ -70,10 +70,15 @@ void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes st
   }
 }
 
+bool FoldWorker::is_short_of_memory() const {
+  return context_.state.get_ledger().get_retained_bytes() >=
+         context_.environment.config.limits.retained_delta_bytes / 2;
+}
+
 size_t FoldWorker::count_overdue_folds() const {
   const DeltaLedger& ledger = context_.state.get_ledger();
   // Waiting merges more deltas per fold and leaves peaks to readers, so only memory forces a fold.
-  if (ledger.get_retained_bytes() < context_.environment.config.limits.retained_delta_bytes / 2) return 0;
+  if (!is_short_of_memory()) return 0;
   return active_count_ + ledger.count_folds(get_fold_horizon());
 }
 

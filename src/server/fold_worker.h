@@ -19,6 +19,7 @@ class FoldWorker {
  private:
   void fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
   Duration get_fold_horizon(Duration delay = {}) const;
+  bool is_short_of_memory() const;
   // Returns how much longer than the retention a stripe waits for its fold.
   Duration get_congestion_delay() const;
 

@@ -101,5 +101,17 @@ TEST_F(UnboundedState, RefusedWritesEnterTheQueueInOrderOnceItHasRoom) {
   }
 }
 
+TEST_F(UnboundedState, RetainedDeltasPauseWritesForOneRetention) {
+  start_cluster({.limits = {.retained_delta_bytes = 4096}});
+  // The fold that this write schedules is too early for the later deltas.
+  write_row(WriteKind::kPut, kRow);
+  run_for(200ms);
+  for (int count = 0; count < 4; ++count) write_row(WriteKind::kPut, kRow);
+  const CoordinatorNode& leader = *cluster_->find_leader(0);
+  wait_until([&] { return !leader.get_status().accepts_writes; });
+  run_for(cluster_->config.timing.delta_retention * 3 / 2);
+  EXPECT_TRUE(leader.get_status().accepts_writes);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
