@@ -81,6 +81,8 @@ void FaultInjector::choose_faults() {
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
   permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(),
                 {&Self::archive_disk, &Self::restore_old_disk});
+  // Besides the periodic outages, so that a frame can trigger one in the middle of a write or a view change.
+  permit_faults(mode_ == FaultMode::kOutage, {&Self::start_outage, &Self::start_outage, &Self::start_outage});
   faults_ = std::move(permitted);
 }
 

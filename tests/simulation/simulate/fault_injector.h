@@ -85,6 +85,8 @@ class FaultInjector {
   bool may_lose_data(ServerId id) const { return std::ranges::count(damaged_servers_, id) != 0; }
   // In outage_faults.cpp.
   void schedule_outage();
+  // Lasts until the next outage, or the end of the phase.
+  void start_outage();
   std::set<ServerId> draw_surviving_servers(GroupId group);
   void replace_running_servers(GroupId group);
   void replace_disk(ServerId id);

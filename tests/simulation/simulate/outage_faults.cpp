@@ -17,9 +17,13 @@ void FaultInjector::schedule_outage() {
   });
   cluster_.world.events.schedule_after(delay, [this, is_active = is_active_] {
     if (!*is_active) return;
-    for (GroupId group = 0; group < cluster_.config.group_count; ++group) replace_running_servers(group);
+    start_outage();
     schedule_outage();
   });
+}
+
+void FaultInjector::start_outage() {
+  for (GroupId group = 0; group < cluster_.config.group_count; ++group) replace_running_servers(group);
 }
 
 std::set<ServerId> FaultInjector::draw_surviving_servers(GroupId group) {
