@@ -8,8 +8,7 @@
 namespace batchstore::simulation {
 
 enum class FaultMode : uint8_t {
-  // Any number of nodes fail at once. At most f servers of a group lose stored data, or get an old disk
-  // that lacks a stable index.
+  // Any number of nodes fail at once. At most f servers of a group lose stored data.
   kUnlimited,
   // Like kUnlimited, but fewer servers than the distance have any fault.
   kRollback,
