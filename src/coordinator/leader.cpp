@@ -75,7 +75,7 @@ void Leader::run_slice() {
 void Leader::run_tick() {
   detector_.update_verdicts();
   update_readable_positions();
-  plans_.update_transit_time();
+  plans_.observe_group();
   health_ = judge_health();
   advance_stable_index();
   accept_commits();
@@ -293,10 +293,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.readable = group_.readable;
   status.slow = slow_members_;
   status.unstable_commits = group_.commits.get_unstable_commits().size();
-  const Round round = plans_.get_round(context_.get_time());
-  for (Position position = 0; position < group_.followers.size(); ++position) {
-    status.backlog_rounds.push_back(plans_.get_scheduler().get_backlog(position, round));
-  }
+  status.backlog_rounds = plans_.list_backlogs();
 }
 
 }  // namespace batchstore

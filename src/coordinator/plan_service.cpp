@@ -85,6 +85,15 @@ void PlanService::refuse_waiting_requests(ReplyCode code) {
   }
 }
 
+std::vector<uint32_t> PlanService::list_backlogs() const {
+  const Round round = get_round(context_.get_time());
+  std::vector<uint32_t> backlogs(context_.get_parameters().position_count);
+  for (Position position = 0; position < backlogs.size(); ++position) {
+    backlogs[position] = scheduler_.get_backlog(position, round);
+  }
+  return backlogs;
+}
+
 void PlanService::compensate_lag(Position position, const HeartbeatReply& reply) {
   if (round_duration_ == Duration{}) return;
   const Duration now = context_.get_time();

@@ -18,7 +18,9 @@ class PlanService {
 
   // Withholds the rounds that the sender of `reply` needs to catch up with its grants.
   void compensate_lag(Position position, const HeartbeatReply& reply);
-  void update_transit_time() { lags_.update_transit_time(group_.readable); }
+  // Call once per heartbeat interval.
+  void observe_group() { lags_.observe_group(group_.readable, list_backlogs()); }
+  std::vector<uint32_t> list_backlogs() const;
 
   RoundScheduler& get_scheduler() { return scheduler_; }
   Round get_round(Duration time) const {

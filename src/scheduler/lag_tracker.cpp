@@ -9,15 +9,16 @@ namespace {
 constexpr size_t kMaxUnreceivedGrants = 4096;
 constexpr Round kTransitMarginRounds = 8;
 
-// The withheld share is an integral controller of the reads that wait outside the server. In kControlRounds,
-// but at most once per report, it changes by kShareGain per read above or below kTargetWaitingReads. The
-// count is capped, so that the share follows how often a server is behind, and not the length of a single
-// delay.
+// The withheld share is an integral controller of the lag. In kControlRounds, but at most once per report, it
+// changes by kShareGain per round above or below kTargetLag. The lag is capped, so that the share follows how
+// often a server is behind, and not the length of a single delay.
 constexpr double kControlRounds = 250;
-constexpr double kTargetWaitingReads = 16;
-constexpr double kMaxWaitingReads = 48;
+constexpr double kTargetLag = 16;
+constexpr double kMaxControlledLag = 48;
 constexpr double kShareGain = 0.001;
 constexpr double kMaxWithheldShare = 0.9;
+// The group has tokens to spare while its median backlog is at most this.
+constexpr Round kMaxSpareBacklog = 3;
 
 }  // namespace
 
@@ -44,7 +45,9 @@ LagEstimate LagTracker::record_report(Position position, Round round, const LagR
       static_cast<uint32_t>(std::ranges::count_if(record.unreceived_rounds, is_overdue));
 
   const auto elapsed_rounds = static_cast<double>(round - std::exchange(record.report_round, round));
-  const double error = std::min<double>(waiting_count, kMaxWaitingReads) - kTargetWaitingReads;
+  // A server that pauses could use the share between its pauses, so withholding it trades tokens for latency.
+  const uint32_t controlled_lag = waiting_count + (has_spare_tokens_ ? report.queue_lag : 0);
+  const double error = std::min<double>(controlled_lag, kMaxControlledLag) - kTargetLag;
   record.withheld_share =
       std::clamp(record.withheld_share + kShareGain * error * std::min(elapsed_rounds / kControlRounds, 1.0),
                  0.0, kMaxWithheldShare);
@@ -52,13 +55,19 @@ LagEstimate LagTracker::record_report(Position position, Round round, const LagR
   return {(report.queue_lag + waiting_count + 1) / 2, record.withheld_share};
 }
 
-void LagTracker::update_transit_time(const PositionSet& readable) {
-  std::vector<Round> samples;
-  for (const Position position : readable) samples.push_back(records_[position].transit_rounds);
-  if (samples.empty()) return;
-  const auto median = samples.begin() + std::ssize(samples) / 2;
-  std::ranges::nth_element(samples, median);
-  max_transit_rounds_ = *median * 5 / 4 + kTransitMarginRounds;
+void LagTracker::observe_group(const PositionSet& readable, std::span<const uint32_t> backlogs) {
+  if (readable.empty()) return;
+  const auto find_median = [&](auto get_value) {
+    std::vector<Round> values;
+    for (const Position position : readable) values.push_back(get_value(position));
+    const auto median = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, median);
+    return *median;
+  };
+  const Round transit_rounds =
+      find_median([&](Position position) { return records_[position].transit_rounds; });
+  max_transit_rounds_ = transit_rounds * 5 / 4 + kTransitMarginRounds;
+  has_spare_tokens_ = find_median([&](Position position) { return backlogs[position]; }) <= kMaxSpareBacklog;
 }
 
 }  // namespace batchstore

@@ -29,8 +29,8 @@ class LagTracker {
   // The offsets of `grants` count from `round`.
   void record_grants(Round round, std::span<const Grant> grants);
   LagEstimate record_report(Position position, Round round, const LagReport& report);
-  // Call once per heartbeat interval.
-  void update_transit_time(const PositionSet& readable);
+  // Call once per heartbeat interval. `backlogs` are by position.
+  void observe_group(const PositionSet& readable, std::span<const uint32_t> backlogs);
 
  private:
   struct Record {
@@ -42,6 +42,7 @@ class LagTracker {
   };
 
   std::vector<Record> records_;
+  bool has_spare_tokens_ = false;
   Round max_transit_rounds_ = 0;  // An older grant that is unreceived counts as waiting in a socket buffer.
 };
 

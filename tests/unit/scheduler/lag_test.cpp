@@ -24,12 +24,13 @@ class LagTrackerTest : public testing::Test {
       estimate = tracker_.record_report(position, round_, {queue_lag, round_ - delays[position]});
       readable.insert(position);
     }
-    tracker_.update_transit_time(readable);
+    tracker_.observe_group(readable, std::vector(kPositionCount, backlog_));
     return estimate;
   }
 
   LagTracker tracker_{kPositionCount};
   Round round_ = 1000;
+  uint32_t backlog_ = 0;
 };
 
 TEST_F(LagTrackerTest, CountsGrantsThatOneServerReceivesLaterThanTheOthers) {
@@ -48,10 +49,15 @@ TEST_F(LagTrackerTest, OneLateClientCountsOnlyWithItsGrants) {
   EXPECT_EQ(tracker_.record_report(0, 2250, {.newest_round = 1000}).lag, 0);  // It abandoned the other two.
 }
 
-TEST_F(LagTrackerTest, QueueLagWithholdsNoShare) {
+TEST_F(LagTrackerTest, QueueLagWithholdsAShareOnlyWhileTokensAreSpare) {
+  backlog_ = kHorizonRounds;
+  run_interval({1, 1, 1});
   const LagEstimate estimate = run_interval({1, 1, 1}, /*queue_lag=*/100);
   EXPECT_EQ(estimate.lag, 50);
   EXPECT_EQ(estimate.withheld_share, 0);
+  backlog_ = 0;
+  run_interval({1, 1, 1});
+  EXPECT_GT(run_interval({1, 1, 1}, /*queue_lag=*/100).withheld_share, 0);
 }
 
 TEST_F(LagTrackerTest, WithheldShareFollowsALastingDelayOnly) {
