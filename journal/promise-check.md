@@ -168,8 +168,8 @@ Every probe was reached, but `delta.pending_replaced` by only 4 seeds, and by no
 |---|---|---|---|
 | 11 | With both leaders paused, about one worker's share of the lookups waited up to 3.6 s, until the old leader resumed. The test passed. | A call ended with a plan request unanswered, so the leader checks stopped. New lookups waited for that plan and restarted no check. | Fixed in bff5aca, whose unit test fails without the fix. The worst lookup then took 0.92 and 0.95 s. |
 | 12 | **A stale read** in seed 716500 (`replica3`). | All nodes lost power 0.12 s after the cluster's first leader started, before any disk held a stable index. The required index was therefore 0, and a wiped disk passed as current. The row's other two holders were down, so nobody reported the acknowledged delta. | Fixed in e123590, at the [second attempt](#the-repeat-after-finding-12). Rejecting every disk without an index would have stopped a group that crashes before its first one. |
-| 13 | BUSY until the timeout under survivable faults: a write in seed 711452, and a read in seed 717727. | Not established. The seeds have `queued_write_bytes = 1`, and `queued_reads = 4` with `token_burst = 1`. | Open at ceb1495. |
-| 14 | Up to 4 healthy servers were evicted in the leader tests. | It happened as the 300 workers exited, 5 s after the takeover; probably a lack of CPU time. | Left. |
+| 13 | BUSY until the timeout under survivable faults: a write in seed 711452, and a read in seed 717727. | Not established. The seeds have `queued_write_bytes = 1`, and `queued_reads = 4` with `token_burst = 1`. | [Fixed later](backpressure-and-outages.md). |
+| 14 | Up to 4 healthy servers were evicted in the leader tests. | It happened as the 300 workers exited, 5 s after the takeover; probably a lack of CPU time. | [Confirmed and fixed later](backpressure-and-outages.md#evictions-when-300-workers-exit). |
 
 **Not checked on real processes under faults:** imports, parallel or not, catalog changes, and lost datagrams. The simulator
 covers them. The rolling restart records a history across two handovers, but they come after `bench` has ended, so only a
