@@ -230,3 +230,4 @@ interquartile ranges above the upper quartile, gave 1.01, 1.02 and 1.01 on 64 id
 with eight in flight in two runs on a busy machine. Its CPU time was within the noise: 40.7, 45.7 and 43.1 µs against
 43.8, 44.2 and 40.6. The rule is in commit c22f511 and was not kept: the slow machines for which
 the margin was chosen also widen the quartiles, and it has not run on them.
+[server-stalls.md](server-stalls.md#which-members-are-slow) has the rule that replaced it.

@@ -109,7 +109,7 @@ three runs: about 20 servers per group counted as slow, and reading around them 
 change was reverted. Real-time priority removes the waits inside a VM but not those for the host's CPU, and it delays the
 tunnel. Our explanation, not isolated by an experiment, is that a server loses its tokens whenever it is descheduled for
 longer than the burst of 3.2 ms. A larger burst would test that, but P3 caps it at 16. Also untried: raising a late
-server's price instead of excluding it.
+server's price instead of excluding it. [server-stalls.md](server-stalls.md) later isolated the cause.
 
 ## Ports
 
