@@ -66,3 +66,66 @@ One part is bound by its thread, near 1,300 MB/s. On 15 servers more parts pass 
 not known. The guess that 450 files are slower than one was wrong: fio wrote 450 files at 2,490 to 2,930 MB/s. Two known costs
 remain. An import of one row takes 0.6 to 0.8 s on the busy machine, against 5 s for these runs. And this table's buckets have
 15 stripes, so 32 parts give each server pieces of 450 KB. A profile of four parts on a fast disk is the next step.
+
+## One part on several threads
+
+A timeline of `/proc/diskstats`, the loopback device and the client's CPU time showed three limits on 480 servers.
+
+1. One part keeps its thread busy while the disk's queue often empties. `sendmsg` takes 58% of it: 20% wakes the receiving
+   servers, 13% allocates and zeroes socket buffers, and only 3% copies. With 512-byte rows on 15 servers, one `pread` per row
+   takes about 40%.
+2. The end takes 0.5 s on the idle machine: about 10,000 small writes for 450 checkpoints, log files and catalog records.
+3. Four parts, on the shared machine, were bound by the disk. They made 91,000 device writes where one part made 31,000, and
+   their shared windows were full for 250 ms at a time.
+
+Wrong guess: that writeback starts only at the final sync. Dirty pages stay below 200 MB throughout.
+
+Running parts as threads was rejected: it multiplies the connections and buffers, and has limit 3. Instead the calling thread
+only encodes. The transport's I/O threads, which coordinators already had, do the socket work, and `StripeReader` reads and
+hashes rows ahead. The protocol logic stays single-threaded, so the simulator still covers it. The reader's threads need
+`RowSource::is_thread_safe`, because the manual promised that a source runs on the calling thread.
+
+Idle machine, three alternated rounds, MB/s written to the device, before the reader's threads existed. fio wrote 9 GB at
+1,301; 1,922; 1,897, and 3 GB at 1,644 to 2,640. Only the first row is the first import of its cluster.
+
+| Variant | 480 servers, 9.2 GB | 15 servers, 7.9 GB |
+|---|---|---|
+| One thread | 1,050; 1,497; 1,462 | 1,624; 1,632; 1,554 |
+| Staggered requests alone | 1,335; 1,342; 1,380 | |
+| Four I/O threads alone | 944; 976; 1,086 | |
+| **Both** | 1,810; 1,831; 1,883 | 1,826; 1,832; 1,887 |
+
+I/O threads alone were slower, and their system time was 9 s against 5 s. One stripe fills all 225 request buffers of a group,
+so 33 MB enter the mailboxes in one turn, far above what they retain.
+
+The whole change, with `compare_import_with_fio.sh` on a new cluster each time, alternated. It also has the reader's threads
+and a three-operand XOR in place of a copy and an XOR.
+
+| Case | Before, MB/s (share of fio) | After |
+|---|---|---|
+| 480 servers, 4 KiB | 697 (20%); 1,381 (55%); 1,296 (63%) | 1,863 (54%); 1,472 (65%); 1,367 (63%) |
+| 480 servers, 512 B | 1,107 (35%); 1,124 (54%); 1,099 (49%) | 1,520 (50%); 1,393 (68%); 1,269 (63%) |
+| 15 servers, 4 KiB | 1,417 (35%); 1,535 (74%); 1,398 (72%) | 2,061 (82%); 1,689 (93%); 1,654 (80%) |
+| 15 servers, 512 B | 856 (30%); 866 (39%); 938 (41%) | 1,782 (76%); 1,738 (77%); 1,395 (80%) |
+
+The cost is 35 to 65 MiB of memory, and half again as much CPU time in the client. 480 servers still miss 70% in this script.
+
+## Export
+
+From 480 servers, the client's I/O thread spent most of its time waking servers: a lookup of 4 MiB reads two rows from each.
+The disk was also idle until the final `fsync`. Idle machine, three alternated rounds, MB/s:
+
+| Lookups in flight, size | Early writeback | 480 servers, 0.6 GB | 15 servers, 2 GB | Peak memory, MiB |
+|---|---|---|---|---|
+| 8 of 4 MiB | no | 355; 309; 365 | 1,832; 1,297; 1,902 | 56 |
+| 8 of 4 MiB | yes | 395; 472; 440 | 2,386; 2,298; 2,520 | 56 |
+| 3 of 32 MiB | no | 700; 518; 716 | | 132 |
+| 3 of 32 MiB | yes | 849; 920; 1,025 | 2,146; 1,789; 1,168 | 132 |
+| **4 of 16 MiB** | yes | 829; 835; 811 | | 90 |
+| 2 of 64 MiB | yes | 879; 828; 896 | | 184 |
+| 3 of 64 MiB | yes | 760; 699; 735 | | 247 |
+
+16 MiB is a compromise, since small clusters prefer small lookups. In the script, the export of 0.44 GB from 480 servers rose
+from 281; 314; 309 to 385; 609; 576, and that from 15 from 1,550; 1,241; 1,191 to 1,911; 1,630; 1,714. The one export of 2 GB from
+480 ran at only 306, and the import before it at 871. That run was the first to touch 30 GB of the VM's memory. On the shared
+machine, the first touch of page cache pages took a third of an export's CPU time, so that is the suspected cause; it was not isolated.
