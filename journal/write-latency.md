@@ -89,3 +89,83 @@ Commit notices already travel in heartbeats, and the frames of one turn share a 
 row, whose batches followed each other at once. Writes that queue behind a batch now wait until 16 ms after its start
 (64 holders). For a row with 240 writes/s and 4 ms per batch, that gives by calculation 77 batches/s instead of 180, or
 10,000 messages/s instead of 23,000. It was not measured on separate machines.
+
+## The device's share and ours
+
+The runs above were short and on a busy machine. The following are from idle 32-core VMs, with 200,000 rows and
+temporary counters in shared memory. Latencies are p50/p99 in ms, at 200 updates/s.
+
+| case | runs |
+|---|---|
+| Bare bound: `sync_fan_out_benchmark DIRECTORY`, 450 logs, 64 appends of 8 KiB per update, 10 to 15 s | 3.7/15; 3.9/13; 4.1/16 |
+| The same, beside a cluster that serves the 150,000 rows/s | 6.2/23 |
+| The same on tmpfs, alone | 0.8/1.8 |
+| Cluster on tmpfs, 4 s each | 9/24; 8/22; 9/25, and 22/65 on a VM whose host withheld CPU time |
+| Cluster on the disk without reads, 10 s | 8/36 |
+| Cluster on the disk, eight consecutive periods of 15 s | 21/113; 56/159; 54/177; 43/115; 48/117; 39/101; 31/104; 25/86 |
+
+So the claim that the disk alone forbids the target was wrong. Either half has a p99 of about 23 ms, and every write
+above the minimum goes to a device that is nearly saturated. Device traffic in the last row, per update:
+
+| cause | count | KB |
+|---|---:|---:|
+| Synced log batches | 52 to 60 | 500 to 630 |
+| Fold images, included in those | 12 to 32 | 50 to 135 |
+| Syncs for progress records alone, included too | 0.1 | 0.4 |
+| Zeros | in the batches' writes | 375, falling to 65 |
+| `fallocate` and its sync | 0.1 | |
+| Slots written in place, before the page cache merges them | 8 to 31 | |
+| Checkpoints | 0.04 | 50 |
+| Write requests at the device, inode blocks included | 170 to 205 | 1,030 to 1,245 |
+| Cache flushes, which the kernel merges | 2 to 3 | |
+
+Progress records were the wrong suspect: a server gets 28 PREPAREs per second, and they carry the records. The bare
+program makes about 150 requests per update.
+
+## Unwritten extents
+
+The worst periods had the least traffic, and wrote far fewer zeros than log bytes although the files were still growing.
+One large batch, a burst of folds, had allocated up to 8 MiB, and each small batch after it converted an extent. With
+its logs allocated instead of zero-filled, the bare program went from 9.6/34, 8.7/105 and 8.4/36 to 15.7/58, 10.0/72 and
+12.8/64 (alternating runs of 2 s on the busy machine). The choice now follows the mean of about 16 batches.
+
+## Log footprint
+
+Each of the two files grew to `checkpoint_log_bytes`, 16 MiB, however slowly it filled, and `fallocate` added up to
+8 MiB. A checkpoint is now also due after 30 s with 1/16 of the limit, and an allocation is at most 2 MiB. The logs of 480
+servers take 8.1 GB after four minutes at 200 updates/s. The old rule gives at least 15 GB at any rate; 19 GB were measured,
+after a further 30 s at 2,000 updates/s. The cost is 15 checkpoints per second in the cluster instead of 8, with the same
+bytes. Truncating the obsolete file after each checkpoint was not built, since it would make the zero-filling permanent.
+
+## Options that were not kept
+
+One cluster, 55 s after its import, with the variants alternating every 6 s. The columns are the three passes, and the
+trend between them is the unwritten extents running out. All variants also have the paced writeback.
+
+| variant | pass 1 | pass 2 | pass 3 |
+|---|---|---|---|
+| None | 35/97 | 18/66 | 14/48 |
+| Paced writeback: a checkpoint writes 8 slots at a time | 28/86 | 18/53 | 16/51 |
+| No input deferral; 16 busy cores instead of 12 | 48/116 | 34/104 | 15/55 |
+| Servers under `SCHED_BATCH`; 9 busy cores | 18/70 | 15/57 | 13/43 |
+| Each server bound to one core; batch p99 37 ms instead of 23 | 16/87 | 15/113 | 15/74 |
+| Folds never wait for congestion (three periods after pass 3) | 18/60 | 14/52 | 13/45 |
+
+Overwriting a checkpoint file instead of replacing it, which avoids a discard, made no difference to the bare program.
+
+## Tenfold updates, sustained
+
+At 2,000 updates/s the bare program has 39/61 ms. The cluster's three consecutive periods of 10 s had a batch p99 of 276,
+717 and 1,057 ms and a write p99 of 1.9, 2.0 and 7.5 s. It logged 250 to 320 MB/s, and checkpoints copied another 100 to
+200 MB/s of deltas whose folds were postponed. But on tmpfs the batch p99 was still 406 to 594 ms, with 25 to 29 cores
+busy: 80,000 to 96,000 PREPAREs per second cost about 130 µs each, in a flat profile of wake-ups and TCP. So both the CPU
+and the disk of one machine are saturated.
+
+Merging cannot remove that. At Zipf 1.1 most updates go to rows with no other write in flight, and a write latency of
+0.3 to 1.7 s merged only 37 to 45% of the PREPAREs. These variants ran for 4 s at a time, with each server bound to a core:
+
+| variant | batch p99, ms | write p99, s |
+|---|---|---|
+| None | 94; 158 | 0.9; 1.7 |
+| A row's next batch waits twice the excess latency of the last, up to 0.5 s: 12% fewer PREPAREs | 85; 111 | 1.1; 1.7 |
+| Folds never wait for congestion: 25 MB/s of checkpoints instead of 83 | 122; 100 | 2.3; 4.0 |

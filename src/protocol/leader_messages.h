@@ -105,7 +105,7 @@ struct HeartbeatReply {
   bool is_serving = false;
   bool is_stopping = false;
   bool needs_new_epoch = false;  // For example, its version counter is nearly exhausted.
-  bool is_full = false;          // Its retained deltas or unwritten data are at their limit.
+  bool is_full = false;          // Its retained deltas are at their limit.
   CommitIndex durable_index = 0;
   Epoch caught_up_epoch = 0;
   int64_t sync_delay_nanoseconds = 0;  // The age of its oldest unfinished sync.
