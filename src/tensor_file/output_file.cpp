@@ -26,8 +26,9 @@ absl::Status OutputFile::open_file(const std::filesystem::path& path) {
 absl::Status OutputFile::append_bytes(Bytes data) {
   const size_t written_bytes = std::fwrite(data.data(), 1, data.size(), file_.get());
   if (written_bytes != data.size()) return make_file_error(path_, "cannot write");
-  // Otherwise the device would be idle until commit_file, whose fsync also reports a failed writeback.
-  sync_file_range(fileno(file_.get()), 0, 0, SYNC_FILE_RANGE_WRITE);
+  // Starts the writeback of dirty pages, and frees those already written, so the file neither fills the page
+  // cache nor leaves the device idle until commit_file. The fsync there reports a failed writeback.
+  posix_fadvise(fileno(file_.get()), 0, 0, POSIX_FADV_DONTNEED);
   return absl::OkStatus();
 }
 
