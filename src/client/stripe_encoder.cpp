@@ -71,12 +71,9 @@ size_t StripeEncoder::get_xor_count() const {
 
 void StripeEncoder::encode_stripe(std::span<std::byte* const> symbols, size_t symbol_bytes) const {
   for (const Step& step : steps_) {
-    const MutableBytes target(symbols[step.target], symbol_bytes);
-    Bytes sum(symbols[step.sources[0]], symbol_bytes);
-    if (step.sources.size() == 1) std::memcpy(target.data(), sum.data(), symbol_bytes);
+    std::memcpy(symbols[step.target], symbols[step.sources[0]], symbol_bytes);
     for (const Position source : std::span(step.sources).subspan(1)) {
-      assign_xor(target, sum, {symbols[source], symbol_bytes});
-      sum = target;
+      xor_bytes({symbols[step.target], symbol_bytes}, {symbols[source], symbol_bytes});
     }
   }
 }

@@ -22,28 +22,25 @@
 namespace batchstore {
 namespace {
 
-BATCHSTORE_VECTOR_CLONES void xor_blocks(std::byte* target, const std::byte* first, const std::byte* second,
-                                         size_t size) {
+BATCHSTORE_VECTOR_CLONES void xor_blocks(std::byte* target, const std::byte* source, size_t size) {
   using Block = uint64_t __attribute__((vector_size(64)));
   size_t offset = 0;
   for (; offset + sizeof(Block) <= size; offset += sizeof(Block)) {
     Block left;
     Block right;
-    std::memcpy(&left, first + offset, sizeof left);
-    std::memcpy(&right, second + offset, sizeof right);
+    std::memcpy(&left, target + offset, sizeof left);
+    std::memcpy(&right, source + offset, sizeof right);
     left ^= right;
     std::memcpy(target + offset, &left, sizeof left);
   }
-  for (; offset < size; ++offset) target[offset] = first[offset] ^ second[offset];
+  for (; offset < size; ++offset) target[offset] ^= source[offset];
 }
 
 }  // namespace
 
-void xor_bytes(MutableBytes target, Bytes source) { assign_xor(target, target, source); }
-
-void assign_xor(MutableBytes target, Bytes first, Bytes second) {
-  BATCHSTORE_CHECK(target.size() == first.size() && target.size() == second.size());
-  xor_blocks(target.data(), first.data(), second.data(), target.size());
+void xor_bytes(MutableBytes target, Bytes source) {
+  BATCHSTORE_CHECK(target.size() == source.size());
+  xor_blocks(target.data(), source.data(), target.size());
 }
 
 void copy_non_temporal(MutableBytes target, Bytes source) {

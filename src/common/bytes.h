@@ -7,8 +7,6 @@ namespace batchstore {
 
 // Computes target ^= source. The sizes must be equal.
 void xor_bytes(MutableBytes target, Bytes source);
-// Computes target = first ^ second. The sizes must be equal. `target` is `first`, or overlaps neither input.
-void assign_xor(MutableBytes target, Bytes first, Bytes second);
 
 // Copies `source` to `target` without loading `target` into the CPU's caches. The sizes must be equal. Other
 // threads may read `target` only after this one has called fence_non_temporal_stores.
