@@ -109,6 +109,16 @@ and a three-operand XOR in place of a copy and an XOR.
 | 15 servers, 512 B | 856 (30%); 866 (39%); 938 (41%) | 1,782 (76%); 1,738 (77%); 1,395 (80%) |
 
 The cost is 35 to 65 MiB of memory, and half again as much CPU time in the client. 480 servers still miss 70% in this script.
+On the shared machine the disk's queue now never empties while symbols are sent, but the disk is nearly idle for the first
+0.25 s, and does only small writes for the last 0.5 s. Fewer syncs per checkpoint were not tried.
+
+The last two changes by themselves, on the shared machine with 15 servers, alternated, in MB/s:
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Reader's threads | 512 B rows | 820; 763; 921 | 1,189; 1,075; 1,000 |
+| | 4 KiB rows from an uncached file of 80 MB | 364; 321; 321 | 538; 506; 690 |
+| Three-operand XOR (b626dd9), since removed | 512 B rows | 1,098; 1,095; 1,132 | 1,189; 1,075; 1,000 |
 
 ## Export
 
@@ -128,4 +138,8 @@ The disk was also idle until the final `fsync`. Idle machine, three alternated r
 16 MiB is a compromise, since small clusters prefer small lookups. In the script, the export of 0.44 GB from 480 servers rose
 from 281; 314; 309 to 385; 609; 576, and that from 15 from 1,550; 1,241; 1,191 to 1,911; 1,630; 1,714. The one export of 2 GB from
 480 ran at only 306, and the import before it at 871. That run was the first to touch 30 GB of the VM's memory. On the shared
-machine, the first touch of page cache pages took a third of an export's CPU time, so that is the suspected cause; it was not isolated.
+machine, the first touch of page cache pages took a third of an export's CPU time.
+
+So `POSIX_FADV_DONTNEED` replaced `sync_file_range`: it also starts the writeback, and frees the written pages for reuse. On the shared
+machine with 480 servers, 282; 318; 297; 354 MB/s became 502; 473; 573; 512. The cost is that the first reader of the file finds it
+uncached. Servers keep their imported pages, because lookups follow.

@@ -3,9 +3,11 @@
 # Needs the packages in packages/benchmarks.txt, root, and a memory cgroup (version 1) in which it may
 # create a child.
 # Usage: compare_with_fio.sh DIRECTORY PROGRAM...
+# Environment: REPEATS (3), READ_SECONDS (3).
 set -euo pipefail
 directory=$(mktemp -d "$1/compare.XXXXXX")
 shift
+read_seconds=${READ_SECONDS:-3}
 cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" {print $3}' /proc/self/cgroup)/store-benchmark-$$
 trap 'rm -rf "$directory"; rmdir "$cgroup"' EXIT
 mkdir "$cgroup"
@@ -19,7 +21,9 @@ run_fio() {
 
 for _ in $(seq "${REPEATS:-3}"); do
   run_fio --rw=write --bs=1m --iodepth=8 --end_fsync=1
-  for block_size in 4k 8k; do run_fio --rw=randread --bs=$block_size --iodepth=64 --runtime=3; done
+  for block_size in 4k 8k; do
+    run_fio --rw=randread --bs=$block_size --iodepth=64 --time_based --runtime="$read_seconds"
+  done
   rm "$directory/fio"
   for program in "$@"; do
     basename "$program"
@@ -30,7 +34,7 @@ for _ in $(seq "${REPEATS:-3}"); do
     (
       echo $BASHPID >"$cgroup/cgroup.procs"
       # Like fio's jobs, in a session of its own, which gives it a scheduler autogroup.
-      exec setsid --wait "$program" --directory "$directory/store" --seconds 3 read
+      exec setsid --wait "$program" --directory "$directory/store" --seconds "$read_seconds" read
     )
     rm -r "$directory/store"
     sync -f "$directory"
