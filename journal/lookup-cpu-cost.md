@@ -231,3 +231,29 @@ with eight in flight in two runs on a busy machine. Its CPU time was within the 
 43.8, 44.2 and 40.6. The rule is in commit c22f511 and was not kept: the slow machines for which
 the margin was chosen also widen the quartiles, and it has not run on them.
 [server-stalls.md](server-stalls.md#which-members-are-slow) has the rule that replaced it.
+
+[A variant of it](server-stalls.md) was kept later.
+
+## Several lookups in flight
+
+Plain sockets gain a third with eight batches in flight, because TCP merges the requests of one turn. Datagrams left one by one,
+and a counter showed that 17% of them followed another to the same server in the same turn. A client that awaits another plan now
+holds its datagrams until the end of the turn, and merges those at one snapshot.
+
+| 8 x 64 ids, thousand rows/s; three alternating passes of 2.5 s, no slow members | before | merged | plain sockets |
+|---|---|---|---|
+| 300 workers | 850, 756, 861 | 804, 868, 936 | 932, 1,101, 1,017 |
+| 16 workers | 656, 654, 683 | 707, 800, 770 | 397, 539, 509 |
+| 1 worker | 72, 64, 79 | 85, 122, 112 | 56, 58, 57 |
+
+These were not kept:
+
+| option | result |
+|---|---|
+| Servers defer reads for 16 ms instead of 4 | 8.9 to 9.6 µs on 4,096 ids, as before. |
+| Clients also poll their sockets | 33.7 against 34.5 µs on 8 x 64 ids, and 30.5 with 16 ms on both sides; single runs on a busy machine. It adds up to 32 ms. |
+| Non-temporal stores into the worker cache | One worker's uniform 4,096-id lookup took 12.1 to 13.4 ms, against 11.3 to 12.4. |
+| 64-byte non-temporal stores (AVX-512) | 11.8 to 13.2 ms. |
+
+Filling the worker cache costs a lone client about 30% of its rate on large uniform lookups (240,000 against 350,000 rows/s in one
+run on a busy machine).

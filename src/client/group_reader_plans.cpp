@@ -178,7 +178,7 @@ void GroupReader::send_reads(ReadBatch& batch) {
     positions.insert(position);
   }
   // With a read budget, a plan has about one row per server. A stream merges the requests of a large lookup's
-  // plans into one packet, which datagrams would not.
+  // plans into one packet, however many replies they ask for.
   const ReadPart& part = *batch.part;
   const bool has_parallel_plans =
       part.batches.size() > 1 && part.targets.size() > window_.get_plan_rows(part.call->get_reply_bytes());
@@ -190,6 +190,8 @@ void GroupReader::send_reads(ReadBatch& batch) {
   request.term = plan_.term;
   request.snapshot = plan_.snapshot;
   const Urgency urgency = hedging_.get_urgency(batch.reads.size());
+  // The next plan may be in the same packet as this one, and name the same servers.
+  const bool should_hold = !plan_send_times_.empty();
   for (const Position position : positions) {
     PeerLink& server = servers_.get_position_link(position);
     const bool is_open = server.open();
@@ -209,8 +211,10 @@ void GroupReader::send_reads(ReadBatch& batch) {
                                plan_.round + read.grant.round_offset});
     }
     if (request.items.empty()) continue;
-    server.send_read(request, batch.part->call->get_reply_bytes(), allows_datagrams, urgency);
-    if (request.is_datagram) batch.datagram_positions.insert(position);
+    server.send_read(request, batch.part->call->get_reply_bytes(), allows_datagrams, urgency, should_hold);
+    if (!request.is_datagram) continue;
+    batch.datagram_positions.insert(position);
+    if (should_hold) servers_.schedule_flush(server);
   }
 }
 

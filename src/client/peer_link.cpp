@@ -17,6 +17,10 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 constexpr size_t kMinReplyCost = 1024;
 constexpr size_t kInlineRequestBytes = 512;
 
+auto get_shared_fields(const ReadRequest& request) {
+  return std::tie(request.table, request.position, request.with_versions, request.term, request.snapshot);
+}
+
 }  // namespace
 
 PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index,
@@ -36,10 +40,12 @@ bool PeerLink::connect() {
 void PeerLink::close() {
   if (connection_ != 0) context_.network.close(std::exchange(connection_, 0));
   silence_timer_.reset();
+  held_read_.items.clear();
   unanswered_read_count_ = 0;
 }
 
-void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency) {
+void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency,
+                         bool should_hold) {
   Network& network = context_.network;
   unanswered_read_count_ += request.items.size();
   const size_t reply_bytes =
@@ -47,18 +53,36 @@ void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_
   const size_t owed_bytes = unanswered_read_count_ * reply_bytes;
   request.is_datagram = allows_datagram && owed_bytes <= context_.config.limits.datagram_bytes &&
                         owed_bytes <= network.get_datagram_capacity(connection_);
-  if (request.is_datagram) {
-    absl::FixedArray<std::byte, kInlineRequestBytes> encoding(
-        wire::get_encoded_size(ReadRequest::kType, request));
-    wire::encode_into(encoding.data(), ReadRequest::kType, request);
-    const SplitFrame frame{encoding};
-    if (network.try_send_datagram(connection_, {&frame, 1}, urgency)) {
-      context_.statistics.datagram_reads += request.items.size();
-      return;
+  if (!request.is_datagram) return send(request);
+  if (!should_hold && held_read_.items.empty()) return send_datagram(request, urgency);
+  if (get_shared_fields(held_read_) != get_shared_fields(request)) flush_held_read();
+  if (held_read_.items.empty()) {
+    held_read_ = request;
+    held_urgency_ = urgency;
+  } else {
+    for (Pin pin : request.pins) {
+      pin.item += static_cast<uint32_t>(held_read_.items.size());
+      held_read_.pins.push_back(pin);
     }
-    request.is_datagram = false;
+    held_read_.items.insert(held_read_.items.end(), request.items.begin(), request.items.end());
+    held_urgency_ = std::min(held_urgency_, urgency);
   }
-  send(request);
+}
+
+void PeerLink::flush_held_read() {
+  if (held_read_.items.empty()) return;
+  send_datagram(held_read_, held_urgency_);
+  held_read_.items.clear();
+}
+
+void PeerLink::send_datagram(ReadRequest& request, Urgency urgency) {
+  absl::FixedArray<std::byte, kInlineRequestBytes> encoding(
+      wire::get_encoded_size(ReadRequest::kType, request));
+  wire::encode_into(encoding.data(), ReadRequest::kType, request);
+  const SplitFrame frame{encoding};
+  request.is_datagram = context_.network.try_send_datagram(connection_, {&frame, 1}, urgency);
+  if (!request.is_datagram) return send(request);
+  context_.statistics.datagram_reads += request.items.size();
 }
 
 void PeerLink::report_datagram_loss() {

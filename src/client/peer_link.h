@@ -37,8 +37,11 @@ class PeerLink final : private NetworkHandler {
 
   // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if
   // `allows_datagram` is set and all the replies that the server then owes fit in one. That bounds the load
-  // on the network without congestion control.
-  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency);
+  // on the network without congestion control. With `should_hold`, the datagram waits for flush_held_read,
+  // and later requests at the same snapshot are merged into it.
+  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency,
+                 bool should_hold);
+  void flush_held_read();
   // A read that was sent in a datagram is late. Reads use the stream for a while.
   void report_datagram_loss();
 
@@ -64,6 +67,7 @@ class PeerLink final : private NetworkHandler {
   std::string describe_peer() const;
 
  private:
+  void send_datagram(ReadRequest& request, Urgency urgency);
   bool connect();
   void fail_connection(const absl::Status& cause);
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
@@ -80,6 +84,8 @@ class PeerLink final : private NetworkHandler {
   Duration max_reconnect_delay_;
   Duration reconnect_time_ = Duration::min();
   absl::Status last_error_;
+  ReadRequest held_read_;  // Has no items unless a datagram is held.
+  Urgency held_urgency_ = Urgency::kImmediate;
 };
 
 }  // namespace batchstore::client

@@ -39,6 +39,46 @@ TEST_F(DatagramRead, IsRepeatedOnTheStreamIfNoHedgeCanReplaceIt) {
   EXPECT_EQ(core_->get_statistics().datagram_reads, 1);
 }
 
+class PlansArriveTogether : public DatagramRead {
+ protected:
+  // Answers the plans of two lookups of one row in one turn. The second pins the row.
+  std::vector<Sent<ReadRequest>> answer_two_plans(CommitIndex second_snapshot) {
+    network_.datagram_capacity = 8000;
+    start_lookup({kRow});
+    start_lookup({kRow});
+    const auto plans = network_.take_messages<PlanRequest>();
+    PlanReply second = make_plan(plans.at(1).message);
+    second.snapshot = second_snapshot;
+    second.pins.push_back({0, placement_.locate_row(kRow).slot, 1});
+    network_.deliver_message(plans[0].connection, make_plan(plans[0].message));
+    network_.deliver_message(plans[1].connection, second);
+    run_for(200us);
+    return network_.take_messages<ReadRequest>();
+  }
+};
+
+TEST_F(PlansArriveTogether, TheirReadsShareADatagram) {
+  const auto reads = answer_two_plans(commit_index_);
+  ASSERT_EQ(reads.size(), 1);
+  EXPECT_TRUE(reads[0].message.is_datagram);
+  EXPECT_EQ(reads[0].message.pins.at(0).item, 1);
+  answer_reads(reads);
+  for (const PendingCall& call : calls_) expect_rows(call);
+}
+
+TEST_F(PlansArriveTogether, ReadsAtDifferentSnapshotsStaySeparate) {
+  const auto reads = answer_two_plans(commit_index_ + 1);
+  ASSERT_EQ(reads.size(), 2);
+  EXPECT_EQ(reads[0].message.snapshot, commit_index_);
+  EXPECT_EQ(reads[1].message.snapshot, commit_index_ + 1);
+}
+
+TEST_F(DatagramRead, DoesNotWaitForAnUnansweredPlan) {
+  start_lookup({kRow});
+  start_lookup({kRow});
+  EXPECT_EQ(answer_plan(network_.take_messages<PlanRequest>().at(0)).size(), 1);
+}
+
 using LargeLookup = ScriptedCluster;
 
 TEST_F(LargeLookup, SendsTheReadsOfParallelPlansOnTheStream) {
