@@ -72,6 +72,10 @@ The `outage` mode chooses that majority, again and again. On 7272e46, 10 of its 
 that is not linearizable. After 2bfd3eb none of 800 did. At that time it restored only copies that lacked a durable stable index; since restarted
 servers are verified, it restores any.
 
+Degraded starts first stopped up to half the members. With the default code, 2 of 24 seeds then never created their table: no view
+change completes with 39 members out and 64 unreachable. That rule is needed for safety, so it is now documented and the start stays within it.
+
 ## Imports under faults on real processes
 
 The tests found no defect. To strike in the middle of a small import, they run its processes for 5 ms at a time until a symbol file exists.
+All 8 also passed once with 480 servers.

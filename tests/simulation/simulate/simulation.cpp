@@ -69,9 +69,15 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
 bool start_degraded(SimulatedCluster& cluster, Workload& workload) {
   Random& random = cluster.world.events.get_random();
   const size_t group_size = cluster.servers.size() / cluster.config.group_count;
-  std::vector<size_t> positions(cluster.layout->get_parameters().position_count);
+  const LayoutParameters& parameters = cluster.layout->get_parameters();
+  std::vector<size_t> positions(parameters.position_count);
   std::iota(positions.begin(), positions.end(), 0);
-  const size_t minority = (positions.size() - 1) / 2;
+  size_t minority = (positions.size() - 1) / 2;
+  if (!parameters.is_replicated) {
+    // A view change needs fewer unreachable members than the distance, besides the evicted ones.
+    const size_t eviction_limit = parameters.distance - parameters.fault_limit - 1;
+    minority = std::min(minority, eviction_limit + parameters.distance - 1);
+  }
   for (GroupId group = 0; group < cluster.config.group_count; ++group) {
     random.shuffle_elements(positions);
     const size_t absent_count = random.draw_boolean(0.5) ? minority : random.draw_integer(0, minority);
