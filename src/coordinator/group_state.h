@@ -39,6 +39,10 @@ class GroupState {
     const ConnectionId connection = followers[position].fenced_connection;
     return connection != 0 && connection == get_link(position).connection;
   }
+  // This leader would know of the commit of a delta from its own term.
+  bool may_be_acknowledged(const RollForward& roll_forward) const {
+    return get_stamp_epoch(roll_forward.version) < view.term;
+  }
   bool is_responsive(ServerId server) const;
   size_t count_responsive_members() const;
   // Returns the positions that do not count as a copy of every row in `candidate`.

@@ -23,7 +23,7 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
              {.on_fenced = [this] { handle_fenced(); },
               .on_resolved =
                   [this] {
-                    verify_members();
+                    verifier_.start_epoch();
                     update_write_admission();
                     send_all_heartbeats();
                   },
@@ -79,7 +79,7 @@ void Leader::run_tick() {
   health_ = judge_health();
   advance_stable_index();
   accept_commits();
-  verify_members();
+  verifier_.update_verdicts();
   update_write_admission();
   views_.propose_if_needed();
   if (slice_index_ / slice_count_ % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
@@ -119,24 +119,6 @@ bool Leader::update_write_admission() {
   return accepts_writes_;
 }
 
-void Leader::verify_members() {
-  const auto is_replicated = [](const auto& entry) { return entry.second.is_replicated; };
-  if (!group_.is_resolved || !std::ranges::all_of(group_.roll_forwards, is_replicated) ||
-      std::exchange(verified_epoch_, group_.view.epoch) == group_.view.epoch) {
-    return;
-  }
-  const PositionSet in_sync = group_.view.get_positions(MemberState::kInSync);
-  recovered_members_ = recovered_members_ | in_sync;
-  verified_members_ =
-      find_verified_positions(*context_.environment.layout, in_sync | group_.unreachable, recovered_members_);
-  const PositionSet unverified = in_sync - verified_members_;
-  if (unverified.empty()) return;
-  BATCHSTORE_PROBE("recovery.members_unverified");
-  spdlog::warn(
-      "epoch {}: {} servers cannot serve after a restart until more of the {} unreachable ones return",
-      group_.view.epoch, unverified.size(), group_.unreachable.size());
-}
-
 std::optional<Position> Leader::find_fenced_position(ServerId server) const {
   const auto entry = positions_.find(server);
   return entry != positions_.end() && group_.is_fenced(entry->second) ? std::optional(entry->second)
@@ -163,11 +145,14 @@ void Leader::send_heartbeat(Position position) {
     group_.commits.list_commits(position, follower.sent_index, heartbeat.commits);
     heartbeat.commit_index = follower.sent_index = group_.commits.get_commit_index();
     heartbeat.stable_index = group_.commits.get_stable_index();
-    heartbeat.roll_forwards = std::exchange(follower.unsent_roll_forwards, {});
+    for (const RowKey& row : std::exchange(follower.unsent_roll_forwards, {})) {
+      (verifier_.may_roll_forward(row) ? heartbeat.roll_forwards : follower.unsent_roll_forwards)
+          .push_back(row);
+    }
     heartbeat.readable = group_.readable;
   }
   heartbeat.durable_stable_index = durable_stable_index_;
-  heartbeat.may_start_serving = verified_members_.contains(position);
+  heartbeat.may_start_serving = verifier_.is_verified(position);
   heartbeat.should_probe_peers = detector_.take_probe_request(position);
   grant_maintenance_rounds(position, heartbeat);
   context_.links.send_request(group_.view.members[position].server, heartbeat);

@@ -1,6 +1,7 @@
 // One term of a group's leader: sends heartbeats, accepts commits, and drives view changes and planning.
 #pragma once
 
+#include "coordinator/member_verifier.h"
 #include "coordinator/plan_service.h"
 #include "coordinator/view_changer.h"
 
@@ -57,10 +58,7 @@ class Leader {
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;
   CommitIndex durable_stable_index_ = 0;
-  PositionSet
-      recovered_members_;  // All deltas that they reported in an epoch of this term have been replicated.
-  PositionSet verified_members_;
-  Epoch verified_epoch_ = 0;
+  MemberVerifier verifier_{*context_.environment.layout, group_};
 };
 
 }  // namespace batchstore

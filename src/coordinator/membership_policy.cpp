@@ -82,11 +82,14 @@ bool MembershipPolicy::has_pending_deltas(Position position) const {
     if (!roll_forward.is_replicated && group_.tables.get_holders(row).contains(position)) return false;
   }
   if (group_.unreachable.empty()) return true;
-  // The roll-forwards are complete for the rows of a symbol only if in-sync members can decode it.
+  // The roll-forwards are complete for the rows of a symbol only if serving members can decode it. Any other
+  // member in sync may have an old copy.
   const Layout& layout = *context_.environment.layout;
   const LayoutParameters& parameters = context_.get_parameters();
-  const PositionSet down = group_.unreachable | group_.view.get_positions(MemberState::kOut) |
-                           group_.view.get_positions(MemberState::kCatchingUp);
+  PositionSet down;
+  for (Position other = 0; other < parameters.position_count; ++other) {
+    if (!group_.followers[other].report.is_serving) down.insert(other);
+  }
   for (Pattern pattern = 0; pattern < (parameters.is_replicated ? parameters.pattern_count : 1); ++pattern) {
     if (!layout.get_symbol_slots(pattern, position).empty() &&
         !layout.find_recovery_set({pattern, position}, down)) {

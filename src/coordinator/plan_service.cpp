@@ -129,8 +129,7 @@ void PlanService::remove_undecided_rows(Request& request) const {
   for (size_t index = 0; index < job.set_sizes.size(); ++index) {
     const PlanItem& item = request.message.items[index];
     const auto pending = group_.roll_forwards.find({item.stripe, request.message.table, item.slot});
-    if (pending != group_.roll_forwards.end() &&
-        get_stamp_epoch(pending->second.version) < group_.view.term) {
+    if (pending != group_.roll_forwards.end() && group_.may_be_acknowledged(pending->second)) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
     }
