@@ -259,3 +259,32 @@ did the waiting. It now starts without that wait, and fails with that planted bu
 A report alone is not enough: the reporting holder can fail before its roll-forward, and the next epoch forgets the delta. So a
 member counts once the roll-forwards are replicated. The simulator had given old copies only to phases with fewer faulty servers
 than the distance; now all unlimited phases get them. 2,000 such seeds did not find the bug, so two scenarios cover it.
+
+## A review of the verification of restarted servers
+
+A second checker that wrote none of the code read the protocol changes from 7272e46 to e647807. The fix of finding 17 had three
+gaps. Each **lost an acknowledged write** with one old copy, while the last current holder had the write as a pending delta.
+`verification_test.cpp` has a scenario for each, and each fix has a planted bug that its scenario detects.
+
+| # | cause | fix |
+|---|---|---|
+| 19 | The current holder reported alone and failed, and the old copy reported in a later epoch. That made f + 1 reports, but the delta had been "replicated" only to its source, and the leader had forgotten it. | A report outlasts its epoch only once its pending deltas from earlier terms have committed. |
+| 20 | A member had caught up before the write and was not yet promoted. It dropped the pending delta at the takeover, and was promoted because the unverified old copy was in sync. The two then verified each other. | Only members that serve count for the recovery set that a promotion needs. |
+| 21 | The old copy had an earlier pending delta on the same base version. Its roll-forward raised the prepare epoch, so it won against the acknowledged delta when the current holder returned. | While a holder is unreachable, a roll-forward waits for enough reports or a holder that serves. |
+
+The simulator's seeds had found none of these, so `holder_faults_test.cpp` confines random faults to one row's holders and the
+leader. Its prototype failed 553 of 12,000 seeds with the three bugs planted, and none without. The committed test runs 200
+seeds, of which 6 fail with finding 19 planted. 2,000 simulator seeds pass.
+
+| also checked | verdict |
+|---|---|
+| Starting a lost holder with an empty disk | Ends the wait; a scenario covers it. The return of an evicted holder does not, which the known limit now says. |
+| An unverified primary, failed compare-and-sets, the write history | Sound by reading: a row with an unreachable holder takes no request, and otherwise all its holders have reported. |
+| A server that kept serving | Sound by reading: it has every acknowledged delta, and reports it in each epoch in which plans use it. |
+| Lease promises | Sound by reading: the reply carries the remaining time, which the leader counts from before it was measured. |
+| Withheld rounds | Sound by reading: each is taken from the calendar once, and erased when it is handed out. |
+| Write invitations | Sound by reading: they only end a backoff, with the same request id, and never while an attempt is awaited. |
+| Merged datagram reads | Sound by reading: the term and the snapshot must match, rounds are absolute, and pins are renumbered. |
+| Log growth and checkpoints | Sound by reading: a batch header names only a file size that is already synced. Checkpoints changed only in timing. |
+| `OldCopyReturnsAfterACurrentDiskAndAnotherTakeover` expects `kUnavailable` first | Justified: one restarted holder cannot be told from an old copy. It still fails without the fold wait, and each other part of the fix of finding 15 still has a failing scenario. |
+| The other changed tests | As strict as before. |
