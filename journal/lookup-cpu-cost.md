@@ -250,7 +250,7 @@ These were not kept:
 
 | option | result |
 |---|---|
-| Servers defer reads for 16 ms instead of 4 | 8.9 to 9.6 µs on 4,096 ids, as before. |
+| Servers defer reads for 16 ms instead of 4 | 8.9 to 9.6 µs on 4,096 ids, against 8.9 to 9.5 above, on another VM. |
 | Clients also poll their sockets | 33.7 against 34.5 µs on 8 x 64 ids, and 30.5 with 16 ms on both sides; single runs on a busy machine. It adds up to 32 ms. |
 | Non-temporal stores into the worker cache | One worker's uniform 4,096-id lookup took 12.1 to 13.4 ms, against 11.3 to 12.4. |
 | 64-byte non-temporal stores (AVX-512) | 11.8 to 13.2 ms. |
