@@ -127,7 +127,22 @@ program makes about 150 requests per update.
 The worst periods had the least traffic, and wrote far fewer zeros than log bytes although the files were still growing.
 One large batch, a burst of folds, had allocated up to 8 MiB, and each small batch after it converted an extent. With
 its logs allocated instead of zero-filled, the bare program went from 9.6/34, 8.7/105 and 8.4/36 to 15.7/58, 10.0/72 and
-12.8/64 (alternating runs of 2 s on the busy machine). The choice now follows the mean of about 16 batches.
+12.8/64 (alternating runs of 2 s on the busy machine).
+
+So commit de24ebd chose between zeros and `fallocate` by the mean of about 16 batches. It did not help the cluster, and
+was reverted: it saves about 4,000 device requests per second, but writes 40 to 70 MB/s more zeros. Alternating runs on
+new clusters, in consecutive periods of 14 s:
+
+| period | by each batch's size (kept) | by the mean size |
+|---:|---|---|
+| 1 | 17/67; 17/77; 16/69 | 17/84; 21/173; 17/92 |
+| 2 | 24/83; 54/145; 29/102 | 17/116; 65/183; 16/63 |
+| 3 | | 15/55; 47/189; 16/67 |
+| 4 | | 26/73; 24/99; 16/62 |
+| 5 | | 17/58; 25/80; 14/54 |
+
+Either way, latency is highest while the two files grow, which takes the first minute or two of writes. Filling them
+before the first write would avoid that, at the cost of the footprint below; it was not tried.
 
 ## Log footprint
 
@@ -140,7 +155,7 @@ bytes. Truncating the obsolete file after each checkpoint was not built, since i
 ## Options that were not kept
 
 One cluster, 55 s after its import, with the variants alternating every 6 s. The columns are the three passes, and the
-trend between them is the unwritten extents running out. All variants also have the paced writeback.
+trend between them coincides with the end of the logs' growth. All but the first also have the paced writeback.
 
 | variant | pass 1 | pass 2 | pass 3 |
 |---|---|---|---|
@@ -159,7 +174,8 @@ At 2,000 updates/s the bare program has 39/61 ms. The cluster's three consecutiv
 717 and 1,057 ms and a write p99 of 1.9, 2.0 and 7.5 s. It logged 250 to 320 MB/s, and checkpoints copied another 100 to
 200 MB/s of deltas whose folds were postponed. But on tmpfs the batch p99 was still 406 to 594 ms, with 25 to 29 cores
 busy: 80,000 to 96,000 PREPAREs per second cost about 130 µs each, in a flat profile of wake-ups and TCP. So both the CPU
-and the disk of one machine are saturated.
+and the disk of one machine are saturated. Three later runs of 8 s, with the scheduler of commit 752becf and the log growth
+of de24ebd, had a batch p99 of 451, 138 and 67 ms and a write p99 of 2.2, 1.1 and 0.4 s. No call failed in any of these.
 
 Merging cannot remove that. At Zipf 1.1 most updates go to rows with no other write in flight, and a write latency of
 0.3 to 1.7 s merged only 37 to 45% of the PREPAREs. These variants ran for 4 s at a time, with each server bound to a core:

@@ -11,12 +11,12 @@ namespace {
 constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10U;
 constexpr uint64_t kMaxGrowthBytes = uint64_t{256} << 10U;
 constexpr uint64_t kMaxAllocationBytes = uint64_t{2} << 20U;
-// The first write to an allocated block also changes the file's metadata. From this mean batch size on, that
-// costs less than writing zeros in advance.
+// The first write to an allocated block also changes the file's metadata. From this batch size on, that costs
+// less than writing zeros in advance.
 constexpr uint64_t kLargeBatchBytes = uint64_t{32} << 10U;
-constexpr uint64_t kAveragedBatchCount = 16;
 
-absl::Status allocate_space(LogFile& log, uint64_t size) {
+absl::Status allocate_space(LogFile& log, uint64_t required_bytes) {
+  const uint64_t size = required_bytes + std::clamp(required_bytes, kMinGrowthBytes, kMaxAllocationBytes);
   BATCHSTORE_RETURN_IF_ERROR(log.file->allocate(log.durable_bytes, size - log.durable_bytes));
   BATCHSTORE_RETURN_IF_ERROR(log.file->sync());
   log.durable_bytes = size;
@@ -146,20 +146,12 @@ absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
     BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, 0)));
   }
   const uint64_t end_offset = write_offset_ + closed.batch.get_encoded_bytes();
-  mean_batch_bytes_ = (mean_batch_bytes_ * (kAveragedBatchCount - 1) + closed.batch.get_encoded_bytes()) /
-                      kAveragedBatchCount;
-  const bool has_large_batches = mean_batch_bytes_ >= kLargeBatchBytes;
-  const uint64_t growth_bytes =
-      std::clamp(end_offset, kMinGrowthBytes, has_large_batches ? kMaxAllocationBytes : kMaxGrowthBytes);
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
-  if (end_offset >= log.durable_bytes) {
-    const uint64_t size = end_offset + (has_large_batches ? growth_bytes : kBlockBytes);
-    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, size));
-  }
+  if (end_offset >= log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, end_offset));
   Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
   // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
-  if (!has_large_batches && log.durable_bytes - end_offset <= kLargeBatchBytes)
-    encoded.resize(encoded.size() + growth_bytes);
+  if (encoded.size() < kLargeBatchBytes && log.durable_bytes - end_offset <= kLargeBatchBytes)
+    encoded.resize(encoded.size() + std::clamp(end_offset, kMinGrowthBytes, kMaxGrowthBytes));
   log.durable_bytes = std::max<uint64_t>(log.durable_bytes, write_offset_ + encoded.size());
   return log.file->write_durably(std::exchange(write_offset_, end_offset), encoded);
 }

@@ -85,7 +85,6 @@ class WriteAheadLog {
   LogFiles log_files_;
   uint64_t write_generation_ = 0;
   uint64_t write_offset_ = 0;
-  uint64_t mean_batch_bytes_ = 0;  // A moving average.
 };
 
 }  // namespace batchstore::storage

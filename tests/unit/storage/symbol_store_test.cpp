@@ -121,22 +121,6 @@ TEST_F(SymbolStoreTest, SmallBatchesGrowTheLogWithoutAnExtraSync) {
   EXPECT_EQ(disk.get_sync_count() - sync_count, 300U);
 }
 
-TEST_F(SymbolStoreTest, OnlyRepeatedLargeBatchesAllocateLogSpaceWithoutZeros) {
-  const auto write_large_batch = [&] {
-    store->append_record(make_symbol(1, 80 * kBlockBytes));
-    ASSERT_TRUE(sync_store());
-  };
-  write_synced_symbols(1, 300);
-  const std::shared_ptr<File> log = files->open_file("log-0", OpenMode::kExisting).value();
-  const uint64_t initial_bytes = log->get_size().value();
-  write_large_batch();
-  EXPECT_LT(log->get_size().value() - initial_bytes, 160 * kBlockBytes);
-
-  const uint64_t sync_count = disk.get_sync_count();
-  for (int count = 0; count < 12; ++count) write_large_batch();
-  EXPECT_LE(disk.get_sync_count() - sync_count, 15U);  // An allocation costs a sync.
-}
-
 TEST(CheckpointerTest, StoresWithEqualLogsTakeTheirFirstCheckpointsAtDifferentSizes) {
   std::set<uint64_t> batch_counts;
   for (uint64_t seed = 1; seed <= 8; ++seed) {
