@@ -66,7 +66,7 @@ using-declaration and an unused alias.
 | `test_sanitizers` | 10.9 | Whole stage |
 | `test_fuzzers` | 0.4 | Whole stage |
 
-Lint and builds take about 82 CPU-minutes, and everything about 108, against an aim of 100. That projects to about
-70 minutes on 2 cores; no run on 2 cores was made. The figures include a new check, 42 simulator seeds and the
+Lint and builds take about 82 CPU-minutes, and everything about 108, against an aim of 100. A cold run on 2 cores
+of a busy machine passed in 65 minutes (commit 2bfd3eb). The figures include a new check, 42 simulator seeds and the
 scenarios under ASan and UBSan, which costs about 4 CPU-minutes. The next saving would be a unity build of the release
 preset's tests.

@@ -42,7 +42,7 @@ Duration FoldWorker::get_congestion_delay() const {
 
 void FoldWorker::start_folds() {
   const Duration latest_queue_time = get_fold_horizon(get_congestion_delay());
-  while (active_count_ < kMaxActiveFolds) {
+  while (active_count_ < kMaxActiveFolds && !context_.replica.is_write_buffer_full()) {
     const std::optional<StripeKey> next = context_.state.get_ledger().pop_fold(latest_queue_time);
     if (!next) return;
     ++active_count_;

@@ -5,7 +5,6 @@ namespace {
 
 constexpr size_t kBatchStripeCount = 64;
 constexpr size_t kMaxBatchCount = 4;
-constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
 
 }  // namespace
 
@@ -21,7 +20,7 @@ void Repairer::start_batches() {
   if (!context_.session.is_resolved || context_.get_time() < resume_time_) return;
   for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
     if (batches_.size() >= kMaxBatchCount) return;
-    if (context_.replica.get_store().get_buffered_bytes() > kMaxBufferedBytes) {
+    if (context_.replica.is_write_buffer_full()) {
       return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
     }
     const auto next = waiting_.lower_bound(cursor_);

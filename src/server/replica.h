@@ -33,6 +33,8 @@ class Replica : private StoreObserver {
   void log_progress(const ProgressRecord& record);
   // Replaces a stored symbol, and retires the deltas that it contains.
   void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
+  // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
+  bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
@@ -43,6 +45,8 @@ class Replica : private StoreObserver {
   Duration get_sync_latency() const;
 
  private:
+  static constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
+
   void replay_record(Bytes record) override;
   void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override;
   void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }

@@ -15,6 +15,7 @@ struct DiskBehavior {
   // A job is delayed by a uniformly random time in this range.
   Duration min_delay = std::chrono::microseconds(20);
   Duration max_delay = std::chrono::microseconds(500);
+  Duration write_job_delay{};  // Added to the jobs of JobQueue::kWrite.
   double cache_miss_probability = 0.2;
   double read_error_probability = 0;
   // Also applies to syncs. As on Linux, a later sync does not write the data of a failed one.

@@ -110,7 +110,9 @@ absl::Status SimulatedFileSystem::sync_directory() {
 }
 
 void SimulatedFileSystem::submit_job(JobQueue queue, Job job, JobCallback on_done) {
-  if (disk_->open_files == this) schedule_task({queue, std::move(job), std::move(on_done)}, draw_delay());
+  if (disk_->open_files != this) return;
+  const Duration extra_delay = queue == JobQueue::kWrite ? disk_->behavior.write_job_delay : Duration{};
+  schedule_task({queue, std::move(job), std::move(on_done)}, draw_delay() + extra_delay);
 }
 
 void SimulatedFileSystem::submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,

@@ -48,6 +48,23 @@ TEST_F(UnboundedState, RetainedDeltasPauseWrites) {
   EXPECT_LT(peak, 2 * kLimit);  // The pause takes effect two heartbeats later.
 }
 
+TEST_F(UnboundedState, SlowSymbolWritesPauseFoldsAndThenWrites) {
+  constexpr int64_t kRowCount = 400;  // 25 MiB on each server.
+  start_cluster(
+      {.code = "replica3", .timing = {.delta_retention = 10ms}, .limits = {.retained_delta_bytes = 1 << 20}},
+      {.cache_bytes = 0}, {.row_count = kRowCount, .dimension = 16384});
+  DiskBehavior& behavior = cluster_->servers[0].get_disk().get_behavior();
+  behavior.write_job_delay = 15s;
+  Duration max_latency{};
+  for (int64_t id = 0; id < kRowCount; ++id, run_for(5ms)) {
+    const Duration start_time = cluster_->world.events.get_time();
+    write_row(WriteKind::kPut, id);
+    max_latency = std::max(max_latency, cluster_->world.events.get_time() - start_time);
+  }
+  behavior.write_job_delay = {};
+  EXPECT_GT(max_latency, 5s);
+}
+
 TEST_F(UnboundedState, LogIsTruncated) {
   start_cluster({.timing = {.delta_retention = 10ms},
                  .limits = {.remembered_writes = 64, .checkpoint_log_bytes = 64 << 10}});
