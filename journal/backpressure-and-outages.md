@@ -52,6 +52,12 @@ since the last promise lasts until about 0.65 s.
 In one seed a standby wrote its term to etcd and stopped. No server heard of it, so the old leader served on, correctly, but
 could not change the view. It would have learned that only when it had to evict a server. Leaders now read the view every 5 s.
 
+## A write on a half-open connection
+
+In `--mode survivable --seed 1251482` at b0ca4fe, a primary lost power twice with a queued write, and restarted before its
+eviction. The client sent nothing more on that connection, so it got no reset and waited for its silence timeout of 2 to 4 s each time. It now
+sends a status request to the primary of an overdue write, once per epoch.
+
 ## Evictions when 300 workers exit
 
 `bench` killed all workers at once, which closes 135,000 connections and wakes every server for each. The leader was on time, and
@@ -71,6 +77,10 @@ The stale read of finding 12 took 70,000 seeds, because independent faults rarel
 The `outage` mode chooses that majority, again and again. On 7272e46, 10 of its first 600 seeds failed, 9 of them with a history
 that is not linearizable. After 2bfd3eb none of 800 did. At that time it restored only copies that lacked a durable stable index; since restarted
 servers are verified, it restores any.
+
+With that, 56,000 seeds ran at 4334a08 to b0ca4fe, about a third each in `outage`, `survivable` and mixed modes. Only the half-open
+connection above failed one. The planted bug `take_stable_index_from_any_majority` took 87 mixed seeds before that verification, and now takes
+786 `outage` seeds; a scenario finds it too.
 
 Degraded starts first stopped up to half the members. With the default code, 2 of 24 seeds then never created their table: no view
 change completes with 39 members out and 64 unreachable. That rule is needed for safety, so it is now documented and the start stays within it.

@@ -5,6 +5,7 @@
 #include "client/backoff.h"
 #include "client/write_call.h"
 #include "common/check.h"
+#include "protocol/status_messages.h"
 
 namespace batchstore::client {
 namespace {
@@ -102,7 +103,16 @@ void GroupWriter::send_attempt(uint64_t request_id, Write& write, Duration now) 
   if (std::exchange(write.was_sent, true)) ++context_.statistics.write_retries;
   ++write.doubt_count;
   write.server = primary;
+  contact_epochs_[*primary] = leader_.get_view().epoch;
   set_due_time(write, now + kSilenceCheckInterval);
+}
+
+// A server that lost power resets the connection only once it receives a frame. Its restart begins an epoch.
+void GroupWriter::probe_silent_server(ServerId server) {
+  PeerLink& link = servers_.get_server_link(server);
+  link.report_silence();
+  const Epoch epoch = leader_.get_view().epoch;
+  if (std::exchange(contact_epochs_[server], epoch) != epoch && link.open()) link.send(StatusRequest{});
 }
 
 void GroupWriter::process_due_writes() {
@@ -113,7 +123,7 @@ void GroupWriter::process_due_writes() {
       set_due_time(write, write.due_time);
     } else if (write.server) {
       leader_.refresh_view();
-      servers_.get_server_link(*write.server).report_silence();
+      probe_silent_server(*write.server);
       set_due_time(write, now + kSilenceCheckInterval);
     } else if (write.doubt_count == 0 && write.call->has_failed()) {
       abandoned_ids.push_back(request_id);

@@ -43,6 +43,7 @@ class GroupWriter {
   void set_due_time(Write& write, Duration time);
   void schedule_retry(Write& write, ReplyCode code);
   void send_attempt(uint64_t request_id, Write& write, Duration now);
+  void probe_silent_server(ServerId server);
   void process_due_writes();
   void complete_write(Writes::iterator entry, Status status, Version version);
 
@@ -52,6 +53,7 @@ class GroupWriter {
   PositionSet primary_candidates_;
   uint64_t next_request_id_;
   Writes writes_;
+  absl::btree_map<ServerId, Epoch> contact_epochs_;  // Of the last write or probe sent to each server.
   Duration timer_deadline_{};
   std::unique_ptr<Timer> timer_;
 };

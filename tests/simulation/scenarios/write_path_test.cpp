@@ -59,5 +59,21 @@ TEST_F(WritePath, FoldsWaitWhileSyncsAreSlow) {
   EXPECT_LT(write_for_five_seconds(), 35);
 }
 
+using HalfOpenConnection = Scenario;
+
+TEST_F(HalfOpenConnection, DoesNotDelayAWriteWhosePrimaryRestartsBeforeItsEviction) {
+  start_cluster({});
+  ServerNode& primary = cluster_->servers[get_plain_server(kRow)];
+  intercept_frames(MessageType::kPrepare, FrameAction::kHold);
+  const PendingCall put = start_write(WriteKind::kPut, {kRow});
+  wait_for_interception();
+  primary.lose_power();
+  primary.start();
+  cluster_->set_frame_hook(nullptr);
+  run_for(1s);  // A silent connection is closed after 2 to 4 s.
+  EXPECT_TRUE(put->has_value());
+  EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
