@@ -143,3 +143,19 @@ machine, the first touch of page cache pages took a third of an export's CPU tim
 So `POSIX_FADV_DONTNEED` replaced `sync_file_range`: it also starts the writeback, and frees the written pages for reuse. On the shared
 machine with 480 servers, 282; 318; 297; 354 MB/s became 502; 473; 573; 512. The cost is that the first reader of the file finds it
 uncached. Servers keep their imported pages, because lookups follow.
+
+## Final runs
+
+Idle machine, three rounds at 561a9d4. The other rows in `docs/storage.md` are from 05a76c3, before `POSIX_FADV_DONTNEED`.
+
+| Case | fio | batchstore | Export, MB/s |
+|---|---|---|---|
+| Import, 15 servers, 3.4 GB, MB/s | 2,015; 2,225; 2,016 | 1,582; 1,774; 1,626 | 1,624; 1,634; 1,767 |
+| Import, 480 servers, 15 GB, MB/s | 1,547; 1,997; 2,847 | 1,345; 1,356; 1,176 | 482; 485; 445 |
+| Uncached reads/s, mean of two phases of 7 s | 102,552; 95,573; 84,371 | 96,075; 63,761; 55,606 | |
+
+The guess that a longer import would amortize the fixed costs and pass 70% was wrong, so they are not the whole cause. The runs near
+1,840 MB/s followed a dropped table of the same size, and these are first imports. The first touch of page cache pages may
+therefore limit the servers as it limited the export. Direct writes of imported buckets would test that.
+
+The store's reads are bound by its one thread: the rate is the inverse of the CPU time per read, which was 11, 17 and 20 µs.
