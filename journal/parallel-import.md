@@ -156,6 +156,14 @@ Idle machine, three rounds at 561a9d4. The other rows in `docs/storage.md` are f
 
 The guess that a longer import would amortize the fixed costs and pass 70% was wrong, so they are not the whole cause. The runs near
 1,840 MB/s followed a dropped table of the same size, and these are first imports. The first touch of page cache pages may
-therefore limit the servers as it limited the export. Direct writes of imported buckets would test that.
+therefore limit the servers as it limited the export.
+
+Direct writes and preallocation were tried with fio only, as 450 processes that write 12 MiB each in pieces of 512 KiB. Neither
+beat the present method on the busy machine, so neither was built:
+
+| MB/s, two alternating runs | growing files | preallocated |
+|---|---|---|
+| Buffered with early writeback, as the servers write | 1,615; 1,869 | 1,673; 1,863 |
+| Direct | 900; 989 | 1,005; 975 |
 
 The store's reads are bound by its one thread: the rate is the inverse of the CPU time per read, which was 11, 17 and 20 µs.
