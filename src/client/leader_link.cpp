@@ -174,8 +174,12 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
     replace_leader(nullptr);
     return true;
   }
-  is_leader_recovering_ = code == ReplyCode::kRetry;
-  if (is_leader_recovering_) schedule_check(kProbeBackoff.max_delay);
+  if (code == ReplyCode::kRetry) {
+    is_leader_recovering_ = true;
+    schedule_check(kProbeBackoff.max_delay);
+  } else if (code == ReplyCode::kOk && get_message_type(frame) != MessageType::kCatalogReply) {
+    is_leader_recovering_ = false;  // Only these replies require a lease.
+  }
   ReplyHandler on_reply = std::move(entry->second);
   requests_.erase(entry);
   if (on_reply(frame)) return true;

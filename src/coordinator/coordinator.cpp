@@ -104,7 +104,11 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (get_message_type(frame) == MessageType::kImportPartRequest) {
       if (!imports_) return redirect_request<ImportPartRequest, ImportPartReply>(connection, frame);
       return dispatch_message<ImportPartRequest>(frame, [&](auto& request) {
-        context_.send(connection, imports_->handle_request(connection, request));
+        ImportPartReply reply = imports_->handle_request(connection, request);
+        // The part stays registered, but its client must look for a successor.
+        if (reply.code == ReplyCode::kOk && !(leader_ && leader_->has_lease()))
+          reply.code = ReplyCode::kRetry;
+        context_.send(connection, reply);
       });
     }
     if (leader_) return leader_->handle_client_frame(connection, frame);

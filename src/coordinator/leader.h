@@ -18,6 +18,7 @@ class Leader {
   bool handle_client_frame(ConnectionId connection, Bytes frame);
   void handle_probe_reply(const LeaderProbeReply& reply);
   void update_readable_positions();
+  bool has_lease() { return group_.has_lease(); }
 
   // Asks the standbys to take over, and serves until one has. Steps down at `deadline` at the latest.
   void begin_handover(Duration deadline) { handover_deadline_ = deadline; }

@@ -28,7 +28,8 @@ struct ImportPartRequest {
 struct ImportPartReply {
   static constexpr MessageType kType = MessageType::kImportPartReply;
   uint64_t request_id = 0;
-  // kOk, kNotLeader, kBusy, kUnknownTable (dropped or replaced), kInvalidArgument (differs from part 0).
+  // kOk, kNotLeader, kRetry (no lease), kBusy, kUnknownTable (dropped or replaced), kInvalidArgument (differs
+  // from part 0).
   ReplyCode code = ReplyCode::kOk;
   std::string cause;
   bool is_published = false;        // If set, the fields below are not.
