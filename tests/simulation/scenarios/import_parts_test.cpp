@@ -171,5 +171,26 @@ TEST_F(SharedImport, FailsIfThePartsTogetherLeaveOutTooManyServers) {
   expect_no_table_or_symbols();
 }
 
+TEST_F(SharedImport, WaitingPartLeavesALeaderThatHearsFromNoServer) {
+  start_part(1);
+  run_for(100ms);
+  const std::string old_leader = cluster_->find_leader(0)->get_name();
+  for (const ServerNode& server : cluster_->servers) {
+    cluster_->world.links.block_link(server.get_name(), old_leader);
+  }
+  run_for(1500ms);
+  std::set<std::string> destinations;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (get_message_type(info.frame) == MessageType::kImportPartRequest)
+      destinations.emplace(info.destination);
+    return FrameAction::kDeliver;
+  });
+  run_for(100ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_THAT(destinations, testing::ElementsAre(testing::Ne(old_leader)));
+  for (const uint32_t index : {0, 2}) start_part(index);
+  expect_table();
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
