@@ -288,3 +288,32 @@ seeds, of which 6 fail with finding 19 planted. 2,000 simulator seeds pass.
 | Log growth and checkpoints | Sound by reading: a batch header names only a file size that is already synced. Checkpoints changed only in timing. |
 | `OldCopyReturnsAfterACurrentDiskAndAnotherTakeover` expects `kUnavailable` first | Justified: one restarted holder cannot be told from an old copy. It still fails without the fold wait, and each other part of the fix of finding 15 still has a failing scenario. |
 | The other changed tests | As strict as before. |
+
+## The check of version 0.3.0
+
+Two checkers that wrote none of the code ran it. At 8129f2a, the first found finding 22 in seeds 2200001 to 2230000. The other
+29,999 passed and reached all 84 probes, 3,000 outage seeds and 40 of the default code passed, and all 46 planted bugs were found.
+
+At 37ed792, the second ran the 42 full-size fault tests, four of them twice, and the quick set under ASan and TSan. All passed, as
+did 20,000 new seeds and 2,000 outage seeds. Of 200 seeds of the default code, 2 failed. No run had a wrong or stale row, a lost write or a
+budget violation. [docs/promises.md](../docs/promises.md#measured-on-one-machine) and [docs/simulation.md](../docs/simulation.md#results)
+have the figures and commands.
+
+| # | symptom | cause | outcome |
+|---|---|---|---|
+| 22 | A lookup timed out in seed 2212202. | A deposed leader answered a waiting import part with `kOk`, which kept that client from looking for the successor. | Fixed in f65add4. The seed and the new scenario fail without the coordinator's half of the fix. Both pass without the client's half, which concerns catalog and error replies, and is sound by reading. |
+| 23 | A write timed out after 5 s under survivable faults, in seeds 2700013 and 2800119 of the default code. Reads continued. | Writes reopen only when every active member, even one that is catching up, has answered the fence and the roll-forwards have committed. Each eviction or rejoin starts that again. | Open, and stated as a known limit. The simulator's check is unchanged, so both seeds still fail. |
+
+**On 23.** Seed 2700013 delays 21 servers, and has 21 view changes in 4.75 s. Nine only readmit servers, some of them still
+delayed: `propose_if_needed` allows that four heartbeat intervals after the last view, whether or not writes have reopened. In a
+scratch copy, such additions waited for the roll-forwards. The seed then passed, with other faults, but no write committed for
+3.2 s, so that is not a whole fix. Seed 2800119 has a crash, pause or full disk about every 60 ms, and an eviction timeout of 400 ms.
+Small codes have too low an f for such fault rates, which is probably why their seeds pass.
+
+**The lease bugs.** `check_mutations.py` credits `skip_lease_wait` and `skip_lease_wait_after_restart` to an unrelated scenario that
+fails first. `RestartedServer.KeepsTheLeasePromiseThatItHasForgotten` fails with each too.
+
+**No reconnection storm.** No test asserts this, so the machine's TCP counters were sampled every 100 ms. Killing both leaders
+caused 1,900 and 2,800 connection attempts in 2 s, and under 10 in the next second. Pausing them caused under 30.
+After all nodes were killed, 5,000 to 6,000 attempts/s were refused, and up to 18,000 in the first second. Once they restarted,
+up to 73,000 connections/s were accepted. `ListenOverflows` never grew.
