@@ -35,6 +35,7 @@ the default code's tenfold updates, burst and lock step, and `replica3` with 65,
 second run on a later repeat's workers, which for the last of them meant a warmer cache (122,000 rows/s against 106,000).
 In the last repeat, `replica3` with the cache gave no result for 65,536 ids within 872 s of its selection's start, although
 the repeat before had finished in 822 s. Whether earlier searches took longer or that run stalled was not recorded.
+One run of those workloads alone, on a fresh cluster, completed normally with 22,500 and 105,000 rows/s.
 
 ## 1,920 servers with peer links opened in advance
 
