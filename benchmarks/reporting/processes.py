@@ -55,10 +55,11 @@ def interpolate_samples(samples: Sequence[tuple[float, float]], instant: float) 
 
 
 def add_cpu_usage(result: Result, server_samples: Sequence[tuple[float, float]]) -> Result:
-    """`server_samples` are (Unix time, CPU seconds). A result's own `server_cpu_seconds` has priority."""
+    """`server_samples` are (Unix time, CPU seconds) of the servers that the load generator did not start."""
     start, seconds = result["start_time"], result["seconds"]
     first, last = (interpolate_samples(server_samples, instant) for instant in (start, start + seconds))
-    cpu_seconds = result["client_cpu_seconds"] + result.setdefault("server_cpu_seconds", last - first)
+    result["server_cpu_seconds"] = result.get("server_cpu_seconds", 0) + last - first
+    cpu_seconds = result["client_cpu_seconds"] + result["server_cpu_seconds"]
     return result | {"rows_per_cpu_second": result["rows_per_second"] * seconds / cpu_seconds}
 
 
