@@ -257,3 +257,7 @@ These were not kept:
 
 Filling the worker cache costs a lone client about 30% of its rate on large uniform lookups (240,000 against 350,000 rows/s in one
 run on a busy machine).
+
+With merging and the outlier rule, the suite gives 1.30 times Redis on 64 ids, 1.43 with eight in flight and 1.63 on 4,096, against
+1.18, 1.01 and 1.50. That is another VM, on which Redis too is 30% cheaper on large lookups, so only the ratios compare. A first run
+of it showed Redis three times as efficient as before: a change to `report.py` had dropped its servers' CPU time.
