@@ -37,7 +37,6 @@ class Leader {
   void advance_stable_index();
   void accept_commits();
   bool update_write_admission();
-  void verify_members();
   void handle_fenced();
   void step_down();
   std::optional<Position> find_fenced_position(ServerId server) const;

@@ -117,34 +117,32 @@ void ViewChanger::write_view(GroupView view) {
       });
 }
 
+void ViewChanger::read_stored_view(
+    absl::AnyInvocable<void(const absl::StatusOr<StoredValue<GroupView>>&)> on_view) {
+  auto on_entry = [self = std::weak_ptr(self_),
+                   on_view = std::move(on_view)](const absl::StatusOr<MetadataEntry>& entry) mutable {
+    if (!self.expired()) on_view(decode_metadata<GroupView>(entry));
+  };
+  context_.environment.metadata.read_key(get_view_key(context_.get_group()), std::move(on_entry));
+}
+
 void ViewChanger::reread_view() {
   ++context_.status.metadata_errors;
-  context_.environment.metadata.read_key(
-      get_view_key(context_.get_group()),
-      [self = std::weak_ptr(self_)](const absl::StatusOr<MetadataEntry>& entry) {
-        if (self.expired()) return;
-        ViewChanger& changer = **self.lock();
-        changer.is_writing_ = false;
-        absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
-        if (!stored.ok()) return;
-        if (stored->value.leader_id != changer.group_.view.leader_id) return changer.callbacks_.on_deposed();
-        changer.revision_ = stored->revision;
-        if (stored->value.epoch > changer.group_.view.epoch)
-          changer.unfenced_view_ = std::move(stored->value);
-      });
+  read_stored_view([this](const auto& stored) {
+    is_writing_ = false;
+    if (!stored.ok()) return;
+    if (stored->value.leader_id != group_.view.leader_id) return callbacks_.on_deposed();
+    revision_ = stored->revision;
+    if (stored->value.epoch > group_.view.epoch) unfenced_view_ = stored->value;
+  });
 }
 
 void ViewChanger::check_stored_term() {
   if (std::exchange(is_checking_term_, true)) return;
-  context_.environment.metadata.read_key(
-      get_view_key(context_.get_group()),
-      [self = std::weak_ptr(self_)](const absl::StatusOr<MetadataEntry>& entry) {
-        if (self.expired()) return;
-        ViewChanger& changer = **self.lock();
-        changer.is_checking_term_ = false;
-        const absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
-        if (stored.ok() && stored->value.term > changer.group_.view.term) changer.callbacks_.on_deposed();
-      });
+  read_stored_view([this](const auto& stored) {
+    is_checking_term_ = false;
+    if (stored.ok() && stored->value.term > group_.view.term) callbacks_.on_deposed();
+  });
 }
 
 void ViewChanger::set_drained(ServerId server, bool is_drained) {

@@ -34,6 +34,8 @@ class ViewChanger {
  private:
   bool needs_fence() const;
   void write_view(GroupView view);
+  // Calls `on_view` unless this object has been destroyed by then.
+  void read_stored_view(absl::AnyInvocable<void(const absl::StatusOr<StoredValue<GroupView>>&)> on_view);
   void reread_view();
   bool check_disks();
   void adopt_fenced_catalog();

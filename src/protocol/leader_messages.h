@@ -90,7 +90,7 @@ struct Heartbeat {
   std::vector<Round> reserved_rounds;
   bool should_probe_peers = false;       // The server is at one end of a stalled Prepare.
   CommitIndex durable_stable_index = 0;  // Every active member has synced this stable index.
-  bool may_start_serving = false;        // See find_verified_positions.
+  bool may_start_serving = false;        // See MemberVerifier.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
                     stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers,
                     durable_stable_index, may_start_serving)
