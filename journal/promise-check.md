@@ -302,7 +302,7 @@ have the figures and commands.
 | # | symptom | cause | outcome |
 |---|---|---|---|
 | 22 | A lookup timed out in seed 2212202. | A deposed leader answered a waiting import part with `kOk`, which kept that client from looking for the successor. | Fixed in f65add4. The seed and the new scenario fail without the coordinator's half of the fix. Both pass without the client's half, which concerns catalog and error replies, and is sound by reading. |
-| 23 | A write timed out after 5 s under survivable faults, in seeds 2700013 and 2800119 of the default code. Reads continued. | Writes reopen only when every active member, even one that is catching up, has answered the fence and the roll-forwards have committed. Each eviction or rejoin starts that again. | Open, and stated as a known limit. The simulator's check is unchanged, so both seeds still fail. |
+| 23 | A write timed out after 5 s under survivable faults, in seeds 2700013 and 2800119 of the default code. Reads continued. | Writes reopen only when every active member, even one that is catching up, has answered the fence and the roll-forwards have committed. Each eviction or rejoin starts that again. | Fixed by [evicting stragglers early](staggered-failures.md), with the simulator's check unchanged. |
 
 **On 23.** Seed 2700013 delays 21 servers, and has 21 view changes in 4.75 s. Nine only readmit servers, some of them still
 delayed: `propose_if_needed` allows that four heartbeat intervals after the last view, whether or not writes have reopened. In a

@@ -16,6 +16,10 @@ struct CoordinatorContext {
   const Timing& get_timing() const { return environment.config.timing; }
   const LayoutParameters& get_parameters() const { return environment.layout->get_parameters(); }
   GroupId get_group() const { return environment.config.coordinators[environment.index].group; }
+  // If more members than this are late together, the cause is more likely overload than their failure.
+  size_t get_overload_threshold() const {
+    return std::max({get_parameters().fault_limit, get_parameters().position_count / 8, 1U});
+  }
   size_t get_majority() const { return get_parameters().position_count / 2 + 1; }
 
   template <typename Message>

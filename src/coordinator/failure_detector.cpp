@@ -26,16 +26,17 @@ void FailureDetector::update_verdicts() {
   judge_silence();
   judge_stalls();
   judge_reconnects();
+  judge_stragglers();
 }
 
 int FailureDetector::get_timeout_factor(const PositionSet& late) const {
-  const LayoutParameters& parameters = context_.get_parameters();
-  if (late.size() <= std::max({parameters.fault_limit, parameters.position_count / 8, 1U})) return 1;
+  if (late.size() <= context_.get_overload_threshold()) return 1;
   BATCHSTORE_PROBE("detector.overload_suspected");
   return kOverloadTimeoutFactor;
 }
 
-void FailureDetector::record_round_trip(Position position, Duration round_trip) {
+void FailureDetector::record_heartbeat_reply(Position position, Duration round_trip, Duration sync_delay) {
+  stragglers_.record_heartbeat_reply(position, round_trip, sync_delay);
   Duration& estimate = records_[position].round_trip;
   estimate += (round_trip - estimate) / (round_trip > estimate ? 16 : 64);
 }
@@ -139,6 +140,18 @@ void FailureDetector::judge_reconnects() {
   for (const Position position : looping) {
     BATCHSTORE_PROBE("detector.crash_loop");
     record_stall(position, "keeps reconnecting");
+  }
+}
+
+void FailureDetector::judge_stragglers() {
+  const Stragglers stragglers = stragglers_.find_stragglers(failed_, suspected_);
+  for (const Position position : stragglers.silent) {
+    BATCHSTORE_PROBE("detector.silent_straggler");
+    record_failure(position, "is silent during a view change");
+  }
+  for (const Position position : stragglers.slow) {
+    BATCHSTORE_PROBE("detector.slow_straggler");
+    record_stall(position, "delays a view change");
   }
 }
 

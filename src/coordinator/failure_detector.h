@@ -1,8 +1,9 @@
 // Judges which members should get no reads, and which have failed: silent, stuck on their disk, cut off
-// from their peers, restarting in a loop, or shutting down.
+// from their peers, restarting in a loop, shutting down, or delaying a view change.
 #pragma once
 
 #include "coordinator/partition_detector.h"
+#include "coordinator/straggler_detector.h"
 
 namespace batchstore {
 
@@ -15,7 +16,7 @@ class FailureDetector {
   void update_verdicts();
 
   const PositionSet& get_suspected() const { return suspected_; }
-  void record_round_trip(Position position, Duration round_trip);
+  void record_heartbeat_reply(Position position, Duration round_trip, Duration sync_delay);
   // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
   // many as leave at most f positions unused. Nearly every batch would wait for one of them.
   PositionSet find_slow_members(const PositionSet& readable) const;
@@ -47,6 +48,7 @@ class FailureDetector {
   void judge_silence();
   void judge_stalls();
   void judge_reconnects();
+  void judge_stragglers();
   void record_failure(Position position, std::string_view symptom);
   void record_stall(Position position, std::string_view symptom);
 
@@ -54,6 +56,7 @@ class FailureDetector {
   const GroupState& group_;
   std::vector<Record> records_;
   PartitionDetector partitions_{context_, group_};
+  StragglerDetector stragglers_{context_, group_};
   PositionSet suspected_;
   PositionSet failed_;
   PositionSet previously_failed_;  // Their symptoms have been logged.

@@ -29,6 +29,10 @@ void GroupState::discard_promise(Position position) {
   lease_end_time_ = Duration::min();
 }
 
+Duration GroupState::get_view_change_age() const {
+  return view_change.end_time ? Duration{} : context_.get_time() - view_change.start_time;
+}
+
 bool GroupState::is_responsive(ServerId server) const {
   const ServerLink& link = context_.links.get_link(server);
   return link.has_replied && link.get_silence(context_.get_time()) < context_.get_timing().eviction_timeout;

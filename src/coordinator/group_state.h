@@ -23,6 +23,15 @@ struct Follower {
   HeartbeatReply report;  // Its latest in this epoch.
 };
 
+// The times of the latest view change. It ends when writes can reopen.
+struct ViewChangeTimes {
+  Duration start_time{};                         // The fence of its first view, which others may supersede.
+  Duration fence_time{};                         // Of its latest view, plus this leader's pauses since.
+  std::optional<Duration> majority_reply_delay;  // From fence_time.
+  std::optional<Duration> end_time = Duration{};
+  bool has_superseded_view = false;
+};
+
 class GroupState {
  public:
   explicit GroupState(const CoordinatorContext& context);
@@ -43,12 +52,15 @@ class GroupState {
   bool may_be_acknowledged(const RollForward& roll_forward) const {
     return get_stamp_epoch(roll_forward.version) < view.term;
   }
+  // Returns 0 once the view change has ended.
+  Duration get_view_change_age() const;
   bool is_responsive(ServerId server) const;
   size_t count_responsive_members() const;
   // Returns the positions that do not count as a copy of every row in `candidate`.
   PositionSet get_outdated_positions(const GroupView& candidate) const;
 
   GroupView view;  // The last one fenced.
+  ViewChangeTimes view_change;
   PositionSet active;
   PositionSet unreachable;
   std::vector<Follower> followers;

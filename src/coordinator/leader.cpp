@@ -62,6 +62,7 @@ void Leader::run_slice() {
   const Duration interval = context_.get_timing().heartbeat_interval;
   if (now - slice_time_ > interval) {
     context_.links.discount_pause(now - slice_time_);
+    group_.view_change.fence_time = std::min(group_.view_change.fence_time + now - slice_time_, now);
     slice_time_ = now;
   }
   slice_time_ += interval / slice_count_;
@@ -113,9 +114,12 @@ bool Leader::update_write_admission() {
   const auto is_full = [](const Follower& follower) { return follower.report.is_full; };
   const bool is_throttled = std::any_of(group_.followers.begin(), group_.followers.end(), is_full);
   if (is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
-  accepts_writes_ = group_.is_resolved && !is_throttled &&
-                    std::ranges::none_of(group_.view.members, &Member::accepts_empty_disk) &&
-                    std::none_of(group_.roll_forwards.begin(), group_.roll_forwards.end(), is_waiting);
+  const bool has_view_change_ended =
+      group_.is_resolved && std::ranges::none_of(group_.roll_forwards, is_waiting);
+  if (has_view_change_ended && !group_.view_change.end_time)
+    group_.view_change.end_time = context_.get_time();
+  accepts_writes_ = has_view_change_ended && !is_throttled &&
+                    std::ranges::none_of(group_.view.members, &Member::accepts_empty_disk);
   return accepts_writes_;
 }
 
@@ -199,7 +203,8 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   // The server's own setting counts, since the cluster files of two nodes can differ during a change.
   follower.promise_end_time =
       Duration(reply.leader_nanoseconds) + Duration(reply.promise_nanoseconds) * 9 / 10;
-  detector_.record_round_trip(position, context_.get_time() - Duration(reply.leader_nanoseconds));
+  detector_.record_heartbeat_reply(position, context_.get_time() - Duration(reply.leader_nanoseconds),
+                                   Duration(reply.sync_delay_nanoseconds));
   if (reply.epoch != group_.view.epoch) return;
   follower.report = reply;
   plans_.compensate_lag(position, reply);

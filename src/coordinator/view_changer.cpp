@@ -26,7 +26,9 @@ void ViewChanger::install_view(const ViewProposal& proposal, int64_t revision) {
   revision_ = revision;
   unfenced_view_.reset();
   fenced_catalog_ = proposal.catalog;
-  install_time_ = context_.get_time();
+  const Duration now = context_.get_time();
+  group_.view_change = {now - group_.get_view_change_age(), now, std::nullopt, std::nullopt,
+                        !group_.view_change.end_time};
   ++context_.status.view_changes;
   group_.active = view.get_positions(MemberState::kInSync) | view.get_positions(MemberState::kCatchingUp);
   group_.unreachable = view.get_positions(MemberState::kUnreachable);
@@ -75,6 +77,16 @@ bool ViewChanger::needs_fence() const {
   return false;
 }
 
+bool ViewChanger::may_add_members(bool is_view_urgent) const {
+  const Timing& timing = context_.get_timing();
+  const ViewChangeTimes& times = group_.view_change;
+  // An addition would restart an unfinished view change. But one that makes no progress may need it.
+  if (!times.end_time && group_.get_view_change_age() < 4 * timing.eviction_timeout) return false;
+  // Each view change pauses writes, so additions are collected for a while.
+  return is_view_urgent ||
+         context_.get_time() - times.end_time.value_or(times.fence_time) >= 4 * timing.heartbeat_interval;
+}
+
 void ViewChanger::propose_if_needed() {
   if (is_writing_) return;
   if (unfenced_view_) {
@@ -87,9 +99,7 @@ void ViewChanger::propose_if_needed() {
   ++view.epoch;
   view.drained = drained_;
   const bool is_urgent = policy_.remove_members(view) || needs_fence();
-  // Each view change pauses writes, so additions are collected for a while.
-  const bool may_add =
-      is_urgent || context_.get_time() - install_time_ >= 4 * context_.get_timing().heartbeat_interval;
+  const bool may_add = may_add_members(is_urgent);
   const bool has_added = may_add && policy_.add_members(view);
   if (is_urgent || has_added) return write_view(std::move(view));
   if (may_add) blocked_time_.reset();
@@ -174,6 +184,8 @@ void ViewChanger::handle_fence_reply(Position position, FenceReply reply) {
   }
   if (replied.size() < context_.get_majority()) return;
   group_.has_fenced_majority = true;
+  ViewChangeTimes& times = group_.view_change;
+  if (!times.majority_reply_delay) times.majority_reply_delay = context_.get_time() - times.fence_time;
   const LayoutParameters& parameters = context_.get_parameters();
   if (!group_.knows_stable_index &&
       !is_stable_index_current(group_.view, replied, group_.commits.get_stable_index(),

@@ -33,6 +33,7 @@ class ViewChanger {
 
  private:
   bool needs_fence() const;
+  bool may_add_members(bool is_view_urgent) const;
   void write_view(GroupView view);
   // Calls `on_view` unless this object has been destroyed by then.
   void read_stored_view(absl::AnyInvocable<void(const absl::StatusOr<StoredValue<GroupView>>&)> on_view);
@@ -55,7 +56,6 @@ class ViewChanger {
   // A failed write may still be applied. Until a later one succeeds, the store could hold an unfenced view.
   bool has_failed_write_ = false;
   std::optional<Duration> blocked_time_;
-  Duration install_time_{};
   // Metadata callbacks can outlive a deposed leader.
   std::shared_ptr<ViewChanger*> self_ = std::make_shared<ViewChanger*>(this);
 };

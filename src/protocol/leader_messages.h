@@ -29,7 +29,7 @@ struct LeaderProbeReply {
   ServerId server = 0;
   Epoch highest_epoch = 0;
   int64_t leader_silence_nanoseconds = 0;  // Since the last message from a leader that is not isolated.
-  bool is_ready = false;                   // It would answer a Fence of the probe's term without delay.
+  bool is_ready = false;                   // It would answer the term's Fence and Prepares without delay.
   Epoch term = 0;                          // Of the server's view.
   bool is_leader_connected = false;        // The connection of that last message is still open.
   LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.

@@ -23,26 +23,6 @@ class PeerPartition : public Scenario {
       }
     }
   }
-
-  // Starts a write every `interval` for `duration`, and returns the highest latency.
-  Duration measure_slowest_write(Duration interval, Duration duration) {
-    const EventQueue& events = cluster_->world.events;
-    Duration slowest{};
-    int64_t pending_count = 0;
-    for (int64_t id = 0; id < duration / interval; ++id, run_for(interval)) {
-      ++pending_count;
-      cluster_->clients[0].start_write(*table_, WriteKind::kPut, {id % 200}, kCallTimeout,
-                                       [&, start_time = events.get_time()](const Status& status) {
-                                         EXPECT_EQ(status.message, "");
-                                         slowest = std::max(slowest, events.get_time() - start_time);
-                                         --pending_count;
-                                       });
-    }
-    wait_until([&] { return pending_count == 0; });
-    return slowest;
-  }
-
-  uint64_t get_eviction_count() { return cluster_->find_leader(0)->get_status().evictions; }
 };
 
 TEST_F(PeerPartition, EvictsOneSideAtOnceUntilItEnds) {

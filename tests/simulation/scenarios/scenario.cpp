@@ -70,6 +70,23 @@ void Scenario::write_row(WriteKind kind, int64_t id, size_t client) {
   EXPECT_EQ(wait_for_call(start_write(kind, {id}, client)), ErrorCode::kOk);
 }
 
+Duration Scenario::measure_slowest_write(Duration interval, Duration duration) {
+  const EventQueue& events = cluster_->world.events;
+  Duration slowest{};
+  int64_t pending_count = 0;
+  for (int64_t id = 0; id < duration / interval; ++id, run_for(interval)) {
+    ++pending_count;
+    cluster_->clients[0].start_write(*table_, WriteKind::kPut, {id % 200}, kCallTimeout,
+                                     [&, start_time = events.get_time()](const Status& status) {
+                                       EXPECT_EQ(status.message, "");
+                                       slowest = std::max(slowest, events.get_time() - start_time);
+                                       --pending_count;
+                                     });
+  }
+  wait_until([&] { return pending_count == 0; });
+  return slowest;
+}
+
 void Scenario::intercept_frames(MessageType type, FrameAction action, std::string host) {
   intercepted_count_ = 0;
   cluster_->set_frame_hook([this, type, action, host = std::move(host)](const FrameInfo& info) {

@@ -33,6 +33,8 @@ class Scenario : public ::testing::Test {
   // These expect success.
   history::RowValue read_row(int64_t id, size_t client = 0);
   void write_row(WriteKind kind, int64_t id, size_t client = 0);
+  // Starts a write every `interval` for `duration`, and returns the highest latency.
+  Duration measure_slowest_write(Duration interval, Duration duration);
 
   // Applies `action` to frames of `type` from or to `host`, or any host if it is empty, and counts them.
   void intercept_frames(MessageType type, FrameAction action, std::string host = "");
@@ -46,6 +48,7 @@ class Scenario : public ::testing::Test {
   PositionSet get_holders(int64_t id) const;
   // Returns the other rows of the row's stripe.
   std::vector<int64_t> list_stripe_neighbors(int64_t id) const;
+  uint64_t get_eviction_count() const { return cluster_->find_leader(0)->get_status().evictions; }
   // Returns how often the probe has run during this test.
   uint64_t get_probe_count(const char* name) const;
 
