@@ -1,5 +1,6 @@
 """`bench` and `demo` on real clusters."""
 
+import importlib
 import json
 import os
 import signal
@@ -189,6 +190,23 @@ def test_report_writes_tables_and_resumes(tmp_path: Path) -> None:
     assert "| simplex7 | sockets |" in document.read_text()
     assert (tmp_path / "results/throughput.png").exists()
     assert not list_process_ids(str(tmp_path))
+
+
+@pytest.mark.parametrize("server_fields", [{}, {"server_cpu_seconds": 0}])
+def test_report_counts_the_sampled_cpu_time_of_servers(
+    monkeypatch: pytest.MonkeyPatch, server_fields: dict[str, int]
+) -> None:
+    monkeypatch.syspath_prepend(REPOSITORY / "benchmarks")
+    processes = importlib.import_module("reporting.processes")
+    result = {
+        "start_time": 11,
+        "seconds": 2,
+        "rows_per_second": 500,
+        "client_cpu_seconds": 4,
+        **server_fields,
+    }
+    result = processes.add_cpu_usage(result, [(10, 100), (12, 104), (14, 112)])
+    assert (result["server_cpu_seconds"], result["rows_per_cpu_second"]) == (6, 100)
 
 
 def test_report_starts_at_the_stored_rate_and_keeps_commits_apart(tmp_path: Path) -> None:

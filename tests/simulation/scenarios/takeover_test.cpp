@@ -56,6 +56,20 @@ TEST_F(Takeover, WaitsForTheLeaseDespiteAnEarlierLeadersRelease) {
   EXPECT_FALSE(cluster_->find_leader(0)->get_status().accepts_reads);
 }
 
+TEST_F(Takeover, IsFoundByAClientWhoseCatalogRequestsTheOldLeaderAnswers) {
+  start_cluster({});
+  for (const ServerNode& server : cluster_->servers) {
+    cluster_->world.links.block_link(server.get_name(), cluster_->find_leader(0)->get_name());
+  }
+  run_for(450ms);
+  const PendingCall read = start_read({kRow});
+  for (int count = 0; count < 1000; ++count, run_for(1ms)) {
+    cluster_->clients[0].start_catalog_action(CatalogAction::kList, {}, kCallTimeout, [](const auto&) {});
+  }
+  EXPECT_TRUE(read->has_value());
+  EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+}
+
 TEST_F(Takeover, IsNotAttemptedWhileEtcdFlaps) {
   start_cluster({});
   MetadataService& etcd = cluster_->world.metadata;
