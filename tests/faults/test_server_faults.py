@@ -8,7 +8,9 @@ from bench_load import check_all_bench_rows, list_hot_row_holders, run_lookups
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
 from fault_scale import SCALE
-from support.local_cluster import wait_until
+from support.local_cluster import Json, wait_until
+
+FAULT_INTERVAL_SECONDS = 0.15  # Less than the default eviction_timeout.
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -25,6 +27,35 @@ def test_no_call_fails_with_f_servers_down(run: FaultRun, fault: str) -> None:
             run.recorder.wait_for_progress()
         cluster.restore_nodes(fault, servers)
         run.wait_for_recovery()
+    run.check_promises()
+
+
+def fail_servers_in_turn(cluster: FaultCluster, fault: str, servers: list[Json]) -> None:
+    """Fails one server every FAULT_INTERVAL_SECONDS, and returns one interval after the last."""
+    start_time = time.monotonic()
+    for failed_count, server in enumerate(servers, start=1):
+        cluster.fail_nodes(fault, [server])
+        time.sleep(max(0, start_time + failed_count * FAULT_INTERVAL_SECONDS - time.monotonic()))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("kills_leader", [False, True], ids=["same_leader", "leader_killed"])
+def test_no_call_fails_while_f_servers_fail_in_turn(run: FaultRun, fault: str, kills_leader: bool) -> None:
+    """Each server fails before the previous one's eviction timeout ends. The leader is killed halfway."""
+    cluster, fault_limit = run.cluster, run.cluster.parameters["f"]
+    servers = random.Random(4).sample(cluster.list_members(), fault_limit)
+    (leader,) = cluster.list_nodes(state="leader", group=0)
+    with run.measure_load(f"{fault} in turn, kills_leader={kills_leader}") as load:
+        load.mark_event(fault)
+        fail_servers_in_turn(cluster, fault, servers[: fault_limit // 2])
+        if kills_leader:
+            cluster.kill_nodes([leader])
+        fail_servers_in_turn(cluster, fault, servers[fault_limit // 2 :])
+        run.recorder.wait_for_progress()
+    print_figures("evictions by the current leaders", cluster.sum_group_counters("evictions"))
+    cluster.restore_nodes(fault, servers)
+    if kills_leader:
+        cluster.start_nodes([leader])
     run.check_promises()
 
 
