@@ -40,6 +40,36 @@ class StaggeredFailure : public Scenario {
     cluster_->set_frame_hook(nullptr);
     write_row(WriteKind::kPut, kRow);
   }
+
+  ServerNode& get_non_holder(size_t index) {
+    const PositionSet positions = cluster_->get_view(0).get_positions(MemberState::kInSync);
+    std::vector<Position> non_holders;
+    for (const Position position : positions - get_holders(kRow)) non_holders.push_back(position);
+    return cluster_->servers[non_holders.at(index)];
+  }
+
+  // Crashes `count` members that do not hold kRow, 200 ms apart, and waits for the first eviction.
+  void crash_until_eviction(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      cluster_->world.events.schedule_after(200ms * index,
+                                            [server = &get_non_holder(index)] { server->crash(); });
+    }
+    wait_until([&] { return get_eviction_count() != 0; });
+  }
+
+  PendingCall start_stalled_write(const PositionSet& stalled, Duration duration) {
+    for (const Position position : stalled) cluster_->servers[position].get_disk().stall_jobs(duration);
+    return start_write(WriteKind::kPut, {kRow});
+  }
+
+  // Evicts `crash_count` members during a sync of kRow's primary that takes just under 2 timeouts.
+  void evict_with_late_sync(size_t crash_count) {
+    PositionSet primary;
+    primary.insert(get_plain_server(kRow));
+    const PendingCall write = start_stalled_write(primary, 480ms);
+    crash_until_eviction(crash_count);
+    EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  }
 };
 
 TEST_F(StaggeredFailure, CrashesStallWritesForOneEviction) {
@@ -102,6 +132,64 @@ TEST_F(StaggeredFailure, ALateMemberHasTheFullTimeoutIfFAreDown) {
   run_for(1s);
   evict_with_late_fence_reply(220ms);
   EXPECT_EQ(get_eviction_count(), fault_limit);
+}
+
+TEST_F(StaggeredFailure, AClosedConnectionIsRemovedWithAnotherMember) {
+  crash_until_eviction(2);
+  EXPECT_EQ(get_eviction_count(), 2);
+}
+
+TEST_F(StaggeredFailure, FailuresAreExpectedForTwoTimeoutsAfterAStraggler) {
+  crash_until_eviction(2);
+  run_for(200ms);
+  get_non_holder(0).crash();
+  run_for(100ms);
+  EXPECT_EQ(get_eviction_count(), 3);
+  run_for(600ms);
+  get_non_holder(0).crash();
+  run_for(200ms);
+  EXPECT_EQ(get_eviction_count(), 3);
+}
+
+TEST_F(StaggeredFailure, AMemberThatIsNeverSilentHasOneTimeoutForAFence) {
+  for (Duration delay = 25ms; delay <= 250ms; delay += 25ms, run_for(200ms)) {
+    set_delay(cluster_->servers[get_plain_server(kRow)], delay);
+  }
+  crash_until_eviction(1);
+  run_for(200ms);
+  EXPECT_EQ(get_eviction_count(), 1);
+  run_for(200ms);
+  EXPECT_EQ(get_eviction_count(), 2);
+}
+
+TEST_F(StaggeredFailure, ALateSyncIsRemovedEarlyIfFailuresAreExpected) {
+  evict_with_late_sync(2);
+  EXPECT_EQ(get_eviction_count(), 3);
+}
+
+TEST_F(StaggeredFailure, ALateSyncHasTheFullTimeoutAfterOneFailure) {
+  evict_with_late_sync(1);
+  EXPECT_EQ(get_eviction_count(), 1);
+}
+
+TEST_F(StaggeredFailure, ALateSyncHasTheFullTimeoutOnLoadedDisks) {
+  EXPECT_EQ(wait_for_call(start_stalled_write(get_holders(kRow), 100ms)), ErrorCode::kOk);
+  evict_with_late_sync(2);
+  EXPECT_EQ(get_eviction_count(), 2);
+}
+
+TEST_F(StaggeredFailure, ARejoinWaitsFourTimeoutsForAnUnfinishedViewChange) {
+  const auto count_evicted = [&] { return cluster_->get_view(0).get_positions(MemberState::kOut).size(); };
+  ServerNode& server = get_non_holder(0);
+  const PendingCall write = start_stalled_write(get_holders(kRow), 2s);
+  crash_until_eviction(1);
+  server.start();
+  run_for(900ms);
+  EXPECT_EQ(count_evicted(), 1);
+  run_for(200ms);
+  EXPECT_EQ(count_evicted(), 0);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
 }
 
 }  // namespace
