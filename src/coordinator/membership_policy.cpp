@@ -117,6 +117,7 @@ bool MembershipPolicy::fill_position(GroupView& view, Position position) {
   if (!spare) return false;
   BATCHSTORE_PROBE("membership.spare_assigned");
   member = make_joiner(*spare, view.epoch);
+  out_times_[position].reset();  // The spare may be evicted before add_members sees it as a member.
   view.roster_epoch = view.epoch;
   return true;
 }

@@ -9,12 +9,14 @@ namespace {
 constexpr int kShortTimeoutDivisor = 8;
 constexpr int kLoadMemoryTimeouts = 8;
 constexpr int kAlertTimeouts = 2;
+constexpr int kSilenceMemoryTimeouts = 4;
 
 }  // namespace
 
 void StragglerDetector::record_heartbeat_reply(Position position, Duration round_trip, Duration sync_delay) {
   const Duration timeout = context_.get_timing().eviction_timeout;
   const Duration expiry_time = context_.get_time() + kLoadMemoryTimeouts * timeout;
+  records_[position].last_round_trip = round_trip;
   if (round_trip > timeout / kShortTimeoutDivisor) records_[position].slow_reply_expiry_time = expiry_time;
   if (sync_delay > timeout / kShortTimeoutDivisor) records_[position].slow_sync_expiry_time = expiry_time;
 }
@@ -23,6 +25,15 @@ bool StragglerDetector::is_load_high(Duration Record::*expiry_time) const {
   const Duration now = context_.get_time();
   const auto is_loaded = [&](const Record& record) { return now < record.*expiry_time; };
   return std::cmp_greater(std::ranges::count_if(records_, is_loaded), context_.get_overload_threshold());
+}
+
+Duration StragglerDetector::get_fence_timeout(Position position, bool expects_failures) const {
+  const Duration timeout = context_.get_timing().eviction_timeout;
+  if (!expects_failures) return timeout;  // Otherwise the rejoin of a slow member would remove it.
+  const Duration short_timeout = timeout / kShortTimeoutDivisor;
+  if (context_.get_time() < silence_expiry_time_) return short_timeout;
+  // Otherwise slow members that rejoin together would be removed along with the slowest, each time.
+  return std::clamp(2 * records_[position].last_round_trip, short_timeout, timeout);
 }
 
 bool StragglerDetector::is_fence_overdue(Duration timeout) const {
@@ -34,21 +45,20 @@ bool StragglerDetector::is_fence_overdue(Duration timeout) const {
 Stragglers StragglerDetector::find_stragglers(const PositionSet& failed, const PositionSet& suspected) {
   const Duration timeout = context_.get_timing().eviction_timeout;
   const Duration now = context_.get_time();
+  if (!suspected.empty()) silence_expiry_time_ = now + kSilenceMemoryTimeouts * timeout;
   const bool is_overdue = group_.get_view_change_age() > timeout / 2;
   const bool expects_failures =
       now < alert_expiry_time_ || (is_overdue && group_.view_change.has_superseded_view);
   if (failed.empty() && !is_overdue && !expects_failures) return {};
   const bool are_replies_fast = !is_load_high(&Record::slow_reply_expiry_time);
-  // A slow member has the full timeout unless others fail too. Otherwise its own rejoin would remove it.
-  const bool checks_fence =
-      are_replies_fast && is_fence_overdue(expects_failures ? timeout / kShortTimeoutDivisor : timeout);
   const bool checks_sync = expects_failures && !is_load_high(&Record::slow_sync_expiry_time);
   Stragglers stragglers;
   for (const Position position : group_.active - failed) {
     const Follower& follower = group_.followers[position];
     if (!group_.get_link(position).has_replied || (are_replies_fast && suspected.contains(position))) {
       stragglers.silent.insert(position);
-    } else if ((checks_fence && !follower.fence_reply) ||
+    } else if ((are_replies_fast && !follower.fence_reply &&
+                is_fence_overdue(get_fence_timeout(position, expects_failures))) ||
                (checks_sync && Duration(follower.report.sync_delay_nanoseconds) > timeout / 2)) {
       stragglers.slow.insert(position);
     }

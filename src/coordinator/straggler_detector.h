@@ -22,20 +22,23 @@ class StragglerDetector {
   Stragglers find_stragglers(const PositionSet& failed, const PositionSet& suspected);
 
  private:
-  // Until when the member counts as loaded.
   struct Record {
+    Duration last_round_trip{};
+    // Until when the member counts as loaded.
     Duration slow_reply_expiry_time{};
     Duration slow_sync_expiry_time{};
   };
 
   // On a loaded machine or disk, healthy members are late in turn.
   bool is_load_high(Duration Record::*expiry_time) const;
+  Duration get_fence_timeout(Position position, bool expects_failures) const;
   bool is_fence_overdue(Duration timeout) const;
 
   const CoordinatorContext& context_;
   const GroupState& group_;
   std::vector<Record> records_;
-  Duration alert_expiry_time_{};  // Until then, further failures are expected.
+  Duration alert_expiry_time_{};    // Until then, further failures are expected.
+  Duration silence_expiry_time_{};  // Until then, a member has recently been suspected.
 };
 
 }  // namespace batchstore

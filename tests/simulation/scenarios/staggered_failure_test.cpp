@@ -192,5 +192,35 @@ TEST_F(StaggeredFailure, ARejoinWaitsFourTimeoutsForAnUnfinishedViewChange) {
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
 }
 
+TEST_F(StaggeredFailure, SlowMembersRejoinAlthoughASlowerOneCannot) {
+  for (ServerId server = 100; server < 120; ++server) set_delay(cluster_->servers[server], 25ms);
+  for (Duration delay = 25ms; delay <= 150ms; delay += 25ms, run_for(300ms)) {
+    set_delay(cluster_->servers[50], delay);
+  }
+  cluster_->servers[0].crash();
+  run_for(1s);
+  cluster_->servers[0].start();
+  run_for(20s);
+  EXPECT_GE(cluster_->get_view(0).get_positions(MemberState::kInSync).size(), cluster_->servers.size() - 1);
+}
+
+using SlowSpare = Scenario;
+
+TEST_F(SlowSpare, HoldsItsPositionForTheReplacementDelay) {
+  start_cluster({.code = "simplex15", .spares_per_group = 1});
+  const auto set_delays = [&](Duration delay) {
+    for (const char* host : {"server5", "server6"}) cluster_->world.links.get_host(host).extra_delay = delay;
+  };
+  for (Duration delay = 25ms; delay <= 150ms; delay += 25ms, run_for(300ms)) set_delays(delay);
+  cluster_->servers[0].crash();
+  run_for(1s);
+  cluster_->servers[0].start();
+  run_for(90s);
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  run_for(30s);
+  EXPECT_LT(cluster_->get_view(0).epoch - epoch, 20);
+  set_delays(0ms);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
