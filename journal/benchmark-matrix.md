@@ -42,3 +42,9 @@ One run of those workloads alone, on a fresh cluster, completed normally with 22
 The cluster starts in 27 s and has 524,000 TCP sockets once the links are open, 757,000 with 64 workers. It takes 16.5 GB
 of process memory and 4 GB of kernel memory. The servers use 7.8 cores while they open the links, and 1.5 when idle
 afterwards. No server was evicted.
+
+## The remaining replica cells
+
+The 40 cells from version 0.1.0 and the four empty ones ran at 6066b38, on four tmpfs clusters at once, in under an hour. Simulator
+seeds and builds used the idle CPU time at the lowest priority. Without the cache, every goodput is within 3% of the earlier one.
+With the cache and batches of 1, the three runs of a cell span a factor of 2.5, and the highest came last, on a quieter machine.

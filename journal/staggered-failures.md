@@ -34,9 +34,10 @@ The slowest simulated write in seconds, with each step added to the one before:
 | Add closed and silent members to any eviction | 0.5 | 0.7 | 1.0 | 2.2 | 1.1, 0.8 |
 | Keep the short timeouts for 2 timeouts after a straggler | 0.4 | 0.7 | 0.9 | 2.1 | 1.0, 0.8 |
 | A slow member is no straggler unless others fail | 0.4 | 0.7 | 2.6 | 1.6 | 1.0, 0.8 |
-| But it must answer a fence within 1 timeout (kept) | 0.4 | 0.7 | 1.3 | 1.6 | 1.0, 0.8 |
+| But it must answer a fence within 1 timeout | 0.4 | 0.7 | 1.3 | 1.6 | 1.0, 0.8 |
+| Allow a member two of its own round trips, unless one was silent (kept) | 0.4 | 0.7 | 2.2 | 1.6 | 1.0, 0.8 |
 
-The last two steps cost time, but without them a member with a round trip of 125 ms is evicted by its own rejoin, forever.
+The fifth and sixth steps cost time, but without them a member with a round trip of 125 ms is evicted by its own rejoin, forever.
 The 24 stalled disks had caused up to 100 evictions, since a server answers probes whatever its disk does. They now cause 24.
 They remain the slowest case: a late sync shows only in a later heartbeat reply, and the next disk stalls meanwhile.
 
@@ -59,3 +60,16 @@ Both of its guards look at too little: the end of a burst of syncs leaves a few 
 notices only replies that are 125 ms late. The guard that was kept uses the shortest timeout itself, and remembers.
 
 Of 300 `survivable` seeds of the default code from 3000000, three timed out a write before. None did with the change, before its last step.
+
+## Eviction loops
+
+An independent review of 6066b38 found no safety problem in 22,800 seeds, but two loops that no seed had shown. Both need a member
+whose round trip stays above the timeout, which the old leader had tolerated at the cost of slow writes.
+
+| setup | symptom | cause | fix |
+|---|---|---|---|
+| 20 members at 50 ms and one at 300 ms | 204 of 225 in sync, and 253 evictions in 120 s | They shared a backoff and rejoined together. The slowest made the leader expect failures, which evicted the other 20 again. | A member has two of its own round trips: 224 in sync, and 33 evictions. Without the exception after a silence, a rack with widely varying delays stalled a write for 5.2 s. |
+| `simplex15`, one spare, two members at 300 ms | 200 view changes per 30 s | A spare that was evicted during its first view change left the position's time out unchanged, so the next spare was due at once. | Assigning a spare resets that time: 4 to 7 view changes per 30 s. |
+
+Not fixed: two crashes 100 ms apart evict 18 members that are steadily slow, and the worst write takes 1.3 s instead of 0.7. They
+return. No test covers the factor on the majority's reply time, or the discount of the leader's pauses from the fence time.
