@@ -317,3 +317,20 @@ fails first. `RestartedServer.KeepsTheLeasePromiseThatItHasForgotten` fails with
 caused 1,900 and 2,800 connection attempts in 2 s, and under 10 in the next second. Pausing them caused under 30.
 After all nodes were killed, 5,000 to 6,000 attempts/s were refused, and up to 18,000 in the first second. Once they restarted,
 up to 73,000 connections/s were accepted. `ListenOverflows` never grew.
+
+## The check of the straggler rules
+
+One checker reviewed [the change](staggered-failures.md) and wrote its real-process test, and another ran everything once at 2ecdb28. No test or
+seed failed. But latencies were higher than at 37ed792, before the faults too:
+
+| figure | 37ed792 | 2ecdb28 |
+|---|---|---|
+| Median p99 before a fault | 26 to 59 ms | 41 to 121 ms |
+| 24 killed or paused: recovery; worst lookup; worst write | 0.1 to 0.8 s; 0.42 s; 0.81 s | 0.2 to 0.4 s; 0.43 s; 0.69 s |
+| Leaders killed or paused: recovery; worst lookup | 1.3 to 1.4 s; 0.93 s | 2.0 to 2.3 s; 1.28 s |
+| Rebuild: symbols/s; median p99; worst p99 | 134 to 287; at most 50 ms; 96 ms | 118 to 299; 71 to 161 ms; 362 ms |
+| Rolling restart: intervals above the bound | 6 of 157 | 21 of 149 |
+
+The runs were hours apart, and the host withheld 5% of the CPU time in one sample of the second. The change does not touch the read path,
+and no straggler verdict appears in the logs of the leader, overload or etcd tests. So noise is the probable cause, but the two commits
+were not run alternately.

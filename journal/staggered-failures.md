@@ -73,3 +73,10 @@ whose round trip stays above the timeout, which the old leader had tolerated at 
 
 Not fixed: two crashes 100 ms apart evict 18 members that are steadily slow, and the worst write takes 1.3 s instead of 0.7. They
 return. No test covers the factor on the majority's reply time, or the discount of the leader's pauses from the fence time.
+
+## Still open: a takeover during pauses
+
+In the full-size test, pauses 150 ms apart and a killed leader stopped lookups for 2.7 s, where the simulator gives 0.8 s. The takeover needed nine
+views, and ended after the last pause. The probable cause is the guard against wrong verdicts: 300 clients that reconnect load the one machine,
+so silence and late fence replies do not count. That was not isolated. Recovering reads without the silent members, the first option above, would
+not depend on that guard.
