@@ -332,5 +332,10 @@ seed failed. But latencies were higher than at 37ed792, before the faults too:
 | Rolling restart: intervals above the bound | 6 of 157 | 21 of 149 |
 
 The runs were hours apart, and the host withheld 5% of the CPU time in one sample of the second. The change does not touch the read path,
-and no straggler verdict appears in the logs of the leader, overload or etcd tests. So noise is the probable cause, but the two commits
-were not run alternately.
+and no straggler verdict appears in the logs of the leader, overload or etcd tests. The test that kills both leaders was then run three times with
+each build, alternately, and showed no clear difference. The rebuild test was not compared in this way.
+
+| build | median p99 before, ms | worst lookup, s | recovery, s |
+|---|---|---|---|
+| Before the change | 26; 32; 27 | 0.86; 0.91; 0.89 | 1.3; 1.5; 1.4 |
+| 2ecdb28 | 41; 30; 31 | 1.00; 0.88; 0.84 | 1.3; 1.3; 1.4 |
