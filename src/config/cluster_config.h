@@ -19,6 +19,7 @@ struct NodeConfig {
   std::filesystem::path data_directory;  // Servers and etcd members only.
   std::string rack;                      // Optional failure domain above the host.
   std::string peer_address;              // etcd members only.
+  std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
 };
 
 struct EtcdConfig {
@@ -71,6 +72,7 @@ struct ClusterConfig {
   EtcdConfig etcd;
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;
+  std::string encryption = "remote";  // "always", "remote" (except over loopback) or "never".
   bool audit_log = false;
   Timing timing;
   Limits limits;

@@ -25,6 +25,7 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_number("group_count", config.group_count, {1, kMaxServerCount}, Presence::kRequired);
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
+  visitor.visit_value("encryption", config.encryption, Presence::kOptional);
   visitor.visit_value("audit_log", config.audit_log, Presence::kOptional);
 }
 
@@ -67,6 +68,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
 void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
   visitor.visit_value("name", node.name, Presence::kRequired);
   visitor.visit_value("address", node.address, Presence::kRequired);
+  visitor.visit_value("listen_address", node.listen_address, Presence::kOptional);
   if (role == NodeRole::kEtcd) {
     visitor.visit_value("peer_address", node.peer_address, Presence::kRequired);
   } else {

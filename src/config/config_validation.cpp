@@ -36,6 +36,9 @@ class NodeChecker {
       BATCHSTORE_RETURN_IF_ERROR(parse_node_address(address).status());
       BATCHSTORE_RETURN_IF_ERROR(claim_resource("address " + address, node));
     }
+    if (!node.listen_address.empty()) {
+      BATCHSTORE_RETURN_IF_ERROR(parse_node_address(node.listen_address).status());
+    }
     BATCHSTORE_ASSIGN_OR_RETURN(const HostAndPort address, parse_node_address(node.address));
     if (node.data_directory.empty()) return absl::OkStatus();
     const std::string directory = (node.data_directory / "").lexically_normal().string();

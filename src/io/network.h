@@ -19,8 +19,9 @@ inline constexpr size_t kFrameOverheadBytes = 4;
 // In one system call, and so in one datagram.
 inline constexpr size_t kMaxFramesPerSend = 64;
 
-// Which secret the connecting side proved. On an outgoing connection, the peer is reported as kNode.
-enum class Role : uint8_t { kClient, kNode };
+// Which secret the connecting side proved. Each role has the rights of those before it; kClient, the
+// administrator, has all rights of a client. On an outgoing connection, the peer is reported as kNode.
+enum class Role : uint8_t { kReader, kWriter, kClient, kNode };
 
 // A busy receiver may leave a kDeferrable datagram unread for kMaxDatagramDeferral, to handle several per
 // wake-up. That delays no other input.

@@ -18,7 +18,7 @@ MAX_FRAME_BYTES = 16 << 20
 STATUS_REQUEST = 13
 PROTOCOL_ERROR = 16
 DRAIN_REQUEST = 76
-ROLES = {"client": 0, "node": 1}
+ROLES = {"client": 2, "node": 3}
 
 
 class Connection:
