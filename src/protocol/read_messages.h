@@ -10,6 +10,7 @@ namespace batchstore {
 // Items per PlanRequest or ReadRequest. With a read budget, plans are limited to kMaxBudgetedPlanItems.
 inline constexpr size_t kMaxPlanItems = 8192;
 inline constexpr size_t kMaxBudgetedPlanItems = 256;
+inline constexpr size_t kMaxExcludedServers = 64;
 // A server answers kBusy to reads on a connection that has more than this queued for sending.
 inline constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20U;
 // PlanItem::slot of a request for a whole symbol.
@@ -34,13 +35,30 @@ struct PlanRequest {
   uint64_t cache_cursor = 0;
   std::vector<PlanItem> items;  // Empty to validate cache hits only; that is answered at once.
   std::vector<Position> excluded;
+  bool allows_copies = false;  // The reply may have copy_grants.
+  std::vector<ServerId>
+      excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   BATCHSTORE_FIELDS(request_id, table, is_background, refusal_count, remaining_rounds, cache_term,
-                    cache_cursor, items, excluded)
+                    cache_cursor, items, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {
   Position position = 0;
   uint16_t round_offset = 0;
+};
+
+// Names the hot copies of one row for as long as one leader tracks that row's commits. Random, and never 0.
+using CopyId = uint64_t;
+
+// Item number `item` is read from a hot copy. `server` may be a spare, or belong to another group.
+struct CopyGrant {
+  uint32_t item = 0;
+  ServerId server = 0;
+  Epoch term = 0;             // Of the server's own group, like `round`.
+  uint32_t round_offset = 0;  // The rounds from the plan until `round`.
+  Round round = 0;
+  CopyId copy = 0;
+  Version min_version = 0;  // An older record is stale.
 };
 
 // The row in `slot` of the stripe of item number `item` is committed at `version`. Sorted by item.
@@ -79,12 +97,13 @@ struct PlanReply {
   // the cache's cursor, or the term differs, the client must drop this group's cached rows.
   std::vector<RowKey> changes;
   Round round = 0;  // The current round; a grant's round is round + round_offset.
-  // Per item. 0: not decodable without the down and excluded servers, or awaiting recovery.
+  // Per item. 0: in copy_grants, not decodable without the down and excluded servers, or awaiting recovery.
   std::vector<uint16_t> set_sizes;
   std::vector<Grant> grants;
   std::vector<Pin> pins;
+  std::vector<CopyGrant> copy_grants;  // Sorted by item.
   BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, cache_cursor, changes,
-                    round, set_sizes, grants, pins)
+                    round, set_sizes, grants, pins, copy_grants)
 };
 
 struct ReadItem {
@@ -93,7 +112,15 @@ struct ReadItem {
   Round round = 0;
 };
 
-// Each item is answered by one SymbolReply, in any order.
+// From a CopyGrant. The reply's symbol is the row's plain record.
+struct CopyReadItem {
+  uint64_t tag = 0;
+  Round round = 0;
+  CopyId copy = 0;
+  Version min_version = 0;
+};
+
+// Each item and copy item is answered by one SymbolReply, in any order.
 struct ReadRequest {
   static constexpr MessageType kType = MessageType::kReadRequest;
   TableId table = 0;
@@ -103,8 +130,9 @@ struct ReadRequest {
   Epoch term = 0;
   CommitIndex snapshot = 0;
   std::vector<ReadItem> items;
-  std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
-  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, term, snapshot, items, pins)
+  std::vector<Pin> pins;                 // The plan's pins for these items; Pin::item indexes `items`.
+  std::vector<CopyReadItem> copy_items;  // Of the other fields, only is_datagram and term apply to these.
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, term, snapshot, items, pins, copy_items)
 };
 
 // Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has
