@@ -27,6 +27,28 @@ function(add_module name)
   target_link_libraries(batchstore_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Compiles the current directory's .proto files into the module <name>. Their headers are "<name>/<file>.pb.h". The target
+# protobuf_sources generates the code without compiling it.
+find_package(Protobuf REQUIRED)
+add_custom_target(protobuf_sources)
+function(add_protobuf_sources name)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  list(TRANSFORM schemas REPLACE ".*/(.*)\\.proto$" "${output_directory}/${name}/\\1.pb.cc" OUTPUT_VARIABLE sources)
+  list(TRANSFORM sources REPLACE "cc$" "h" OUTPUT_VARIABLE headers)
+  add_custom_command(
+    OUTPUT ${sources} ${headers} DEPENDS ${schemas} VERBATIM
+    COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=${output_directory} ${schemas})
+  add_custom_target(${name}_protobuf_sources DEPENDS ${sources})
+  add_dependencies(protobuf_sources ${name}_protobuf_sources)
+  add_dependencies(batchstore_${name} protobuf_sources)
+  set_property(SOURCE ${sources} PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
+  target_sources(batchstore_${name} PRIVATE ${sources})
+  target_include_directories(batchstore_${name} SYSTEM PRIVATE ${output_directory})
+  target_link_libraries(batchstore_${name} PRIVATE protobuf::libprotobuf-lite)
+endfunction()
+
 # Builds the current directory's sources as the GoogleTest program <name>_test, linked to ARGN.
 function(add_module_test name)
   list_sources(sources)

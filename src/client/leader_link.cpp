@@ -164,10 +164,9 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
 }
 
 bool LeaderLink::handle_leader_reply(Bytes frame) {
-  Bytes header = frame.subspan(1);  // Every reply starts with these two fields.
-  uint64_t request_id = 0;
-  ReplyCode code{};
-  if (!wire::consume_value(header, request_id) || !wire::consume_value(header, code)) return false;
+  ReplyHeader header;
+  if (!decode_reply_header(frame, header)) return false;
+  const auto [request_id, code] = header;
   const auto entry = requests_.find(request_id);
   if (entry == requests_.end()) return true;  // Sent before the leader was last replaced.
   if (code == ReplyCode::kNotLeader) {

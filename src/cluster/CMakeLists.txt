@@ -1,6 +1,6 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
-add_module(cluster batchstore_config batchstore_etcd nlohmann_json::nlohmann_json OpenSSL::Crypto)
+add_module(cluster batchstore_config batchstore_etcd batchstore_metadata nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
 file(GLOB_RECURSE deploy_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/deploy ${PROJECT_SOURCE_DIR}/deploy/*)
 foreach(name ${deploy_files})

@@ -3,7 +3,7 @@
 #include "common/bytes.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
-#include "coordinator/metadata_format.h"
+#include "metadata/metadata_format.h"
 
 namespace batchstore {
 namespace {

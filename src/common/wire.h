@@ -2,7 +2,8 @@
 //
 // Integers and enums are little-endian and fixed-width. Strings, vectors and byte spans start with a 32-bit
 // element count. A struct is the concatenation of the members named in BATCHSTORE_FIELDS, or, without that
-// macro, its object representation, which must have no padding.
+// macro, its object representation, which must have no padding. A struct with BATCHSTORE_DECLARE_PROTOBUF is
+// a 32-bit byte count and its Protocol Buffers message.
 #pragma once
 
 #include <bit>
@@ -19,6 +20,18 @@
   auto tie_fields() { return std::tie(__VA_ARGS__); } \
   auto tie_fields() const { return std::tie(__VA_ARGS__); }
 
+// Follows the definition of a struct that is encoded as Protocol Buffers; see common/protobuf_mapping.h.
+// NOLINTBEGIN(bugprone-macro-parentheses): `Type` is a name.
+#define BATCHSTORE_DECLARE_PROTOBUF(Type)                                   \
+  namespace proto {                                                         \
+  class Type;                                                               \
+  }                                                                         \
+  void copy_to_protobuf(const Type& value, proto::Type& message);           \
+  [[nodiscard]] bool move_from_protobuf(proto::Type& message, Type& value); \
+  Buffer encode_protobuf(const Type& value);                                \
+  [[nodiscard]] bool decode_protobuf(Bytes input, Type& value)
+// NOLINTEND(bugprone-macro-parentheses)
+
 namespace batchstore::wire {
 
 static_assert(std::endian::native == std::endian::little);
@@ -28,12 +41,16 @@ concept Record = requires(T value) {
   value.tie_fields();
 };
 template <typename T>
+concept Protobuf = requires(const T& value) {
+  encode_protobuf(value);
+};
+template <typename T>
 concept Sequence = requires(T value) {
   value.data();
   value.size();
 };
 template <typename T>
-concept Plain = !Record<T> && !Sequence<T> && !std::is_same_v<T, bool> &&
+concept Plain = !Record<T> && !Protobuf<T> && !Sequence<T> && !std::is_same_v<T, bool> &&
                 (std::has_unique_object_representations_v<T> || std::is_floating_point_v<T>);
 
 // Passes the encoding of `value` to sink(pointer, size), piece by piece.
@@ -41,6 +58,8 @@ template <typename T, typename Sink>
 void emit_value(const T& value, Sink& sink) {
   if constexpr (Record<T>) {
     std::apply([&](const auto&... fields) { (emit_value(fields, sink), ...); }, value.tie_fields());
+  } else if constexpr (Protobuf<T>) {
+    emit_value(encode_protobuf(value), sink);
   } else if constexpr (Sequence<T>) {
     BATCHSTORE_CHECK(value.size() <= UINT32_MAX);
     emit_value(static_cast<uint32_t>(value.size()), sink);
@@ -86,6 +105,9 @@ template <typename T>
   if constexpr (Record<T>) {
     return std::apply([&](auto&... fields) { return (consume_value(input, fields) && ...); },
                       value.tie_fields());
+  } else if constexpr (Protobuf<T>) {
+    Bytes message;
+    return consume_value(input, message) && decode_protobuf(message, value);
   } else if constexpr (Sequence<T>) {
     using Element = typename T::value_type;
     uint32_t count = 0;

@@ -1,1 +1,1 @@
-add_module(coordinator batchstore_node batchstore_scheduler)
+add_module(coordinator batchstore_metadata batchstore_node batchstore_scheduler)

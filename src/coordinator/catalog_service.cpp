@@ -34,8 +34,18 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
     return make_reply(ReplyCode::kInvalidArgument,
                       fmt::format("the cluster has its maximum of {} tables", kMaxTableCount));
   }
+  table.shard_groups = assign_shards(catalog.next_table_id, group_count);
+  if (table.placement_id != 0) {
+    const auto source = std::ranges::find(tables, table.placement_id, &TableSpec::id);
+    if (source == tables.end()) {
+      return make_reply(ReplyCode::kUnknownTable,
+                        fmt::format("table \"{}\" is to be placed like table {}, which does not exist",
+                                    table.name, table.placement_id));
+    }
+    table.placement_id = source->get_placement_id();
+    table.shard_groups = source->shard_groups;
+  }
   table.id = catalog.next_table_id++;
-  table.shard_groups = assign_shards(table.id, group_count);
   tables.push_back(std::move(table));
   ++catalog.generation;
   return make_reply(ReplyCode::kOk);

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "coordinator/coordinator.h"
-#include "coordinator/metadata_format.h"
+#include "metadata/metadata_format.h"
 #include "protocol/metadata_messages.h"
 
 namespace batchstore {

@@ -7,9 +7,9 @@
 
 #include "code/layout.h"
 #include "config/cluster_config.h"
-#include "coordinator/metadata_store.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "metadata/metadata_store.h"
 #include "protocol/status_messages.h"
 
 namespace batchstore {

@@ -7,8 +7,8 @@
 #include <string>
 
 #include "config/cluster_config.h"
-#include "coordinator/metadata_store.h"
 #include "io/event_loop.h"
+#include "metadata/metadata_store.h"
 
 namespace batchstore {
 

@@ -25,7 +25,7 @@ constexpr uint64_t add_modulo(uint64_t left, uint64_t right, uint64_t modulus) {
 
 Placement::Placement(const TableSpec& table, const LayoutParameters& layout)
     : row_count_(table.options.row_count),
-      seed_(mix_bits(table.id)),
+      seed_(mix_bits(table.get_placement_id())),
       slot_count_(layout.slot_count),
       pattern_count_(layout.pattern_count),
       first_pattern_(seed_ % layout.pattern_count),

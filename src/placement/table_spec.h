@@ -33,10 +33,13 @@ struct TableSpec {
   TableOptions options;
   std::vector<GroupId> shard_groups;  // The group that stores each shard.
   uint64_t creation_id = 0;           // Chosen by the client, so that a retried creation is recognized.
+  // Tables with equal placement ids, row counts and shard_groups store each row id on the same servers.
+  TableId placement_id = 0;  // 0 stands for `id`.
+  std::string unknown_fields;
 
-  BATCHSTORE_FIELDS(id, name, state, options.row_count, options.dimension, options.data_type,
-                    options.unwritten_rows, options.initial_seed, options.initial_scale, shard_groups,
-                    creation_id)
+  TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
 };
+BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
+BATCHSTORE_DECLARE_PROTOBUF(TableSpec);
 
 }  // namespace batchstore

@@ -1,3 +1,4 @@
 add_module(protocol batchstore_common)
+add_protobuf_sources(protocol)
 # GCC vectorizes a select between floating-point results only if exception flags may differ. Values do not.
 set_source_files_properties(row_values.cpp PROPERTIES COMPILE_OPTIONS "-fno-trapping-math;-ffp-contract=off")

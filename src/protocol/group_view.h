@@ -38,7 +38,7 @@ struct Member {
   Epoch reachable_epoch = 0;  // It has been neither unreachable nor out since this epoch began.
   // The commit index that its disk must have reached before reachable_epoch.
   CommitIndex required_index = 0;
-  BATCHSTORE_FIELDS(server, state, joined_epoch, reachable_epoch, required_index)
+  std::string unknown_fields;
   bool operator==(const Member&) const = default;
 
   bool is_active() const { return state == MemberState::kInSync || state == MemberState::kCatchingUp; }
@@ -47,6 +47,7 @@ struct Member {
     return state == MemberState::kInSync && joined_epoch == 0 && required_index == 0;
   }
 };
+BATCHSTORE_DECLARE_PROTOBUF(Member);
 
 inline bool is_active_since(const Member& member, CommitIndex index) {
   return member.is_active() && get_stamp_epoch(index) >= member.reachable_epoch;
@@ -65,7 +66,7 @@ struct GroupView {
   uint64_t leader_id = 0;         // Random for each campaign.
   std::vector<Member> members;    // By position.
   std::vector<ServerId> drained;  // Servers that an operator has taken out of service.
-  BATCHSTORE_FIELDS(epoch, term, roster_epoch, leader_id, members, drained)
+  std::string unknown_fields;
 
   PositionSet get_positions(MemberState state) const {
     PositionSet positions;
@@ -75,5 +76,6 @@ struct GroupView {
     return positions;
   }
 };
+BATCHSTORE_DECLARE_PROTOBUF(GroupView);
 
 }  // namespace batchstore

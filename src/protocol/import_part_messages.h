@@ -8,6 +8,8 @@ namespace batchstore {
 
 inline constexpr GroupId kImportRegistryGroup = 0;
 
+BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
+
 // The whole state of one part. Each part repeats it until the import ends, so a new leader needs no history.
 struct ImportPartRequest {
   static constexpr MessageType kType = MessageType::kImportPartRequest;
@@ -21,9 +23,8 @@ struct ImportPartRequest {
   uint64_t row_count = 0;
   uint64_t progress_count = 0;  // Increases whenever the part makes progress.
   bool is_sent = false;         // Each server has written all of the part's symbols, or was left out.
-  BATCHSTORE_FIELDS(request_id, table, part, process_id, timeout_nanoseconds, is_registered,
-                    started_membership, row_count, progress_count, is_sent)
 };
+BATCHSTORE_DECLARE_PROTOBUF(ImportPartRequest);
 
 struct ImportPartReply {
   static constexpr MessageType kType = MessageType::kImportPartReply;
@@ -41,9 +42,8 @@ struct ImportPartReply {
   uint64_t row_count = 0;
   uint64_t progress_count = 0;
   uint32_t sent_part_count = 0;
-  BATCHSTORE_FIELDS(request_id, code, cause, is_published, table, started_membership, membership,
-                    missing_part, row_count, progress_count, sent_part_count)
 };
+BATCHSTORE_DECLARE_PROTOBUF(ImportPartReply);
 
 inline bool is_valid_part(const ImportPart& part) {
   return part.index < part.count && part.count <= kMaxImportParts;

@@ -75,8 +75,15 @@ inline MessageType get_message_type(Bytes frame) { return static_cast<MessageTyp
 
 template <typename Message>
 void send_message(Network& network, ConnectionId connection, const Message& message) {
-  const size_t size = wire::get_encoded_size(Message::kType, message);
-  wire::encode_into(network.append_frame(connection, size), Message::kType, message);
+  const auto append_frame = [&](const auto& body) {
+    const size_t size = wire::get_encoded_size(Message::kType, body);
+    wire::encode_into(network.append_frame(connection, size), Message::kType, body);
+  };
+  if constexpr (wire::Protobuf<Message>) {
+    append_frame(encode_protobuf(message));  // The same bytes as for `message`, but serialized only once.
+  } else {
+    append_frame(message);
+  }
 }
 
 // Bytes members of `message` alias `frame`.

@@ -1,19 +1,32 @@
 // Views, the table catalog and administration, from a client to a leader.
 #pragma once
 
-#include "placement/table_spec.h"
+#include "protocol/catalog.h"
 #include "protocol/group_view.h"
 #include "protocol/message.h"
 
 namespace batchstore {
 
-inline constexpr size_t kMaxTableCount = 1024;
+// The first two fields of every reply that a leader sends to a client's request.
+struct ReplyHeader {
+  uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kOk;
+};
+BATCHSTORE_DECLARE_PROTOBUF(ReplyHeader);
+
+[[nodiscard]] inline bool decode_reply_header(Bytes frame, ReplyHeader& header) {
+  Bytes body = frame.subspan(1);
+  const MessageType type = get_message_type(frame);
+  if (type == MessageType::kCatalogReply || type == MessageType::kImportPartReply)
+    return wire::consume_value(body, header);
+  return wire::consume_value(body, header.request_id) && wire::consume_value(body, header.code);
+}
 
 struct ViewRequest {
   static constexpr MessageType kType = MessageType::kViewRequest;
   uint64_t request_id = 0;
-  BATCHSTORE_FIELDS(request_id)
 };
+BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 
 // How far a group has applied the catalog. Both are values of Catalog::generation, or 0 if not known now.
 struct CatalogProgress {
@@ -21,6 +34,7 @@ struct CatalogProgress {
   // Its sealed and imported tables also have f + 1 copies in sync, and no eviction will leave fewer.
   uint64_t durable_generation = 0;
 };
+BATCHSTORE_DECLARE_PROTOBUF(CatalogProgress);
 
 struct ViewReply {
   static constexpr MessageType kType = MessageType::kViewReply;
@@ -29,20 +43,14 @@ struct ViewReply {
   GroupView view;
   CommitIndex commit_index = 0;
   CatalogProgress catalog_progress;
-  BATCHSTORE_FIELDS(request_id, code, view, commit_index, catalog_progress)
 };
-
-struct Catalog {
-  uint64_t generation = 0;  // Increases with each change.
-  TableId next_table_id = 1;
-  std::vector<TableSpec> tables;
-  BATCHSTORE_FIELDS(generation, next_table_id, tables)
-};
+BATCHSTORE_DECLARE_PROTOBUF(ViewReply);
 
 enum class CatalogAction : uint8_t {
   kList,
   // Uses name, state (kCreated or kImporting), options and creation_id. Replaces an unfinished import of
-  // that name. ImportRegistry drops an unfinished import that no process runs.
+  // that name. ImportRegistry drops an unfinished import that no process runs. A nonzero placement_id is
+  // the id of an existing table, whose placement the new one takes.
   kCreate,
   kPublish,  // Uses id: kSealed becomes kImported.
   kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
@@ -55,8 +63,8 @@ struct CatalogRequest {
   uint64_t request_id = 0;
   CatalogAction action = CatalogAction::kList;
   TableSpec table;
-  BATCHSTORE_FIELDS(request_id, action, table)
 };
+BATCHSTORE_DECLARE_PROTOBUF(CatalogRequest);
 
 struct CatalogReply {
   static constexpr MessageType kType = MessageType::kCatalogReply;
@@ -65,8 +73,8 @@ struct CatalogReply {
   ReplyCode code = ReplyCode::kOk;
   std::string cause;
   Catalog catalog;  // With kOk: the catalog after the action, unfinished imports included.
-  BATCHSTORE_FIELDS(request_id, code, cause, catalog)
 };
+BATCHSTORE_DECLARE_PROTOBUF(CatalogReply);
 
 // Marks a server as drained or returns it to service. The leader evicts a drained server as soon as the
 // group is durable without it, and gives its position to a spare if one is available.
@@ -74,14 +82,14 @@ struct DrainRequest {
   static constexpr MessageType kType = MessageType::kDrainRequest;
   ServerId server = 0;
   bool is_drained = true;
-  BATCHSTORE_FIELDS(server, is_drained)
 };
+BATCHSTORE_DECLARE_PROTOBUF(DrainRequest);
 
 // kOk means accepted; the change is durable once GroupView::drained shows it.
 struct DrainReply {
   static constexpr MessageType kType = MessageType::kDrainReply;
   ReplyCode code = ReplyCode::kOk;
-  BATCHSTORE_FIELDS(code)
 };
+BATCHSTORE_DECLARE_PROTOBUF(DrainReply);
 
 }  // namespace batchstore

@@ -13,7 +13,6 @@ namespace batchstore {
 struct LatencyHistogram {
   std::vector<uint64_t> counts = std::vector<uint64_t>(26);
   uint64_t total_nanoseconds = 0;
-  BATCHSTORE_FIELDS(counts, total_nanoseconds)
 
   void add_sample(Duration latency) {
     const auto nanoseconds = static_cast<uint64_t>(std::max(latency, Duration{}).count());
@@ -21,6 +20,7 @@ struct LatencyHistogram {
     total_nanoseconds += nanoseconds;
   }
 };
+BATCHSTORE_DECLARE_PROTOBUF(LatencyHistogram);
 
 // A server answers with ServerStatus, and a coordinator with CoordinatorStatus.
 struct StatusRequest {
@@ -47,11 +47,8 @@ struct ServerStatus {
   uint64_t unscanned_buckets = 0;  // Not yet compared with peers in the current catch-up.
   LatencyHistogram read_latency;   // From arrival to reply.
   LatencyHistogram write_latency;
-  BATCHSTORE_FIELDS(epoch, is_serving, symbols_served, maintenance_tokens, busy_replies, queued_reads,
-                    writes_committed, deltas_prepared, retained_delta_bytes, symbol_count, corrupt_symbols,
-                    symbols_repaired, symbols_scrubbed, pending_repairs, unscanned_buckets, read_latency,
-                    write_latency)
 };
+BATCHSTORE_DECLARE_PROTOBUF(ServerStatus);
 
 struct CoordinatorStatus {
   static constexpr MessageType kType = MessageType::kCoordinatorStatus;
@@ -73,9 +70,7 @@ struct CoordinatorStatus {
   uint64_t evictions = 0;
   uint64_t metadata_errors = 0;
   LatencyHistogram planning_time;  // Of one round's requests together.
-  BATCHSTORE_FIELDS(is_leader, accepts_reads, accepts_writes, view, readable, slow, unstable_commits,
-                    backlog_rounds, plan_requests, direct_reads, coded_reads, granted_tokens, busy_replies,
-                    commits, view_changes, evictions, metadata_errors, planning_time)
 };
+BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 
 }  // namespace batchstore

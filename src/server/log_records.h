@@ -8,11 +8,11 @@
 
 namespace batchstore {
 
-inline constexpr uint32_t kRecordFormatVersion = 1;
+inline constexpr uint32_t kRecordFormatVersion = 2;
 
 enum class RecordType : uint8_t {
-  kIdentity = 1,
-  kView,
+  kVersion1Identity = 1,
+  kVersion1View,
   kPrepare,
   kProgress,
   kAbsorb,
@@ -20,6 +20,8 @@ enum class RecordType : uint8_t {
   kCaughtUp,
   kDelta,
   kHistory,
+  kIdentity,
+  kView,
 };
 
 // The first record of every log and snapshot.
@@ -30,15 +32,15 @@ struct IdentityRecord {
   std::string code;
   uint32_t position_count = 0;
   ServerId server = 0;
-  BATCHSTORE_FIELDS(format_version, cluster_id, code, position_count, server)
 };
+BATCHSTORE_DECLARE_PROTOBUF(IdentityRecord);
 
 struct ViewRecord {
   static constexpr RecordType kType = RecordType::kView;
   GroupView view;
   Catalog catalog;
-  BATCHSTORE_FIELDS(view, catalog)
 };
+BATCHSTORE_DECLARE_PROTOBUF(ViewRecord);
 
 struct PrepareRecord {
   static constexpr RecordType kType = RecordType::kPrepare;

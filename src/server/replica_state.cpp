@@ -1,5 +1,7 @@
 #include "server/replica_state.h"
 
+#include "server/version1_records.h"
+
 namespace batchstore {
 namespace {
 
@@ -9,7 +11,11 @@ bool replay_if_type(ReplicaState& state, Bytes encoded) {
   if (static_cast<RecordType>(encoded[0]) != Record::kType || !wire::decode(encoded.subspan(1), record)) {
     return false;
   }
-  state.apply_record(record);
+  if constexpr (requires { migrate_record(record); }) {
+    state.apply_record(migrate_record(record));
+  } else {
+    state.apply_record(record);
+  }
   return true;
 }
 
@@ -95,10 +101,10 @@ void ReplicaState::apply_record(const HistoryRecord& record) {
 }
 
 bool ReplicaState::replay_record(Bytes record) {
-  if (!identity_) return replay_any<IdentityRecord>(*this, record);
+  if (!identity_) return replay_any<IdentityRecord, version1::IdentityRecord>(*this, record);
   if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
-                    CaughtUpRecord, HistoryRecord>(*this, record);
+                    CaughtUpRecord, HistoryRecord, version1::ViewRecord>(*this, record);
 }
 
 void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "coordinator/metadata_format.h"
+#include "metadata/metadata_format.h"
 
 namespace batchstore::simulation {
 namespace {

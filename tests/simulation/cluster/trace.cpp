@@ -1,5 +1,7 @@
 #include "simulation/cluster/trace.h"
 
+#include <google/protobuf/text_format.h>
+#include <google/protobuf/unknown_field_set.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -35,7 +37,16 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 template <typename T>
 std::string format_field(const T& value) {
   std::vector<std::string> parts;
-  if constexpr (wire::Record<T>) {
+  if constexpr (wire::Protobuf<T>) {
+    const Buffer encoded = encode_protobuf(value);
+    google::protobuf::UnknownFieldSet fields;
+    fields.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
+    google::protobuf::TextFormat::Printer printer;
+    printer.SetSingleLineMode(true);
+    std::string text;
+    printer.PrintUnknownFieldsToString(fields, &text);
+    return "{" + text + "}";
+  } else if constexpr (wire::Record<T>) {
     std::apply([&](const auto&... fields) { (parts.push_back(format_field(fields)), ...); },
                value.tie_fields());
   } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>) {

@@ -1,5 +1,5 @@
 // Traps of power loss, of damaged and old disks, and of what a restarted server has forgotten.
-#include "coordinator/metadata_format.h"
+#include "metadata/metadata_format.h"
 #include "protocol/leader_messages.h"
 #include "simulation/scenarios/scenario.h"
 

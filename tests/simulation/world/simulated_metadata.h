@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "coordinator/metadata_store.h"
+#include "metadata/metadata_store.h"
 #include "simulation/world/links.h"
 #include "simulation/world/simulated_runtime.h"
 

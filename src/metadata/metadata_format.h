@@ -3,12 +3,13 @@
 
 #include <fmt/core.h>
 
-#include "common/wire.h"
-#include "coordinator/metadata_store.h"
+#include "metadata/metadata_store.h"
+#include "protocol/catalog.h"
+#include "protocol/group_view.h"
 
 namespace batchstore {
 
-inline constexpr uint32_t kMetadataFormatVersion = 1;
+inline constexpr uint32_t kMetadataFormatVersion = 2;
 inline constexpr const char* kCatalogKey = "catalog";
 
 inline std::string get_view_key(GroupId group) { return fmt::format("views/{}", group); }
@@ -24,16 +25,16 @@ struct StoredValue {
   int64_t revision = 0;
 };
 
+// Both accept every format version up to kMetadataFormatVersion.
+absl::Status decode_metadata_value(Bytes encoded, GroupView& view);
+absl::Status decode_metadata_value(Bytes encoded, Catalog& catalog);
+
 template <typename Value>
 absl::StatusOr<StoredValue<Value>> decode_metadata(const absl::StatusOr<MetadataEntry>& entry) {
   if (!entry.ok()) return entry.status();
   StoredValue<Value> stored{.revision = entry->revision};
-  uint32_t format_version = 0;
-  if (entry->revision != 0 && (!wire::decode(entry->value, format_version, stored.value) ||
-                               format_version != kMetadataFormatVersion)) {
-    return absl::DataLossError(fmt::format("a metadata value of format version {} is not valid in version {}",
-                                           format_version, kMetadataFormatVersion));
-  }
+  if (entry->revision == 0) return stored;
+  if (absl::Status status = decode_metadata_value(entry->value, stored.value); !status.ok()) return status;
   return stored;
 }
 

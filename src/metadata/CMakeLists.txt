@@ -1,0 +1,1 @@
+add_module(metadata batchstore_protocol)

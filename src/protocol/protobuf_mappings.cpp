@@ -1,0 +1,57 @@
+// The members that each Protocol Buffers struct of this directory encodes.
+#include "common/protobuf_mapping.h"
+#include "protocol/control_messages.pb.h"
+#include "protocol/import_part_messages.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/status_messages.h"
+
+namespace batchstore {
+
+BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index)
+
+BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained)
+
+BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
+                           initial_scale)
+
+BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables)
+
+BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
+
+BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, durable_generation)
+
+BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
+
+BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
+
+BATCHSTORE_DEFINE_PROTOBUF(DrainReply, code)
+
+BATCHSTORE_DEFINE_PROTOBUF(LatencyHistogram, counts, total_nanoseconds)
+
+BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, maintenance_tokens, busy_replies,
+                           queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
+                           symbol_count, corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
+                           unscanned_buckets, read_latency, write_latency)
+
+BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
+                           unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
+                           granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
+                           planning_time)
+
+BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
+
+BATCHSTORE_DEFINE_PROTOBUF(ImportPartRequest, request_id, table, part, process_id, timeout_nanoseconds,
+                           is_registered, started_membership, row_count, progress_count, is_sent)
+
+BATCHSTORE_DEFINE_PROTOBUF(ImportPartReply, request_id, code, cause, is_published, table, started_membership,
+                           membership, missing_part, row_count, progress_count, sent_part_count)
+
+}  // namespace batchstore

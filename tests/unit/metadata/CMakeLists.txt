@@ -1,0 +1,1 @@
+add_module_test(metadata batchstore_metadata)
