@@ -12,7 +12,7 @@ and the current figures.
 that took effect. So a recorder on the public client logs every call, and `bench` supplies the load and the timeline.
 All recorded clients live in one process, so they share one clock, also on separate machines.
 
-**The checker** is the simulator's (`src/history`). A review found no way for a wrong history to pass, except where nothing
+**The checker** is the simulator's (`tests/history`). A review found no way for a wrong history to pass, except where nothing
 reads the evidence: a put hides an earlier add that was lost or doubled, and an unread last write can vanish. So adds are
 three fifths of the writes, and the check refuses a history in which a row has no read after its last write. Eight
 alterations of a real history must each fail with the right message.

@@ -92,4 +92,11 @@ void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(ca
 
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }
 
+std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,
+                                               std::shared_ptr<const Layout> layout, Runtime& runtime,
+                                               Network& network) {
+  return std::make_unique<ClientCore>(config, std::move(layout), runtime, network,
+                                      ClientOptions{.cache_bytes = 0});
+}
+
 }  // namespace batchstore

@@ -5,10 +5,11 @@
 namespace batchstore::client {
 
 void GroupCache::apply_reply(const PlanReply& reply) {
-  const ChangeCursor reply_cursor{reply.term, reply.cache_cursor};
+  const ChangeCursor reply_cursor{reply.change_log_id, reply.cache_cursor};
   if (reply_cursor == cursor_) return;
   const uint64_t new_change_count = reply.cache_cursor - cursor_.index;
-  const bool covers_all_changes = cursor_.term == reply.term && cursor_.index < reply.cache_cursor &&
+  const bool covers_all_changes = cursor_.log_id == reply.change_log_id &&
+                                  cursor_.index < reply.cache_cursor &&
                                   new_change_count <= reply.changes.size();
   cursor_ = reply_cursor;
   if (!covers_all_changes) {

@@ -8,7 +8,7 @@ namespace batchstore::client {
 
 // A position in a leader's list of changed rows.
 struct ChangeCursor {
-  Epoch term = 0;
+  uint64_t log_id = 0;
   uint64_t index = 0;
   bool operator==(const ChangeCursor&) const = default;
 };

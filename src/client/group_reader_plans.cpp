@@ -47,7 +47,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   plan_request_.refusal_count = batch.retry.refusal_count;
   plan_request_.remaining_rounds = count_rounds(call.get_deadline() - now, round_duration_);
   const bool fills_cache = uses_cache(*batch.part);
-  plan_request_.cache_term = cache_.get_cursor().term;
+  plan_request_.change_log_id = cache_.get_cursor().log_id;
   plan_request_.cache_cursor = cache_.get_cursor().index;
   plan_request_.excluded.clear();
   for (const Position position : excluded) plan_request_.excluded.push_back(position);

@@ -8,7 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "server/server.h"
+#include "config/cluster_config.h"
+#include "protocol/audit_entry.h"
 
 namespace batchstore {
 

@@ -1,11 +1,15 @@
 // The optional record of every token that a server spends. See docs/formats/audit-log.md.
 #pragma once
 
+#include <absl/status/statusor.h>
+
+#include <functional>
 #include <string>
 
 #include "config/cluster_config.h"
 #include "io/file_descriptor.h"
-#include "server/server.h"
+#include "io/runtime.h"
+#include "protocol/audit_entry.h"
 
 namespace batchstore {
 

@@ -19,7 +19,9 @@ class CommitLog {
     PositionSet holders;
   };
 
-  explicit CommitLog(size_t remembered_changes) : remembered_changes_(remembered_changes) {}
+  // `change_log_id` is not 0, and no other list of changes has it.
+  CommitLog(size_t remembered_changes, uint64_t change_log_id)
+      : remembered_changes_(remembered_changes), change_log_id_(change_log_id) {}
 
   // Replaces the unstable commits with `inherited`, all at the epoch's first index.
   void start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables,
@@ -39,6 +41,7 @@ class CommitLog {
   void list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const;
   void list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const;
 
+  uint64_t get_change_log_id() const { return change_log_id_; }
   uint64_t get_change_cursor() const { return first_change_cursor_ + changes_.size(); }
   // Appends the rows changed since `cursor`. Returns false if they are no longer all known.
   bool list_changes(uint64_t cursor, std::vector<RowKey>& rows) const;
@@ -53,6 +56,7 @@ class CommitLog {
   void add_entry(const Entry& entry);
 
   size_t remembered_changes_;
+  uint64_t change_log_id_;
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
   std::deque<Entry> entries_;

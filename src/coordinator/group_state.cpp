@@ -7,7 +7,8 @@ namespace batchstore {
 GroupState::GroupState(const CoordinatorContext& context)
     : followers(context.get_parameters().position_count),
       tables(context.environment.layout),
-      commits(context.environment.config.limits.remembered_changes),
+      commits(context.environment.config.limits.remembered_changes,
+              context.environment.runtime.generate_random() | 1U),
       context_(context) {}
 
 bool GroupState::has_lease() {

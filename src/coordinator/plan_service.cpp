@@ -141,12 +141,12 @@ void PlanService::remove_undecided_rows(Request& request) const {
 void PlanService::list_unsent_changes(const Request& request) {
   const PlanRequest& message = request.message;
   reply_.changes.clear();
-  if (message.cache_term == 0) return;
+  if (message.change_log_id == 0) return;
   const CommitLog& commits = group_.commits;
   SentCursor& sent = sent_cursors_[request.connection % sent_cursors_.size()];
   if (sent.connection == request.connection) {
     commits.list_changes(sent.cursor, reply_.changes);
-  } else if (message.cache_term == group_.view.term) {
+  } else if (message.change_log_id == commits.get_change_log_id()) {
     commits.list_changes(message.cache_cursor, reply_.changes);
   }
   sent = {request.connection, commits.get_change_cursor()};
@@ -163,6 +163,7 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.term = group_.view.term;
   reply_.roster_epoch = group_.view.roster_epoch;
   reply_.snapshot = commits.get_commit_index();
+  reply_.change_log_id = commits.get_change_log_id();
   reply_.cache_cursor = commits.get_change_cursor();
   list_unsent_changes(request);
   reply_.round = round;

@@ -31,14 +31,14 @@ struct PlanRequest {
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
   // From the newest PlanReply that the cache has applied, or 0 for a client without a cache.
-  Epoch cache_term = 0;
+  uint64_t change_log_id = 0;
   uint64_t cache_cursor = 0;
   std::vector<PlanItem> items;  // Empty to validate cache hits only; that is answered at once.
   std::vector<Position> excluded;
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
-  BATCHSTORE_FIELDS(request_id, table, is_background, refusal_count, remaining_rounds, cache_term,
+  BATCHSTORE_FIELDS(request_id, table, is_background, refusal_count, remaining_rounds, change_log_id,
                     cache_cursor, items, excluded, allows_copies, excluded_servers)
 };
 
@@ -80,7 +80,8 @@ Hash AbslHashValue(Hash hash, const RowKey& key) {  // NOLINT(readability-identi
   return Hash::combine(std::move(hash), key.stripe, key.table, key.slot);
 }
 
-// Replies on one connection can overtake each other, but their (term, cache_cursor) never decreases.
+// Replies on one connection can overtake each other, but their cache_cursor never decreases within a change
+// log.
 struct PlanReply {
   static constexpr MessageType kType = MessageType::kPlanReply;
   uint64_t request_id = 0;
@@ -91,10 +92,11 @@ struct PlanReply {
   Epoch term = 0;
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
   CommitIndex snapshot = 0;
+  uint64_t change_log_id = 0;  // Never 0. Cursors are comparable only if their ids are equal.
   uint64_t cache_cursor = 0;
   // The rows of the last changes.size() commits before cache_cursor, in order. It may omit those that an
   // earlier reply on this connection listed, so a cache must apply every reply. If it does not reach back to
-  // the cache's cursor, or the term differs, the client must drop this group's cached rows.
+  // the cache's cursor, or change_log_id differs, the client must drop this group's cached rows.
   std::vector<RowKey> changes;
   Round round = 0;  // The current round; a grant's round is round + round_offset.
   // Per item. 0: in copy_grants, not decodable without the down and excluded servers, or awaiting recovery.
@@ -102,8 +104,8 @@ struct PlanReply {
   std::vector<Grant> grants;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
-  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, cache_cursor, changes,
-                    round, set_sizes, grants, pins, copy_grants)
+  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, change_log_id,
+                    cache_cursor, changes, round, set_sizes, grants, pins, copy_grants)
 };
 
 struct ReadItem {

@@ -9,7 +9,7 @@
 
 #include "server/delta_ledger.h"
 #include "server/log_records.h"
-#include "server/server.h"
+#include "server/server_environment.h"
 
 namespace batchstore {
 

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "node/table_directory.h"
-#include "server/server.h"
+#include "server/server_environment.h"
 
 namespace batchstore {
 

@@ -3,41 +3,11 @@
 
 #include <absl/status/statusor.h>
 
-#include <functional>
 #include <memory>
 
-#include "code/layout.h"
-#include "config/cluster_config.h"
-#include "io/network.h"
-#include "io/runtime.h"
-#include "protocol/status_messages.h"
+#include "server/server_environment.h"
 
 namespace batchstore {
-
-class FileSystem;
-
-// One token spent. Without a read budget, `round` is 0.
-struct AuditEntry {
-  Epoch term = 0;
-  Round round = 0;
-  Duration time{};  // On the server's clock.
-  bool is_maintenance = false;
-  TableId table = 0;
-  StripeId stripe = 0;
-};
-
-// The references must outlive the server.
-struct ServerEnvironment {
-  const ClusterConfig& config;
-  std::shared_ptr<const Layout> layout;
-  ServerId id = 0;
-  Runtime& runtime;
-  Network& network;
-  FileSystem& files;
-  std::function<void(const AuditEntry&)> on_token;  // Optional.
-  // The server has stopped, after begin_shutdown (OK) or a disk failure. Destroy it, but not in this call.
-  std::function<void(const absl::Status&)> on_stopped;
-};
 
 // Destroying a server without begin_shutdown is equivalent to a crash. Destroy the network with it.
 class Server {

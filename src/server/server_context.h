@@ -3,8 +3,10 @@
 
 #include <absl/container/btree_set.h>
 
-#include "client/client_core.h"
+#include "client/peer_reader.h"
 #include "protocol/leader_messages.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/write_messages.h"
 #include "server/replica.h"
 #include "server/round_gate.h"
 
@@ -29,7 +31,7 @@ struct ServerContext {
   Replica& replica;
   ReplicaState& state;
   RoundGate& gate;
-  ClientCore& peer_reader;
+  PeerReader& peer_reader;
 
   Duration get_time() const { return environment.runtime.get_time(); }
   const Timing& get_timing() const { return environment.config.timing; }

@@ -15,9 +15,9 @@ class ServerParts {
  public:
   ServerParts(const ServerEnvironment& environment, Replica& replica, NetworkHandler& handler)
       : gate_(environment, status_),
-        peer_reader_(environment.config, environment.layout, environment.runtime, environment.network,
-                     {.cache_bytes = 0}),
-        context_{environment, status_, session_, replica, replica.get_state(), gate_, peer_reader_},
+        peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
+                                        environment.network)),
+        context_{environment, status_, session_, replica, replica.get_state(), gate_, *peer_reader_},
         links_(context_, handler) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
@@ -34,7 +34,7 @@ class ServerParts {
   ServerStatus status_;
   SessionState session_;
   RoundGate gate_;
-  ClientCore peer_reader_;
+  std::unique_ptr<PeerReader> peer_reader_;
   ServerContext context_;
   PeerLinks links_;
   Repairer repairer_{context_};

@@ -93,16 +93,18 @@ using PipelinedLookups = Scenario;
 TEST_F(PipelinedLookups, ReceiveEachChangeOnce) {
   start_cluster({}, ClientOptions{});
   write_row(WriteKind::kPut, kRow, 1);
-  read_row(kRow);
   size_t change_count = 0;
+  uint64_t change_log_id = 0;
   cluster_->set_frame_hook([&](const FrameInfo& info) {
     PlanReply plan;
-    if (info.destination == "operator" && decode_message(info.frame, plan))
-      change_count += plan.changes.size();
+    if (decode_message(info.frame, plan) && plan.code == ReplyCode::kOk) {
+      change_log_id = plan.change_log_id;
+      if (info.destination == "operator") change_count += plan.changes.size();
+    }
     return FrameAction::kDeliver;
   });
-  const PlanRequest request{
-      .table = table_->spec.id, .cache_term = cluster_->get_view(0).term, .cache_cursor = 1};
+  read_row(kRow);
+  const PlanRequest request{.table = table_->spec.id, .change_log_id = change_log_id, .cache_cursor = 1};
   for (int index = 0; index < 3; ++index) {
     write_row(WriteKind::kPut, kRow, 1);
     for (const NodeConfig& node : cluster_->config.coordinators)

@@ -39,11 +39,18 @@ TEST_F(CacheCoherence, CommitInvalidatesOnlyItsRow) {
   EXPECT_EQ(get_symbol_count(), 3);
 }
 
-TEST_F(CacheCoherence, NewTermEmptiesTheCache) {
+TEST_F(CacheCoherence, NewChangeLogEmptiesTheCache) {
   read_row(kRow, 1);
   versions_[kRow] = 2;
-  view_.epoch = view_.term = 2;
+  ++change_log_id_;
   read_row(kRow, 2);
+}
+
+TEST_F(CacheCoherence, NewTermThatContinuesTheChangeLogKeepsTheCache) {
+  read_row(kRow, 1);
+  view_.epoch = view_.term = 2;
+  read_row(kRow, 1);
+  EXPECT_EQ(get_symbol_count(), 1);
 }
 
 TEST_F(CacheCoherence, GapInTheChangesEmptiesTheCache) {

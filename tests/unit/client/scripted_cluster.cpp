@@ -47,8 +47,9 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
                   .term = view_.term,
                   .roster_epoch = view_.roster_epoch,
                   .snapshot = commit_index_,
+                  .change_log_id = change_log_id_,
                   .cache_cursor = changes_.size()};
-  if (request.cache_term == view_.term)
+  if (request.change_log_id == change_log_id_)
     reply.changes.assign(changes_.begin() + static_cast<int64_t>(request.cache_cursor), changes_.end());
   PositionSet down = view_.get_positions(MemberState::kOut);
   for (const Position position : request.excluded) down.insert(position);

@@ -82,6 +82,7 @@ class ScriptedCluster : public ::testing::Test {
   GroupView view_{.epoch = 1, .term = 1};
   CommitIndex commit_index_ = 100;
   std::map<uint64_t, Version> versions_;  // 1 for a row that is not listed.
+  uint64_t change_log_id_ = 1;
   std::vector<RowKey> changes_;
 };
 

@@ -15,7 +15,7 @@ std::vector<Pin> list_pins(const CommitLog& log) {
 }
 
 TEST(CommitLog, PinsTheNewestVersionUntilItIsStable) {
-  CommitLog log(16);
+  CommitLog log(16, /*change_log_id=*/1);
   const CommitIndex first = log.append_commit({kRow, 0, 10}, {});
   const CommitIndex second = log.append_commit({kRow, 10, 11}, {});
   log.advance_stable_index(first);
@@ -29,7 +29,7 @@ TEST(CommitLog, PinsTheNewestVersionUntilItIsStable) {
 }
 
 TEST(CommitLog, ListsOnlyNewCommitsOfAHolder) {
-  CommitLog log(16);
+  CommitLog log(16, /*change_log_id=*/1);
   PositionSet holders;
   holders.insert(4);
   const CommitIndex first = log.append_commit({kRow, 0, 10}, holders);
@@ -43,7 +43,7 @@ TEST(CommitLog, ListsOnlyNewCommitsOfAHolder) {
 }
 
 TEST(CommitLog, ReportsAGapInTheChanges) {
-  CommitLog log(2);
+  CommitLog log(2, /*change_log_id=*/1);
   for (Version version = 1; version <= 3; ++version) log.append_commit({kRow, version - 1, version}, {});
   std::vector<RowKey> rows;
   EXPECT_FALSE(log.list_changes(0, rows));

@@ -1,0 +1,49 @@
+// The part of a client with which a server reads rows and symbols from its peers.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <span>
+
+#include "batchstore/error.h"
+#include "code/layout.h"
+#include "config/cluster_config.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "placement/table_spec.h"
+
+namespace batchstore {
+
+using CallId = uint64_t;
+using StatusCallback = absl::AnyInvocable<void(Status)>;
+
+// Spans must stay valid until the call's callback runs. It runs exactly once, never inside the starting
+// call, and may start other calls. Destroying the reader closes its connections and runs no callback; it must
+// not happen inside a callback. Deadlines are instants on the runtime's clock.
+class PeerReader {
+ public:
+  virtual ~PeerReader() = default;
+
+  // `versions` is empty or has one element per id.
+  virtual CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
+                          std::span<Version> versions, Duration deadline, StatusCallback on_complete) = 0;
+
+  // Decodes the symbols at `position` of `stripes`, all of one group, without reading that position, at
+  // background priority. Calls on_symbol(stripe, symbol) once for each, in the stored form (record, then k
+  // versions), having checked that the sources agree on each row's version. `on_symbol` may be called for
+  // some stripes before a failure.
+  virtual CallId decode_symbols(const TableSpec& table, Position position, std::span<const StripeId> stripes,
+                                Duration deadline, absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
+                                StatusCallback on_complete) = 0;
+
+  // Runs the callback of a call in progress before it returns. Unknown ids are ignored.
+  virtual void cancel_call(CallId call) = 0;
+};
+
+// The reader has no cache. `config`, `runtime` and `network` must outlive it.
+std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,
+                                               std::shared_ptr<const Layout> layout, Runtime& runtime,
+                                               Network& network);
+
+}  // namespace batchstore

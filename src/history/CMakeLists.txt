@@ -1,1 +1,0 @@
-add_module(history batchstore_common)
