@@ -1,6 +1,7 @@
 // Between a group's coordinators and its servers. Coordinators open the connections. See docs/protocol.md.
 #pragma once
 
+#include "protocol/disk_state.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/replication_messages.h"
 
@@ -33,8 +34,10 @@ struct LeaderProbeReply {
   Epoch term = 0;                          // Of the server's view.
   bool is_leader_connected = false;        // The connection of that last message is still open.
   LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.
+  DiskState disk_state = DiskState::kNormal;
+  uint64_t catalog_generation = 0;  // Of the server's view.
   BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected,
-                    leader_health)
+                    leader_health, disk_state, catalog_generation)
 };
 
 // Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any
@@ -91,9 +94,10 @@ struct Heartbeat {
   bool should_probe_peers = false;       // The server is at one end of a stalled Prepare.
   CommitIndex durable_stable_index = 0;  // Every active member has synced this stable index.
   bool may_start_serving = false;        // See MemberVerifier.
+  PositionSet full_disks;                // Active members in DiskState::kFull. Their rows take no writes.
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
                     stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers,
-                    durable_stable_index, may_start_serving)
+                    durable_stable_index, may_start_serving, full_disks)
 };
 
 // Promises to answer no other term's Fence for Timing::lease_duration.
@@ -117,10 +121,11 @@ struct HeartbeatReply {
   bool lacks_table = false;     // An import left it out, and it has not rebuilt that table yet.
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
   CommitIndex durable_stable_index = 0;
+  DiskState disk_state = DiskState::kNormal;
   BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
                     is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
                     idle_round_demand, reserved_round_demand, queue_lag, newest_read_round, lacks_table,
-                    unreachable_peers, durable_stable_index)
+                    unreachable_peers, durable_stable_index, disk_state)
 };
 
 // The sender has stopped leading, and relies on no promise that was made on this connection.
