@@ -21,6 +21,7 @@ enum class ErrorCode : uint8_t {
   kVersionMismatch,
   kUnwrittenRow,
   kCancelled,
+  kNonFinite,  // A gradient, or the row or optimizer state that it would give, has an infinity or a NaN.
 };
 
 struct [[nodiscard]] Status {

@@ -25,7 +25,8 @@ void bind_enums(nb::module_& module) {
       .value("outcome_unknown", ErrorCode::kOutcomeUnknown)
       .value("version_mismatch", ErrorCode::kVersionMismatch)
       .value("unwritten_row", ErrorCode::kUnwrittenRow)
-      .value("cancelled", ErrorCode::kCancelled);
+      .value("cancelled", ErrorCode::kCancelled)
+      .value("non_finite", ErrorCode::kNonFinite);
   nb::enum_<DataType> data_types(module, "DataType");
   for (const ElementType& element : kElementTypes) {
     if (element.data_type) data_types.value(std::string(element.name).c_str(), *element.data_type);

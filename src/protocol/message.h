@@ -62,6 +62,7 @@ enum class ReplyCode : uint8_t {
   kVersionMismatch,
   kUnwrittenRow,
   kHistoryTooShort,  // The primary does not remember all writes after WriteRequest::since.
+  kNonFinite,        // An update would store an infinity or a NaN.
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.

@@ -5,10 +5,9 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 
 #include "common/check.h"
-#include "protocol/float_formats.h"
+#include "protocol/float_elements.h"
 
 namespace batchstore {
 namespace {
@@ -72,35 +71,6 @@ absl::Status validate_random_rows(const TableOptions& options) {
   if (options.initial_scale >= 0 && options.initial_scale <= limit) return absl::OkStatus();
   return make_invalid_argument("initial_scale is {}; it must be 0 to {} for {}", options.initial_scale, limit,
                                type_name);
-}
-
-// Calls `function` with the format of `data_type`, which must be floating-point.
-template <typename Function>
-void visit_float_format(DataType data_type, Function function) {
-  switch (data_type) {
-    case DataType::kFloat32:
-      return function(NativeFloatFormat<float>{});
-    case DataType::kFloat16:
-      return function(Float16Format{});
-    case DataType::kBfloat16:
-      return function(Bfloat16Format{});
-    default:
-      BATCHSTORE_CHECK(data_type == DataType::kFloat64);
-      return function(NativeFloatFormat<double>{});
-  }
-}
-
-template <typename Format>
-auto load_element(const std::byte* data, size_t index) {
-  typename Format::Element element;
-  std::memcpy(&element, data + index * sizeof element, sizeof element);
-  return Format::decode_element(element);
-}
-
-template <typename Format, typename Value>
-void store_element(std::byte* data, size_t index, Value value) {
-  const typename Format::Element element = Format::encode_element(value);
-  std::memcpy(data + index * sizeof element, &element, sizeof element);
 }
 
 // A float has at least 2p + 2 significand bits for both 16-bit formats, so rounding twice equals rounding
