@@ -57,6 +57,10 @@ class UnwrittenRowError(Error):
     """The row was never written, and the table has unwritten_rows="error"."""
 
 
+class NonFiniteError(Error, FloatingPointError):
+    """A gradient, or the row or optimizer state that it would give, has an infinity or a NaN."""
+
+
 class CancelledError(Error):
     """The call was cancelled."""
 
@@ -78,4 +82,5 @@ ERROR_TYPES: dict[str, type[Error]] = {
     "version_mismatch": VersionMismatchError,
     "unwritten_row": UnwrittenRowError,
     "cancelled": CancelledError,
+    "non_finite": NonFiniteError,
 }

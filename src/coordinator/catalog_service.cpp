@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "placement/placement.h"
+#include "placement/state_table.h"
+#include "protocol/row_update.h"
 #include "protocol/row_values.h"
 
 namespace batchstore {
@@ -12,6 +14,17 @@ constexpr size_t kMaxQueuedOperations = 1024;
 constexpr int kMaxAttempts = 8;
 
 CatalogReply make_reply(ReplyCode code, std::string cause = {}) { return {0, code, std::move(cause)}; }
+
+CatalogReply add_table(Catalog& catalog, TableSpec table) {
+  if (catalog.tables.size() >= kMaxTableCount) {
+    return make_reply(ReplyCode::kInvalidArgument,
+                      fmt::format("the cluster has its maximum of {} tables", kMaxTableCount));
+  }
+  table.id = catalog.next_table_id++;
+  catalog.tables.push_back(std::move(table));
+  ++catalog.generation;
+  return make_reply(ReplyCode::kOk);
+}
 
 CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_count) {
   if (const absl::Status status = validate_table(table.name, table.options); !status.ok()) {
@@ -30,10 +43,6 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
     }
     tables.erase(existing);
   }
-  if (tables.size() >= kMaxTableCount) {
-    return make_reply(ReplyCode::kInvalidArgument,
-                      fmt::format("the cluster has its maximum of {} tables", kMaxTableCount));
-  }
   table.shard_groups = assign_shards(catalog.next_table_id, group_count);
   if (table.placement_id != 0) {
     const auto source = std::ranges::find(tables, table.placement_id, &TableSpec::id);
@@ -45,10 +54,29 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
     table.placement_id = source->get_placement_id();
     table.shard_groups = source->shard_groups;
   }
-  table.id = catalog.next_table_id++;
-  tables.push_back(std::move(table));
-  ++catalog.generation;
-  return make_reply(ReplyCode::kOk);
+  table.parent_id = 0;
+  return add_table(catalog, std::move(table));
+}
+
+CatalogReply create_state_table(Catalog& catalog, const TableSpec& request) {
+  const auto parent = std::ranges::find(catalog.tables, request.parent_id, &TableSpec::id);
+  if (parent == catalog.tables.end() || !is_published(parent->state) || parent->parent_id != 0) {
+    return make_reply(ReplyCode::kUnknownTable, "the table of the optimizer was dropped");
+  }
+  const auto is_requested = [&](const TableSpec& table) {
+    return is_state_table_of(table, *parent, request.optimizer);
+  };
+  if (std::ranges::any_of(catalog.tables, is_requested)) return make_reply(ReplyCode::kOk);
+  const TableOptions options = get_state_options(parent->options, request.optimizer);
+  if (const absl::Status status = validate_table(parent->name, options); !status.ok()) {
+    return make_reply(ReplyCode::kInvalidArgument, "optimizer state: " + std::string(status.message()));
+  }
+  return add_table(catalog, {.options = options,
+                             .shard_groups = parent->shard_groups,
+                             .creation_id = request.creation_id,
+                             .placement_id = parent->get_placement_id(),
+                             .parent_id = parent->id,
+                             .optimizer = request.optimizer});
 }
 
 CatalogReply advance_import(Catalog& catalog, TableSpec& table, CatalogAction action) {
@@ -71,6 +99,8 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       return make_reply(ReplyCode::kOk);
     case CatalogAction::kCreate:
       return create_table(catalog, request.table, group_count);
+    case CatalogAction::kCreateOptimizerState:
+      return create_state_table(catalog, request.table);
     case CatalogAction::kSeal:
     case CatalogAction::kPublish:
       if (table == catalog.tables.end()) {
@@ -81,7 +111,9 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       // A request that names an unfinished import must not drop the table if it has been published since.
       if (table != catalog.tables.end() &&
           (request.table.state != TableState::kImporting || !is_published(table->state))) {
-        catalog.tables.erase(table);
+        std::erase_if(catalog.tables, [id = table->id](const TableSpec& other) {
+          return other.id == id || other.parent_id == id;
+        });
         ++catalog.generation;
       }
       return make_reply(ReplyCode::kOk);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "batchstore/optimizer.h"
 #include "batchstore/table_options.h"
 #include "common/wire.h"
 
@@ -35,6 +36,9 @@ struct TableSpec {
   uint64_t creation_id = 0;           // Chosen by the client, so that a retried creation is recognized.
   // Tables with equal placement ids, row counts and shard_groups store each row id on the same servers.
   TableId placement_id = 0;  // 0 stands for `id`.
+  // Nonzero for a table that holds the state of `optimizer` for that parent. Such a table has no name.
+  TableId parent_id = 0;
+  OptimizerKind optimizer = OptimizerKind::kSgd;
   std::string unknown_fields;
 
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }

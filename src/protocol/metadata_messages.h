@@ -55,6 +55,9 @@ enum class CatalogAction : uint8_t {
   kPublish,  // Uses id: kSealed becomes kImported.
   kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
   kSeal,     // Uses id: kImporting becomes kSealed.
+  // Uses parent_id, optimizer and creation_id. Succeeds if that state table exists. kDrop of the parent drops
+  // it.
+  kCreateOptimizerState,
 };
 
 // Any group's leader answers. Every action can be retried.
