@@ -22,6 +22,7 @@ enum class ErrorCode : uint8_t {
   kUnwrittenRow,
   kCancelled,
   kNonFinite,  // A gradient, or the row or optimizer state that it would give, has an infinity or a NaN.
+  kDiskFull,   // A server that holds the row or table has a full disk.
 };
 
 struct [[nodiscard]] Status {

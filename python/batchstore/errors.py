@@ -61,6 +61,10 @@ class NonFiniteError(Error, FloatingPointError):
     """A gradient, or the row or optimizer state that it would give, has an infinity or a NaN."""
 
 
+class DiskFullError(Error):
+    """A server that holds the row or table has a full disk."""
+
+
 class CancelledError(Error):
     """The call was cancelled."""
 
@@ -83,4 +87,5 @@ ERROR_TYPES: dict[str, type[Error]] = {
     "unwritten_row": UnwrittenRowError,
     "cancelled": CancelledError,
     "non_finite": NonFiniteError,
+    "disk_full": DiskFullError,
 }

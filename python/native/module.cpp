@@ -26,7 +26,8 @@ void bind_enums(nb::module_& module) {
       .value("version_mismatch", ErrorCode::kVersionMismatch)
       .value("unwritten_row", ErrorCode::kUnwrittenRow)
       .value("cancelled", ErrorCode::kCancelled)
-      .value("non_finite", ErrorCode::kNonFinite);
+      .value("non_finite", ErrorCode::kNonFinite)
+      .value("disk_full", ErrorCode::kDiskFull);
   nb::enum_<DataType> data_types(module, "DataType");
   for (const ElementType& element : kElementTypes) {
     if (element.data_type) data_types.value(std::string(element.name).c_str(), *element.data_type);

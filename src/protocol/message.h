@@ -63,6 +63,7 @@ enum class ReplyCode : uint8_t {
   kUnwrittenRow,
   kHistoryTooShort,  // The primary does not remember all writes after WriteRequest::since.
   kNonFinite,        // An update would store an infinity or a NaN.
+  kDiskFull,
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.
