@@ -71,6 +71,13 @@ void add_plan_options(CLI::App& command, PlanRequest& options) {
   add_path_option(command, "--etcd-certificate-file", etcd.certificate_file, "A client certificate for it")
       ->needs(endpoints);
   add_path_option(command, "--etcd-key-file", etcd.key_file, "That certificate's key")->needs(endpoints);
+  // These two allow a trial on one or two machines, or with an etcd that has no certificates. They are off
+  // because a production cluster needs neither. See journal/user-files.md.
+  command
+      .add_flag("--allow-insecure-etcd", options.plan.allows_insecure_etcd, "Accept a remote http:// etcd")
+      ->needs(endpoints);
+  command.add_flag("--allow-data-loss", options.plan.allows_data_loss,
+                   "Accept a layout in which losing one host loses rows");
   command.add_flag("--deploy", options.deploys, "Also run `cluster deploy`");
   command.add_flag("--json", options.prints_json, "Print JSON");
 }

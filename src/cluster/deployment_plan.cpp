@@ -5,6 +5,7 @@
 #include "cluster/deploy_files.h"
 #include "cluster/node.h"
 #include "config/cluster_layout.h"
+#include "config/config_validation.h"
 #include "config/text_file.h"
 
 namespace batchstore {
@@ -68,6 +69,35 @@ void assess_plan(DeploymentPlan& plan) {
   }
 }
 
+bool is_remote_plaintext_url(std::string_view url) {
+  constexpr std::string_view kScheme = "http://";
+  if (!url.starts_with(kScheme)) return false;
+  url.remove_prefix(kScheme.size());
+  const auto address = parse_node_address(url.substr(0, url.find('/')));
+  if (!address.ok()) return true;
+  const std::string& host = address->host;
+  return host != "localhost" && host != "::1" && !(is_ip_literal(host) && host.starts_with("127."));
+}
+
+absl::Status check_plan_safety(const DeploymentPlan& plan, const PlanOptions& options) {
+  const std::vector<std::string>& endpoints = plan.config.etcd.endpoints;
+  const auto endpoint = std::ranges::find_if(endpoints, is_remote_plaintext_url);
+  if (endpoint != endpoints.end() && !options.allows_insecure_etcd) {
+    return make_invalid_argument(
+        "etcd endpoint {} has no TLS, so anyone on the network could change the cluster's metadata; use "
+        "https://, or pass --allow-insecure-etcd",
+        *endpoint);
+  }
+  const auto group = std::ranges::find(plan.tolerances, 0U,
+                                       [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
+  if (group == plan.tolerances.end() || options.allows_data_loss) return absl::OkStatus();
+  return make_invalid_argument(
+      "the loss of one host could lose data: a host holds more than {} of the {} servers of group {} ({}); "
+      "spread the servers over more hosts, or pass --allow-data-loss",
+      plan.parameters.distance - 1, plan.parameters.position_count, group - plan.tolerances.begin(),
+      plan.parameters.spec);
+}
+
 absl::Status write_support_files(const std::filesystem::path& directory, const ClusterConfig& config) {
   for (const DeployFile& file : kDeployFiles) {
     BATCHSTORE_RETURN_IF_ERROR(create_directory_tree((directory / file.name).parent_path()));
@@ -104,6 +134,8 @@ absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& ho
   BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
   plan.parameters = layout->get_parameters();
   assess_plan(plan);
+  BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(plan.config));
+  BATCHSTORE_RETURN_IF_ERROR(check_plan_safety(plan, options));
 
   BATCHSTORE_RETURN_IF_ERROR(write_cluster_directory(directory, plan.config));
   for (const auto& [file, text] : etcd_files)

@@ -13,6 +13,8 @@ struct PlanOptions {
   uint16_t first_port = 7400;
   // With endpoints, an existing etcd. Its files are copied into the plan.
   EtcdConfig existing_etcd;
+  bool allows_insecure_etcd = false;
+  bool allows_data_loss = false;  // Accepts a layout in which losing one host loses rows.
 };
 
 struct DeploymentPlan {

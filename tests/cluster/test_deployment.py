@@ -45,12 +45,29 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
         ("a 3\n", ["--data-root", "relative"], "absolute path"),
         ("a 3\n", ["--first-port", "65530"], "do not fit"),
         ("a 3\n", ["--etcd-endpoints", "e:2379"], "must start with https://"),
+        ("a 1\nb 1\nc 1\n", ["--etcd-endpoints", "https://d:2379,http://e:2379"], "http://e:2379 has no TLS"),
+        ("a 1\nb 1\nc 1\n", ["--etcd-endpoints", "http://127.0.0.1.example:2379"], "has no TLS"),
+        ("a 4\nb 3\n", [], "the loss of one host could lose data"),
     ],
 )
 def test_plan_refuses_bad_input_and_writes_nothing(tmp_path, host_list, options, expected_message):
     (tmp_path / "hosts.txt").write_text(host_list)
     assert expected_message in get_error("cluster", "plan", "hosts.txt", "--dir", ".", *options, cwd=tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == ["hosts.txt"]
+
+
+@pytest.mark.parametrize(
+    ("host_list", "options"),
+    [
+        ("a 3\nb 3\nc 1\n", ["--etcd-endpoints", "http://127.0.0.1:2379/,http://[::1]:2379"]),
+        ("a 3\nb 3\nc 1\n", ["--etcd-endpoints", "http://e:2379", "--allow-insecure-etcd"]),
+        ("a 4\nb 3\n", ["--allow-data-loss"]),
+    ],
+)
+def test_plan_accepts_a_local_etcd_and_explicit_risks(tmp_path, host_list, options):
+    (tmp_path / "hosts.txt").write_text(host_list)
+    run_batchstore("cluster", "plan", "hosts.txt", "--dir", ".", *options, cwd=tmp_path)
+    assert (tmp_path / "cluster.toml").exists()
 
 
 def test_systemd_accepts_the_units(tmp_path):

@@ -18,6 +18,7 @@ def plan_cluster(root: Path, host_list: str, *options: object, **run_options: ob
     host_file.write_text(host_list)
     run_batchstore(
         *("cluster", "plan", host_file, "--dir", root / "plan", "--data-root", root / 'node\'s "data" %i'),
+        "--allow-data-loss",
         *TOLERANT_TIMING,
         *options,
         **run_options,
