@@ -107,6 +107,9 @@ struct RowSource {
   // Lets several threads call `read_row` at once, which is faster if it reads a file or computes the rows.
   // By default, only the thread inside import_table calls it.
   bool is_thread_safe = false;
+  // Identifies where the rows come from. If the parts of an import have different values, each first reads
+  // and hashes every row, and all fail with kInvalidArgument unless their rows are equal.
+  uint64_t source_id = 0;
 };
 
 // Calls still in progress are cancelled when the last Client and Table handle is destroyed.

@@ -23,7 +23,7 @@ struct BenchArguments {
   bool prints_json = false;
 };
 
-absl::Status load_trace(const std::filesystem::path& path, BenchOptions& options) {
+absl::Status load_trace(const std::filesystem::path& path, BenchOptions& options) try {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxTraceBytes));
   absl::StatusOr<Trace> trace = parse_trace(text, options.row_count);
   if (!trace.ok()) return add_error_context(path.string(), trace.status());
@@ -31,6 +31,8 @@ absl::Status load_trace(const std::filesystem::path& path, BenchOptions& options
   options.loads = {{.seconds = convert_to_seconds(trace->duration)}};
   options.trace = *std::move(trace);
   return absl::OkStatus();
+} catch (const std::bad_alloc&) {
+  return make_invalid_argument("{}: the trace does not fit in memory; replay a part of it", path.string());
 }
 
 absl::Status append_load(LoadOptions load, BenchOptions& options) {

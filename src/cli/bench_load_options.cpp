@@ -1,5 +1,6 @@
 #include "cli/bench_load_options.h"
 
+#include "cli/option_values.h"
 #include "common/errors.h"
 
 namespace batchstore {
@@ -45,6 +46,7 @@ absl::StatusOr<LoadOptions> parse_load_options(const std::string& text) {
   CLI::App parser;
   LoadOptions options;
   add_load_options(parser, options);
+  require_strict_values(parser);
   try {
     parser.parse(text);
   } catch (const CLI::ParseError& error) {

@@ -7,9 +7,7 @@
 namespace batchstore {
 
 void add_directory_option(CLI::App& command, std::string& directory) {
-  command.add_option("--dir", directory, "The cluster's directory")
-      ->required()
-      ->check([](const std::string& path) { return path.empty() ? "must not be empty" : ""; });
+  command.add_option("--dir", directory, "The cluster's directory")->required();
 }
 
 CLI::App* add_location_options(CLI::App& command, ClusterLocation& location) {

@@ -3,6 +3,7 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "cli/option_values.h"
 
 namespace batchstore {
 
@@ -26,6 +27,7 @@ int run_command(int argc, char** argv) {
   add_table_command(app);
   add_bench_command(app);
   add_demo_command(app);
+  require_strict_values(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
@@ -36,6 +38,9 @@ int run_command(int argc, char** argv) {
 int main(int argc, char** argv) {
   try {
     return batchstore::run_command(argc, argv);
+  } catch (const std::bad_alloc&) {
+    std::fputs("batchstore: out of memory\n", stderr);
+    return 1;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "batchstore: %s\n", error.what());
     return 1;

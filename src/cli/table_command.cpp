@@ -89,6 +89,13 @@ void add_create_options(CLI::App& command, TableArguments& arguments) {
           CLI::IsMember(std::vector<std::string>(kUnwrittenRowsNames.begin(), kUnwrittenRowsNames.end())));
   command.add_option("--initial-seed", arguments.options.initial_seed, "Seed of random initial values");
   command.add_option("--initial-scale", arguments.options.initial_scale, "Bound of random initial values");
+  command.parse_complete_callback([&command, &arguments] {
+    for (const char* name : {"--initial-seed", "--initial-scale"}) {
+      if (command.count(name) != 0 && arguments.unwritten_rows != "random") {
+        throw CLI::RequiresError(name, "--unwritten-rows random");
+      }
+    }
+  });
 }
 
 }  // namespace

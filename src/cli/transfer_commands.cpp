@@ -15,6 +15,7 @@ struct ImportArguments {
   std::vector<std::filesystem::path> paths;
   std::string data_type;
   std::string shape;
+  std::string order;
   ImportOptions options;
 };
 
@@ -30,6 +31,9 @@ absl::Status parse_import_options(ImportArguments& arguments) {
   TensorSelection& selection = arguments.options.selection;
   if (!arguments.data_type.empty()) {
     BATCHSTORE_ASSIGN_OR_RETURN(selection.data_type, parse_data_type(arguments.data_type));
+  }
+  if (!arguments.order.empty()) {
+    arguments.options.order = arguments.order == "numeric" ? ShardOrder::kNumeric : ShardOrder::kGiven;
   }
   if (arguments.shape.empty()) return absl::OkStatus();
   const std::vector<std::string> lengths = absl::StrSplit(arguments.shape, absl::ByAnyChar(",x"));
@@ -73,11 +77,15 @@ void add_import_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("import", "Create a table from .npy, .safetensors or raw files");
   add_connection_options(command, arguments->connection);
   command.add_option("table", arguments->table_name, "The new table's name")->required();
-  command.add_option("files", arguments->paths, "One file, or several shards in row order")->required();
+  command
+      .add_option("files", arguments->paths, "One file, shards in row order, or a checkpoint's .index.json")
+      ->required();
   command.add_option("--tensor", arguments->options.selection.tensor_name,
                      "Tensor name in .safetensors files");
   command.add_option("--dtype", arguments->data_type, "Element type of raw files, or bfloat16 for .npy");
   command.add_option("--shape", arguments->shape, "ROWS,DIMENSION of all raw files together");
+  command.add_option("--order", arguments->order, "Sort the files by their numbers, or keep any given order")
+      ->check(CLI::IsMember({"numeric", "given"}));
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_import(*arguments); });
 }

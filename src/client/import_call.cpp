@@ -89,7 +89,7 @@ void ImportCall::handle_catalog(Result<Catalog> catalog) {
 
 void ImportCall::join_parts() {
   parts_ = std::make_unique<ImportParts>(context_, groups_[kImportRegistryGroup]->get_leader(), spec_, part_,
-                                         [this](bool has_progressed) {
+                                         source_.source_id, [this](bool has_progressed) {
                                            if (has_progressed) progress_time_ = context_.runtime.get_time();
                                            schedule_step();
                                          });
@@ -137,10 +137,11 @@ void ImportCall::run_step() {
 
 Status ImportCall::advance_phase() {
   if (phase_ == Phase::kStreaming || phase_ == Phase::kSyncing) return stream_symbols();
+  if (phase_ == Phase::kComparingRows) return compare_rows();
   if (phase_ == Phase::kConfirmingViews && refresh_views()) return seal_table();
   if (phase_ == Phase::kJoining && parts_->is_started()) {
     spec_ = parts_->get_table();
-    enter_phase(Phase::kFetchingViews);
+    enter_phase(Phase::kComparingRows);
   } else if (phase_ == Phase::kFetchingViews && refresh_views()) {
     start_streams();
   } else if (phase_ == Phase::kAwaitingParts && part_.index == 0 && parts_->are_others_sent()) {
@@ -150,6 +151,18 @@ Status ImportCall::advance_phase() {
     // Changes nothing, and is acknowledged under the same conditions as the request of part 0.
     enter_phase(Phase::kPublishing);
     update_catalog(CatalogAction::kPublish);
+  }
+  return {};
+}
+
+Status ImportCall::compare_rows() {
+  if (parts_->have_equal_rows()) {
+    enter_phase(Phase::kFetchingViews);
+  } else if (!hasher_.is_complete()) {
+    if (Status status = hasher_.hash_next_rows(); !status.ok()) return status;
+    if (hasher_.is_complete()) parts_->set_content_hash(hasher_.get_hash());
+    record_progress();
+    schedule_step();
   }
   return {};
 }
@@ -194,7 +207,8 @@ Status ImportCall::seal_table() {
 }
 
 Status ImportCall::describe_timeout() const {
-  Status status{ErrorCode::kTimeout, phase_ == Phase::kJoining || phase_ == Phase::kAwaitingParts
+  Status status{ErrorCode::kTimeout, phase_ == Phase::kJoining || phase_ == Phase::kComparingRows ||
+                                             phase_ == Phase::kAwaitingParts
                                          ? "no other part made progress"
                                          : "no server made progress"};
   for (const auto& group : groups_) {

@@ -5,6 +5,7 @@
 #include "client/catalog_call.h"
 #include "client/group_import.h"
 #include "client/import_parts.h"
+#include "client/source_hasher.h"
 
 namespace batchstore::client {
 
@@ -21,6 +22,7 @@ class ImportCall final : public Call {
   enum class Phase : uint8_t {
     kCreating,
     kJoining,
+    kComparingRows,
     kFetchingViews,
     kStreaming,
     kAwaitingParts,
@@ -44,6 +46,7 @@ class ImportCall final : public Call {
   void record_progress();
   void join_parts();
   Status advance_phase();
+  Status compare_rows();
   void start_streams();
   Status stream_symbols();
   Status seal_table();
@@ -52,6 +55,7 @@ class ImportCall final : public Call {
   const GroupClients& groups_;
   TableSpec spec_;
   RowSource source_;
+  SourceHasher hasher_{source_, spec_.options};
   ImportPart part_;
   ResultCallback on_result_;
   Phase phase_ = Phase::kCreating;

@@ -13,14 +13,15 @@ Duration get_poll_interval(const ImportPart& part) {
 }  // namespace
 
 ImportParts::ImportParts(ClientContext& context, LeaderLink& leader, const TableSpec& table, ImportPart part,
-                         absl::AnyInvocable<void(bool)> on_change)
+                         uint64_t source_id, absl::AnyInvocable<void(bool)> on_change)
     : context_(context),
       leader_(leader),
       on_change_(std::move(on_change)),
       request_{.table = table,
                .part = part,
                .process_id = context.runtime.generate_random(),
-               .timeout_nanoseconds = context.options.timeout.count()},
+               .timeout_nanoseconds = context.options.timeout.count(),
+               .source_id = source_id},
       poll_timer_(context.runtime.create_timer([this] { send_request(); })) {
   poll_timer_->set_deadline(Duration{});
 }

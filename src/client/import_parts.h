@@ -12,10 +12,11 @@ class ImportParts {
  public:
   // `on_change` runs after each reply. Its argument tells whether another part has made progress.
   ImportParts(ClientContext& context, LeaderLink& leader, const TableSpec& table, ImportPart part,
-              absl::AnyInvocable<void(bool)> on_change);
+              uint64_t source_id, absl::AnyInvocable<void(bool)> on_change);
 
   void record_progress() { ++request_.progress_count; }
   void set_row_count(uint64_t row_count) { request_.row_count = row_count; }
+  void set_content_hash(uint64_t content_hash) { request_.content_hash = content_hash; }
   void mark_sent();
 
   bool is_started() const { return request_.part.count == 1 || request_.started_membership != 0; }
@@ -23,6 +24,7 @@ class ImportParts {
   const TableSpec& get_table() const { return request_.table; }
   uint64_t get_total_row_count() const { return request_.row_count + others_.row_count; }
   bool are_others_sent() const { return others_.sent_part_count + 1 == request_.part.count; }
+  bool have_equal_rows() const { return request_.part.count == 1 || others_.has_equal_rows; }
   bool is_published() const { return is_published_; }
   // An error once the import is dropped, a part is replaced, or one is missing for ClientOptions::timeout.
   const Status& get_failure() const { return failure_; }

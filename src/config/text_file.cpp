@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 namespace batchstore {
@@ -33,9 +34,13 @@ absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path, si
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return absl::ErrnoToStatus(errno, context);
   const absl::Cleanup close_file = [&] { close(descriptor); };
+  struct stat attributes {};
+  if (fstat(descriptor, &attributes) != 0) return absl::ErrnoToStatus(errno, context);
+  const auto file_bytes = static_cast<size_t>(attributes.st_size);  // 0 for a pipe.
   std::string text;
+  if (file_bytes <= max_bytes) text.reserve(file_bytes);
   std::array<char, 16384> chunk{};
-  while (text.size() <= max_bytes) {
+  while (std::max(file_bytes, text.size()) <= max_bytes) {
     const ssize_t size = read(descriptor, chunk.data(), chunk.size());
     if (size < 0) return absl::ErrnoToStatus(errno, context);
     if (size == 0) return text;

@@ -45,6 +45,11 @@ ImportPartReply ImportRegistry::register_part(ConnectionId connection, const Imp
   if (!is_valid_part(request.part) || !validate_table(request.table.name, request.table.options).ok()) {
     return {.code = ReplyCode::kInvalidArgument, .cause = "the part or the table is invalid"};
   }
+  const std::pair key(request.table.name, request.part.index);
+  if (const auto part = parts_.find(key); part != parts_.end() && !part->second.conflict.empty() &&
+                                          part->second.request.process_id == request.process_id) {
+    return {.code = ReplyCode::kInvalidArgument, .cause = part->second.conflict};
+  }
   const Catalog& catalog = catalog_.get_catalog();
   if (request.table.id != 0 && request.table.id < catalog.next_table_id) {
     const auto table = std::ranges::find(catalog.tables, request.table.id, &TableSpec::id);
@@ -62,8 +67,28 @@ ImportPartReply ImportRegistry::register_part(ConnectionId connection, const Imp
     return {.code = ReplyCode::kUnknownTable,
             .cause = fmt::format("another process has taken over part {}", request.part.index)};
   }
-  parts_[{request.table.name, request.part.index}] = {request, connection, runtime_.get_time()};
+  const bool has_new_hash = previous == nullptr || previous->content_hash != request.content_hash;
+  parts_[key] = {request, connection, runtime_.get_time()};
+  if (has_new_hash && request.content_hash != 0) compare_content_hashes(request);
   return summarize_parts(request);
+}
+
+void ImportRegistry::compare_content_hashes(const ImportPartRequest& request) {
+  std::vector<Part*> members;
+  std::string conflict;
+  for (uint32_t index = 0; index < request.part.count; ++index) {
+    const auto part = parts_.find({request.table.name, index});
+    if (part == parts_.end() || part->second.request.started_membership != request.started_membership)
+      continue;
+    members.push_back(&part->second);
+    const uint64_t hash = part->second.request.content_hash;
+    if (hash == 0 || hash == request.content_hash) continue;
+    conflict =
+        fmt::format("parts {} and {} read different rows; give all parts the same files in the same order",
+                    std::min(index, request.part.index), std::max(index, request.part.index));
+  }
+  if (conflict.empty()) return;
+  for (Part* member : members) member->conflict = conflict;
 }
 
 const ImportPartRequest* ImportRegistry::find_part(const std::string& name, uint32_t index) const {
@@ -80,6 +105,8 @@ ImportPartReply ImportRegistry::summarize_parts(const ImportPartRequest& request
   }
   ImportPartReply reply{.table = first->table, .started_membership = first->started_membership};
   uint64_t membership = 0;
+  bool has_equal_sources = true;
+  bool has_equal_hashes = first->content_hash != 0;
   for (uint32_t index = 0; index < request.part.count; ++index) {
     const ImportPartRequest* part = find_part(request.table.name, index);
     if (part == nullptr || !have_equal_shapes(*part, *first) ||
@@ -87,11 +114,14 @@ ImportPartReply ImportRegistry::summarize_parts(const ImportPartRequest& request
       return {.missing_part = index};
     }
     membership = mix_bits(membership + part->process_id);
+    has_equal_sources = has_equal_sources && part->source_id == first->source_id;
+    has_equal_hashes = has_equal_hashes && part->content_hash == first->content_hash;
     if (index == request.part.index) continue;
     reply.row_count += part->row_count;
     reply.progress_count += part->progress_count;
     reply.sent_part_count += part->is_sent ? 1 : 0;
   }
+  reply.has_equal_rows = has_equal_sources || has_equal_hashes;
   reply.membership = membership | 1U;
   return reply;
 }

@@ -21,11 +21,13 @@ class ImportRegistry {
     ImportPartRequest request;
     ConnectionId connection = 0;
     Duration request_time{};
+    std::string conflict;  // Why the import has failed. Kept, because the part that differs disconnects.
   };
 
   ImportPartReply register_part(ConnectionId connection, const ImportPartRequest& request);
   const ImportPartRequest* find_part(const std::string& name, uint32_t index) const;
   ImportPartReply summarize_parts(const ImportPartRequest& request) const;
+  void compare_content_hashes(const ImportPartRequest& request);
   void drop_orphaned_imports();
 
   Runtime& runtime_;

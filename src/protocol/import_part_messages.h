@@ -23,6 +23,8 @@ struct ImportPartRequest {
   uint64_t row_count = 0;
   uint64_t progress_count = 0;  // Increases whenever the part makes progress.
   bool is_sent = false;         // Each server has written all of the part's symbols, or was left out.
+  uint64_t source_id = 0;       // RowSource::source_id.
+  uint64_t content_hash = 0;    // Of all rows, or 0 until it is computed.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ImportPartRequest);
 
@@ -42,6 +44,7 @@ struct ImportPartReply {
   uint64_t row_count = 0;
   uint64_t progress_count = 0;
   uint32_t sent_part_count = 0;
+  bool has_equal_rows = false;  // All parts have the same source_id, or the same nonzero content_hash.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ImportPartReply);
 

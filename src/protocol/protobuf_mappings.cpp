@@ -50,9 +50,11 @@ BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPartRequest, request_id, table, part, process_id, timeout_nanoseconds,
-                           is_registered, started_membership, row_count, progress_count, is_sent)
+                           is_registered, started_membership, row_count, progress_count, is_sent, source_id,
+                           content_hash)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPartReply, request_id, code, cause, is_published, table, started_membership,
-                           membership, missing_part, row_count, progress_count, sent_part_count)
+                           membership, missing_part, row_count, progress_count, sent_part_count,
+                           has_equal_rows)
 
 }  // namespace batchstore

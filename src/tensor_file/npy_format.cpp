@@ -127,9 +127,6 @@ bool has_npy_magic(Bytes file) {
 
 absl::StatusOr<TensorLayout> parse_npy(Bytes file) {
   const std::string_view text(reinterpret_cast<const char*>(file.data()), file.size());
-  if (text.starts_with("PK")) {
-    return make_invalid_argument("the file is a zip archive (.npz or .pt); save the array with numpy.save");
-  }
   if (!has_npy_magic(file)) {
     return make_invalid_argument("not a .npy file: it starts with {}, not \"\\x93NUMPY\"",
                                  quote_excerpt(text));

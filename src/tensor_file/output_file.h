@@ -13,8 +13,11 @@ class OutputFile {
   OutputFile& operator=(const OutputFile&) = delete;
   ~OutputFile();
 
-  // Creates a temporary file next to `path`. Fails if `path` exists and is not a regular file.
+  // Creates a temporary file next to `path`. If `path` exists, it must be a writable regular file, and the
+  // new file gets its permissions.
   absl::Status open_file(const std::filesystem::path& path);
+  // Fails if the file system has less than `required_bytes` available.
+  absl::Status check_free_space(uint64_t required_bytes) const;
   absl::Status append_bytes(Bytes data);
   // Syncs the file, and renames it to the destination.
   absl::Status commit_file();

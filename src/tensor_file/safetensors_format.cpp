@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <nlohmann/json.hpp>
+
+#include "tensor_file/bounded_json.h"
 
 namespace batchstore {
 namespace {
@@ -20,6 +21,17 @@ std::string list_tensor_names(const json& header) {
     if (names.size() > kMaxListedNames) break;
   }
   return fmt::format("[{}]", fmt::join(names, ", "));
+}
+
+absl::StatusOr<json::const_iterator> find_tensor(const json& tensors, std::string_view tensor_name) {
+  if (tensor_name.empty() && tensors.size() != 1) {
+    return make_invalid_argument("the file has {} tensors; choose one of {} with --tensor", tensors.size(),
+                                 list_tensor_names(tensors));
+  }
+  const auto entry = tensor_name.empty() ? tensors.begin() : tensors.find(std::string(tensor_name));
+  if (entry != tensors.end()) return entry;
+  return absl::NotFoundError(
+      fmt::format("no tensor is named \"{}\"; the file has {}", tensor_name, list_tensor_names(tensors)));
 }
 
 std::optional<std::vector<uint64_t>> get_integer_list(const json& entry, const char* key) {
@@ -75,20 +87,25 @@ absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tens
   if (data_start > file.size()) return make_invalid_argument("the file is truncated inside its header");
 
   const auto* text = reinterpret_cast<const char*>(file.data());
-  json header = json::parse(text + sizeof header_bytes, text + data_start, nullptr, false);
-  if (!header.is_object())
-    return make_invalid_argument("not a .safetensors file: the header is no JSON object");
+  BATCHSTORE_ASSIGN_OR_RETURN(json header, parse_json_object({text + sizeof header_bytes, header_bytes},
+                                                             "not a .safetensors file: the header"));
   header.erase(kMetadataKey);
-  if (tensor_name.empty() && header.size() != 1) {
-    return make_invalid_argument("the file has {} tensors; choose one of {} with --tensor", header.size(),
-                                 list_tensor_names(header));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto entry, find_tensor(header, tensor_name));
+  absl::StatusOr<TensorLayout> layout = parse_entry(*entry, data_start, file.size());
+  if (layout.ok()) layout->name = entry.key();
+  return layout;
+}
+
+absl::StatusOr<IndexEntry> parse_safetensors_index(std::string_view text, std::string_view tensor_name) {
+  BATCHSTORE_ASSIGN_OR_RETURN(json index, parse_json_object(text, "the checkpoint index"));
+  const json& files = index["weight_map"];
+  if (!files.is_object()) return make_invalid_argument("the checkpoint index has no \"weight_map\" object");
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto entry, find_tensor(files, tensor_name));
+  const std::string file_name = entry->is_string() ? entry->get<std::string>() : "";
+  if (file_name.empty() || file_name.find('/') != std::string::npos) {
+    return make_invalid_argument("the weight_map entry {} is not a file name", entry->dump());
   }
-  const auto entry = tensor_name.empty() ? header.begin() : header.find(std::string(tensor_name));
-  if (entry == header.end()) {
-    return make_invalid_argument("no tensor is named \"{}\"; the file has {}", tensor_name,
-                                 list_tensor_names(header));
-  }
-  return parse_entry(*entry, data_start, file.size());
+  return IndexEntry{entry.key(), file_name};
 }
 
 absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,

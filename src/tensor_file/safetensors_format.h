@@ -9,8 +9,16 @@
 namespace batchstore {
 
 // Finds a tensor in the whole `file`, and checks that its data is present. Reads no data.
-// An empty `tensor_name` selects the file's only tensor.
+// An empty `tensor_name` selects the file's only tensor. A missing tensor gives kNotFound.
 absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name = {});
+
+struct IndexEntry {
+  std::string tensor_name;
+  std::string file_name;  // In the index's directory.
+};
+
+// Finds a tensor in the model.safetensors.index.json of a sharded Hugging Face checkpoint.
+absl::StatusOr<IndexEntry> parse_safetensors_index(std::string_view text, std::string_view tensor_name);
 
 // Returns the bytes that precede the data of a file with one matrix.
 absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,

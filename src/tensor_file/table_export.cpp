@@ -76,7 +76,7 @@ class Exporter {
   }
 
   absl::Status write_header(const std::filesystem::path& path) {
-    const auto format = options_.format.value_or(find_format_by_extension(path).value_or(FileFormat::kNpy));
+    BATCHSTORE_ASSIGN_OR_RETURN(const FileFormat format, choose_output_format(path, options_.format));
     std::string header;
     if (format == FileFormat::kSafetensors) {
       const std::string& name = options_.tensor_name.empty() ? table_.get_info().name : options_.tensor_name;
@@ -88,6 +88,7 @@ class Exporter {
       header = make_npy_header(shape_.data_type, row_count_, shape_.dimension);
     }
     BATCHSTORE_RETURN_IF_ERROR(output_.open_file(path));
+    BATCHSTORE_RETURN_IF_ERROR(output_.check_free_space(header.size() + row_count_ * get_row_bytes(shape_)));
     return output_.append_bytes(std::as_bytes(std::span(header)));
   }
 

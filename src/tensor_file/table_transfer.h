@@ -3,6 +3,7 @@
 #pragma once
 
 #include "batchstore/client.h"
+#include "tensor_file/shard_order.h"
 #include "tensor_file/tensor_reader.h"
 
 namespace batchstore {
@@ -16,6 +17,7 @@ struct ImportOptions {
   std::optional<uint64_t> expected_row_count;  // Of all files together.
   ProgressCallback on_progress;                // Optional.
   ImportPart part;                             // Every part is given all files.
+  ShardOrder order = ShardOrder::kChecked;
 };
 
 // Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before
@@ -24,7 +26,7 @@ Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options = {});
 
 struct ExportOptions {
-  std::optional<FileFormat> format;  // Default: by the path's extension, else .npy.
+  std::optional<FileFormat> format;  // Default: by the path's extension; .npy if it has none.
   std::string tensor_name;           // For .safetensors. Default: the table's name.
   std::filesystem::path ids_path;    // A .npy file of the ids to export, in order. Empty: all rows.
   ProgressCallback on_progress;      // Optional.

@@ -46,6 +46,7 @@ struct TensorLayout {
   uint64_t data_offset = 0;
   bool is_fortran_order = false;
   bool is_big_endian = false;
+  std::string name;  // Empty in a format without tensor names.
 };
 
 // Returns the size of the tensor's data, or nullopt if it exceeds 2^63 bytes.

@@ -34,17 +34,34 @@ absl::StatusOr<TensorLayout> describe_raw_file(Bytes file, const TensorSelection
   return TensorLayout{.element = element, .shape = {file.size() / row_bytes, selection.raw_dimension}};
 }
 
+uint64_t compute_file_identity(const struct stat& attributes) {
+  uint64_t identity = mix_bits(attributes.st_ino);
+  for (const int64_t value : {attributes.st_size, attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec}) {
+    identity = mix_bits(identity + static_cast<uint64_t>(value));
+  }
+  return identity;
+}
+
 absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes file,
-                                        const TensorSelection& selection) {
+                                        const TensorSelection& selection, std::string_view format_advice) {
+  const bool is_raw = selection.raw_dimension != 0;
+  if (file.empty() && !is_raw) return make_invalid_argument("the file is empty");
   if (find_format_by_extension(path) == FileFormat::kSafetensors) {
-    if (selection.raw_dimension != 0) return make_invalid_argument("--shape applies to raw files only");
-    return parse_safetensors(file, selection.tensor_name);
+    if (is_raw) return make_invalid_argument("--shape applies to raw files only");
+    absl::StatusOr<TensorLayout> layout = parse_safetensors(file, selection.tensor_name);
+    // The header's length can equal another format's signature.
+    if (layout.ok() || (file.size() > 8 && file[8] == std::byte{'{'})) return layout;
+    BATCHSTORE_RETURN_IF_ERROR(check_input_format(path, file, is_raw));
+    return layout;
+  }
+  if (!has_npy_magic(file)) {
+    BATCHSTORE_RETURN_IF_ERROR(check_input_format(path, file, is_raw));
   }
   if (!selection.tensor_name.empty())
     return make_invalid_argument("--tensor applies to .safetensors files only");
-  if (selection.raw_dimension != 0) return describe_raw_file(file, selection);
+  if (is_raw) return describe_raw_file(file, selection);
   if (!find_format_by_extension(path) && !has_npy_magic(file)) {
-    return make_invalid_argument("not a .npy or .safetensors file; for raw binary, pass --shape and --dtype");
+    return make_invalid_argument("not a .npy or .safetensors file; {}", format_advice);
   }
   absl::StatusOr<TensorLayout> layout = parse_npy(file);
   if (layout.ok() && layout->element.data_type == DataType::kBfloat16 && !selection.data_type) {
@@ -55,8 +72,8 @@ absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes
 
 // Applies the caller's `data_type`, and checks that the tensor can be a table.
 absl::Status interpret_as_matrix(TensorLayout& layout, std::optional<DataType> data_type) {
-  if (layout.shape.size() != 2 || layout.shape[0] == 0 || layout.shape[1] == 0) {
-    return make_invalid_argument("shape {} is not a non-empty 2-D (rows, dimension)",
+  if (layout.shape.size() != 2 || layout.shape[1] == 0) {
+    return make_invalid_argument("shape {} is not 2-D (rows, dimension) with a dimension above 0",
                                  format_shape(layout.shape));
   }
   if (data_type == DataType::kBfloat16 && !layout.element.data_type && layout.element.bytes == 2) {
@@ -79,43 +96,43 @@ absl::Status interpret_as_matrix(TensorLayout& layout, std::optional<DataType> d
 
 }  // namespace
 
-std::optional<FileFormat> find_format_by_extension(const std::filesystem::path& path) {
-  const std::string extension = absl::AsciiStrToLower(path.extension().string());
-  if (extension == ".npy") return FileFormat::kNpy;
-  if (extension == ".safetensors") return FileFormat::kSafetensors;
-  return std::nullopt;
-}
-
 absl::Status make_file_error(const std::filesystem::path& path, std::string_view action) {
   const std::string cause = std::generic_category().message(errno);
   return make_invalid_argument("{}: {}: {}", path.string(), action, cause);
 }
 
-TensorReader::TensorReader(std::filesystem::path path, FileHandle file, TensorLayout layout)
-    : path_(std::move(path)), file_(std::move(file)), layout_(std::move(layout)) {}
+TensorReader::TensorReader(std::filesystem::path path, FileHandle file, uint64_t file_identity,
+                           TensorLayout layout)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      file_identity_(file_identity),
+      layout_(std::move(layout)) {}
 
 absl::StatusOr<TensorReader> TensorReader::open_tensor(const std::filesystem::path& path,
-                                                       const TensorSelection& selection) {
+                                                       const TensorSelection& selection,
+                                                       std::string_view format_advice) {
   struct stat attributes {};
   if (stat(path.c_str(), &attributes) != 0) return make_file_error(path, "cannot open");
   if (!S_ISREG(attributes.st_mode)) return make_invalid_argument("{}: not a regular file", path.string());
-  if (attributes.st_size == 0) return make_invalid_argument("{}: the file is empty", path.string());
   FileHandle file(std::fopen(path.c_str(), "rbe"));
   if (!file) return make_file_error(path, "cannot open");
 
   // Only the header is read through the mapping; data read that way would count as resident memory.
   const auto file_bytes = static_cast<size_t>(attributes.st_size);
-  void* mapping = mmap(nullptr, file_bytes, PROT_READ, MAP_SHARED, fileno(file.get()), 0);
+  void* mapping =
+      file_bytes == 0 ? nullptr : mmap(nullptr, file_bytes, PROT_READ, MAP_SHARED, fileno(file.get()), 0);
   if (mapping == MAP_FAILED) return make_file_error(path, "cannot map");
-  auto layout = parse_file(path, {static_cast<const std::byte*>(mapping), file_bytes}, selection);
-  munmap(mapping, file_bytes);
+  auto layout =
+      parse_file(path, {static_cast<const std::byte*>(mapping), file_bytes}, selection, format_advice);
+  if (mapping != nullptr) munmap(mapping, file_bytes);
   if (!layout.ok()) return add_error_context(path.string(), layout.status());
-  return TensorReader(path, std::move(file), *std::move(layout));
+  return TensorReader(path, std::move(file), compute_file_identity(attributes), *std::move(layout));
 }
 
 absl::StatusOr<TensorReader> TensorReader::open_matrix(const std::filesystem::path& path,
                                                        const TensorSelection& selection) {
-  absl::StatusOr<TensorReader> reader = open_tensor(path, selection);
+  absl::StatusOr<TensorReader> reader =
+      open_tensor(path, selection, "for raw binary, pass --shape and --dtype");
   if (!reader.ok()) return reader;
   const absl::Status status = interpret_as_matrix(reader->layout_, selection.data_type);
   if (!status.ok()) return add_error_context(path.string(), status);
@@ -123,7 +140,7 @@ absl::StatusOr<TensorReader> TensorReader::open_matrix(const std::filesystem::pa
 }
 
 absl::StatusOr<TensorReader> TensorReader::open_ids(const std::filesystem::path& path) {
-  absl::StatusOr<TensorReader> reader = open_tensor(path, {});
+  absl::StatusOr<TensorReader> reader = open_tensor(path, {}, "save the ids with numpy.save");
   if (!reader.ok()) return reader;
   TensorLayout& layout = reader->layout_;
   if (layout.element.name.find("int") == std::string_view::npos) {
@@ -139,10 +156,26 @@ absl::StatusOr<TensorReader> TensorReader::open_ids(const std::filesystem::path&
   return reader;
 }
 
+absl::Status TensorReader::reopen_file() {
+  FileHandle file(std::fopen(path_.c_str(), "rbe"));
+  if (!file) return make_file_error(path_, "cannot open");
+  BATCHSTORE_RETURN_IF_ERROR(check_unchanged());
+  file_ = std::move(file);
+  return absl::OkStatus();
+}
+
+absl::Status TensorReader::check_unchanged() const {
+  struct stat attributes {};
+  if (stat(path_.c_str(), &attributes) != 0) return make_file_error(path_, "cannot open");
+  if (compute_file_identity(attributes) == file_identity_) return absl::OkStatus();
+  return make_invalid_argument("{}: the file was modified while it was read", path_.string());
+}
+
 absl::Status TensorReader::read_elements(uint64_t first_element, MutableBytes elements) const {
   const size_t element_bytes = layout_.element.bytes;
   const auto offset = static_cast<off_t>(layout_.data_offset + first_element * element_bytes);
-  const ssize_t read_bytes = pread(fileno(file_.get()), elements.data(), elements.size(), offset);
+  const ssize_t read_bytes =
+      pread(fileno(copy_ ? copy_.get() : file_.get()), elements.data(), elements.size(), offset);
   if (read_bytes < 0) return make_file_error(path_, "cannot read");
   if (static_cast<size_t>(read_bytes) != elements.size()) {
     return make_invalid_argument("{}: the file was truncated while it was read", path_.string());
@@ -181,14 +214,19 @@ absl::Status TensorReader::read_ids(uint64_t first_index, std::span<int64_t> ids
   return absl::OkStatus();
 }
 
-absl::Status TensorReader::convert_to_c_order(const std::function<bool()>& should_continue) {
+absl::Status TensorReader::convert_to_c_order(std::shared_ptr<std::FILE>& copy,
+                                              const std::function<bool()>& should_continue) {
   if (!layout_.is_fortran_order) return absl::OkStatus();
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::temp_directory_path(error);
   if (error) return make_invalid_argument("TMPDIR is not a usable directory: {}", error.message());
-  std::string copy_path = directory / "batchstore-XXXXXX";
-  FileHandle copy(fdopen(mkostemp(copy_path.data(), O_CLOEXEC), "w+b"));
-  if (!copy || unlink(copy_path.c_str()) != 0) return make_file_error(directory, "cannot create a file");
+  if (!copy) {
+    std::string copy_path = directory / "batchstore-XXXXXX";
+    copy = FileHandle(fdopen(mkostemp(copy_path.data(), O_CLOEXEC), "w+b"));
+    if (!copy || unlink(copy_path.c_str()) != 0) return make_file_error(directory, "cannot create a file");
+  }
+  BATCHSTORE_RETURN_IF_ERROR(reopen_file());
+  const auto copy_offset = static_cast<uint64_t>(ftello(copy.get()));
 
   const size_t element_bytes = layout_.element.bytes;
   const size_t row_bytes = layout_.shape[1] * element_bytes;
@@ -211,8 +249,9 @@ absl::Status TensorReader::convert_to_c_order(const std::function<bool()>& shoul
       return make_file_error(directory, "cannot write the C-order copy (TMPDIR selects its directory)");
     }
   }
-  file_ = std::move(copy);
-  layout_ = {.element = layout_.element, .shape = layout_.shape};
+  close_file();
+  copy_ = copy;
+  layout_ = {.element = layout_.element, .shape = layout_.shape, .data_offset = copy_offset};
   return absl::OkStatus();
 }
 

@@ -9,14 +9,10 @@
 #include <memory>
 
 #include "common/types.h"
+#include "tensor_file/file_format.h"
 #include "tensor_file/tensor_layout.h"
 
 namespace batchstore {
-
-enum class FileFormat : uint8_t { kNpy, kSafetensors, kRaw };
-
-// Returns the format that the extension .npy or .safetensors names.
-std::optional<FileFormat> find_format_by_extension(const std::filesystem::path& path);
 
 struct TensorSelection {
   std::string tensor_name;  // For .safetensors; empty selects the file's only tensor.
@@ -36,7 +32,7 @@ using FileHandle = std::unique_ptr<std::FILE, FileCloser>;
 // The const methods are thread-safe.
 class TensorReader {
  public:
-  // Requires a non-empty 2-D tensor of a DataType.
+  // Requires a 2-D tensor of a DataType. Fails with kNotFound if the file lacks the selected tensor.
   static absl::StatusOr<TensorReader> open_matrix(const std::filesystem::path& path,
                                                   const TensorSelection& selection);
   // Requires an integer .npy array with at most one axis longer than 1. Its shape becomes (count, 1).
@@ -44,10 +40,22 @@ class TensorReader {
 
   const TensorLayout& get_layout() const { return layout_; }
   uint64_t get_row_count() const { return layout_.shape[0]; }
+  const std::filesystem::path& get_path() const { return path_; }
+  // A hash of the inode number, size and modification time, equal on all clients of a shared file system.
+  uint64_t get_file_identity() const { return file_identity_; }
 
-  // Transposes a matrix in Fortran order into an unlinked file in the temporary directory; otherwise does
-  // nothing. Fails with kCancelled once `should_continue` returns false.
-  absl::Status convert_to_c_order(const std::function<bool()>& should_continue);
+  // Reads require is_open(), which a new reader is.
+  bool is_open() const { return file_ || copy_; }
+  void close_file() { file_.reset(); }
+  // These two fail if the file was modified or replaced since it was first opened.
+  absl::Status reopen_file();
+  absl::Status check_unchanged() const;
+
+  // Appends the transpose of a matrix in Fortran order to `copy`, and reads that from then on; otherwise does
+  // nothing. A null `copy` becomes an unlinked file in the temporary directory. Fails with kCancelled once
+  // `should_continue` returns false.
+  absl::Status convert_to_c_order(std::shared_ptr<std::FILE>& copy,
+                                  const std::function<bool()>& should_continue);
 
   // Fills `rows` with little-endian rows from `first_row` on. Requires C order.
   absl::Status read_rows(uint64_t first_row, MutableBytes rows) const;
@@ -56,14 +64,17 @@ class TensorReader {
   absl::Status read_ids(uint64_t first_index, std::span<int64_t> ids, uint64_t table_row_count) const;
 
  private:
-  TensorReader(std::filesystem::path path, FileHandle file, TensorLayout layout);
+  TensorReader(std::filesystem::path path, FileHandle file, uint64_t file_identity, TensorLayout layout);
 
   static absl::StatusOr<TensorReader> open_tensor(const std::filesystem::path& path,
-                                                  const TensorSelection& selection);
+                                                  const TensorSelection& selection,
+                                                  std::string_view format_advice);
   absl::Status read_elements(uint64_t first_element, MutableBytes elements) const;
 
   std::filesystem::path path_;
   FileHandle file_;
+  std::shared_ptr<std::FILE> copy_;
+  uint64_t file_identity_;
   TensorLayout layout_;
 };
 

@@ -11,36 +11,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 from support.local_cluster import EXECUTABLE, Cluster, get_error, run_batchstore, wait_until
-
-
-def make_matrix(row_count: int = 301, dimension: int = 12, dtype: str = "float32") -> Any:
-    return np.random.default_rng(row_count).uniform(0, 100, (row_count, dimension)).astype(dtype)
-
-
-def save_array(path: Path, array: Any) -> Path:
-    np.save(path, array)
-    return path
-
-
-class Commands:
-    """Runs commands on one table of a cluster."""
-
-    def __init__(self, cluster: Cluster, table: str, directory: Path) -> None:
-        self.connection = ("--cluster", cluster.cluster_file)
-        self.target = (*self.connection, table)
-        self.table = table
-        self.output = directory / "output.npy"
-
-    def import_files(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        return run_batchstore("import", *self.target, *arguments)
-
-    def export_array(self, *arguments: object) -> Any:
-        run_batchstore("export", *self.target, self.output, *arguments)
-        return np.load(self.output)
-
-    def is_listed(self) -> bool:
-        tables = json.loads(run_batchstore("table", "list", *self.connection, "--json").stdout)["tables"]
-        return self.table in [table["name"] for table in tables]
+from support.table_commands import Commands, make_matrix, save_array
 
 
 @pytest.fixture
@@ -112,8 +83,8 @@ def test_raw_round_trip(commands: Commands, tmp_path: Path) -> None:
     error = get_error("import", *commands.target, path, "--shape", "302,12", "--dtype", "float32")
     assert "--shape has 302 rows, but the input has 301" in error
     commands.import_files(path, "--shape", "301,12", "--dtype", "float32")
-    run_batchstore("export", *commands.target, commands.output, "--raw")
-    assert commands.output.read_bytes() == matrix.tobytes()
+    run_batchstore("export", *commands.target, tmp_path / "output.bin", "--raw")
+    assert (tmp_path / "output.bin").read_bytes() == matrix.tobytes()
 
 
 def test_bad_input_creates_no_table(commands: Commands, tmp_path: Path) -> None:

@@ -37,7 +37,7 @@ TEST(NpyFormat, NamesTheCauseOfEachError) {
   EXPECT_ERROR(get_npy_error(make_dictionary("'<f4'", "(-2, 3)")), "non-negative");
   EXPECT_ERROR(get_npy_error(make_dictionary("'<f4'", "(4611686018427387906, 3)")), "exceeds 2^63");
   EXPECT_ERROR(get_npy_error("{'descr': '<f4', 'shape': (2, 3)}"), "lacks");
-  EXPECT_ERROR(parse_npy(view_bytes("PK\3\4")).status(), ".npz");
+  EXPECT_ERROR(parse_npy(view_bytes("1,2,3")).status(), "not a .npy file");
 }
 
 TEST(NpyFormat, RejectsEveryPrefixOfAValidFile) {
@@ -71,6 +71,25 @@ TEST(SafetensorsFormat, NamesTheCauseOfEachError) {
   EXPECT_ERROR(get_error(R"({"dtype":"F32","shape":[-2],"data_offsets":[0,8]})"), "valid dtype, shape");
   EXPECT_ERROR(get_error("7"), "valid dtype, shape");
   EXPECT_ERROR(get_error("{"), "no JSON object");
+}
+
+TEST(SafetensorsFormat, BoundsTheDepthAndSizeOfTheHeader) {
+  const auto get_error = [](const std::string& entry) {
+    return parse_safetensors(view_bytes(make_safetensors_file("{\"x\":" + entry + "}", ""))).status();
+  };
+  EXPECT_ERROR(get_error(std::string(16, '[') + std::string(16, ']')), "nested deeper than the limit of 16");
+  std::string list = "[0";
+  for (size_t index = 0; index < size_t{1} << 20U; ++index) list += ",0";
+  EXPECT_ERROR(get_error(list + "]"), "limit of 1048576 JSON values");
+}
+
+TEST(SafetensorsFormat, FindsATensorInACheckpointIndex) {
+  const std::string index = R"({"weight_map":{"a":"1.safetensors","b":"../2.safetensors","c":3}})";
+  EXPECT_EQ(parse_safetensors_index(index, "a")->file_name, "1.safetensors");
+  EXPECT_ERROR(parse_safetensors_index(index, "").status(), R"(choose one of ["a", "b", "c"])");
+  EXPECT_ERROR(parse_safetensors_index(index, "b").status(), "not a file name");
+  EXPECT_ERROR(parse_safetensors_index(index, "c").status(), "not a file name");
+  EXPECT_ERROR(parse_safetensors_index("{}", "a").status(), "weight_map");
 }
 
 TEST(SafetensorsFormat, RejectsEveryPrefixOfAValidFile) {

@@ -33,8 +33,9 @@ TEST_F(TensorReaderTest, ConvertsBigEndianFortranOrderAcrossBlocks) {
   write_file(make_npy_file(make_dictionary("'>i4'", "(1500000, 3)", "True"), encode_elements(elements)));
   auto reader = TensorReader::open_matrix(path_, {});
   ASSERT_TRUE(reader.ok()) << reader.status();
-  EXPECT_TRUE(absl::IsCancelled(reader->convert_to_c_order([] { return false; })));
-  ASSERT_TRUE(reader->convert_to_c_order([] { return true; }).ok());
+  std::shared_ptr<std::FILE> copy;
+  EXPECT_TRUE(absl::IsCancelled(reader->convert_to_c_order(copy, [] { return false; })));
+  ASSERT_TRUE(reader->convert_to_c_order(copy, [] { return true; }).ok());
   for (const uint32_t row : {0U, 1U, 1'398'100U, 1'398'101U, kRowCount - 1}) {
     std::vector<uint32_t> values(3);
     ASSERT_TRUE(reader->read_rows(row, std::as_writable_bytes(std::span(values))).ok());
@@ -56,7 +57,7 @@ TEST_F(TensorReaderTest, RequiresAnExplicitTypeForBfloat16) {
 
 TEST_F(TensorReaderTest, ChecksShapes) {
   EXPECT_ERROR(TensorReader::open_matrix(write_npy("'<f4'", "(1,)", "abcd"), {}).status(), "shape (1,)");
-  EXPECT_ERROR(TensorReader::open_matrix(write_npy("'<f4'", "(0, 4)", ""), {}).status(), "shape (0, 4)");
+  EXPECT_ERROR(TensorReader::open_matrix(write_npy("'<f4'", "(4, 0)", ""), {}).status(), "shape (4, 0)");
   write_file(std::string(24, 'x'));
   EXPECT_ERROR(TensorReader::open_matrix(path_, {}).status(), "--shape");
   EXPECT_ERROR(TensorReader::open_matrix(path_, {"", DataType::kFloat32, 4}).status(), "no multiple");

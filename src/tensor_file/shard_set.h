@@ -1,0 +1,39 @@
+// Several matrices with equal rows, read as one.
+#pragma once
+
+#include <deque>
+#include <shared_mutex>
+
+#include "tensor_file/shard_order.h"
+#include "tensor_file/tensor_reader.h"
+
+namespace batchstore {
+
+// Keeps a bounded number of files open, whatever the number of shards.
+class ShardSet {
+ public:
+  // `paths` are row shards, the files of a .safetensors checkpoint of which one has the selected tensor, or
+  // that checkpoint's .index.json.
+  absl::Status open_shards(std::span<const std::filesystem::path> paths, TensorSelection selection,
+                           ShardOrder order);
+  absl::Status convert_to_c_order(const std::function<bool()>& should_continue);
+
+  TableOptions get_table_options() const;
+  // Thread-safe. Requires C order.
+  absl::Status read_row(uint64_t id, MutableBytes row);
+  // Returns a RowSource::source_id, from the files' identities and a sample of rows. Requires C order.
+  absl::StatusOr<uint64_t> compute_source_id();
+  // Fails if a file was modified or replaced since open_shards.
+  absl::Status check_unchanged() const;
+
+ private:
+  absl::Status append_shard(TensorReader reader);
+
+  std::vector<TensorReader> readers_;
+  std::vector<uint64_t> first_rows_;
+  uint64_t row_count_ = 0;
+  std::shared_mutex mutex_;          // Exclusive while a file is opened or closed.
+  std::deque<size_t> open_indexes_;  // Oldest first.
+};
+
+}  // namespace batchstore
