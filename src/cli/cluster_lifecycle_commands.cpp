@@ -20,7 +20,7 @@ void add_up_options(CLI::App& command, UpOptions& options) {
   command.add_option("--servers", options.cluster.server_count, "Number of storage servers of a new cluster")
       ->check(CLI::Range(1, kMaxLocalServerCount));
   add_cluster_options(command, options.cluster.cluster);
-  // Off because each node then takes three more threads and a second port, which nothing on a development
+  // Off because each node then takes one more thread and a second port, which nothing on a development
   // machine scrapes. `cluster plan` always turns it on. See journal/operations.md.
   command.add_flag("--metrics", options.cluster.has_metrics, "Give each node a Prometheus endpoint");
   add_duration_option(command, "--timeout", options.cluster.timeout, "Limit for each phase of the start");

@@ -4,8 +4,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -106,7 +108,7 @@ class HostListParser {
     if (is_header(cells)) return parse_header(cells);
     BATCHSTORE_ASSIGN_OR_RETURN(Fields fields, assign_fields(cells, header_));
     // Case is ignored, so that one failure domain is never counted as two.
-    Host host{.name = absl::AsciiStrToLower(fields[Column::kHost]),
+    Host host{.name = normalize_host(fields[Column::kHost]),
               .rack = absl::AsciiStrToLower(fields[Column::kRack])};
     if (!is_valid_host(host.name) || host.name == "total") {
       return make_invalid_argument("'{}' is not a host name or IP address", fields[Column::kHost]);
@@ -203,6 +205,18 @@ absl::StatusOr<HostList> parse_host_list(std::string_view text,
         add_error_context(fmt::format("line {}", line_number), parser.parse_row(cells, line_number)));
   }
   return parser.finish_list(default_server_count);
+}
+
+std::string normalize_host(std::string host) {
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  in6_addr address{};
+  if (inet_pton(AF_INET6, (has_brackets ? host.substr(1, host.size() - 2) : host).c_str(), &address) != 1) {
+    absl::AsciiStrToLower(&host);
+    return host;
+  }
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return IN6_IS_ADDR_V4MAPPED(&address) ? inet_ntop(AF_INET, &address.s6_addr[12], text.data(), text.size())
+                                        : inet_ntop(AF_INET6, &address, text.data(), text.size());
 }
 
 uint32_t count_servers(const std::vector<Host>& hosts) {

@@ -25,6 +25,9 @@ struct HostList {
 // A host whose line gives no count gets `default_server_count`, or 1 if no line gives a count.
 absl::StatusOr<HostList> parse_host_list(std::string_view text, std::optional<uint32_t> default_server_count);
 
+// Returns the one spelling of a host that the plan uses: lower case, and for IPv6 the shortest form.
+std::string normalize_host(std::string host);
+
 uint32_t count_servers(const std::vector<Host>& hosts);
 
 }  // namespace batchstore

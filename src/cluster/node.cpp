@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/host_list.h"
 #include "common/errors.h"
 #include "config/config_validation.h"
 
@@ -41,7 +42,9 @@ std::vector<std::string> list_hosts(const ClusterConfig& config) {
 
 absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host) {
   std::vector<Node> nodes = list_nodes(config);
-  std::erase_if(nodes, [&](const Node& node) { return get_host(*node.config) != host; });
+  const std::string normal_host = normalize_host(std::string(host));
+  std::erase_if(nodes,
+                [&](const Node& node) { return normalize_host(get_host(*node.config)) != normal_host; });
   if (!nodes.empty()) return nodes;
   return make_invalid_argument("the cluster has no host '{}'; its first host is '{}'", host,
                                list_hosts(config).front());

@@ -11,7 +11,7 @@ namespace batchstore {
 // Stops serving when destroyed, which must precede the destruction of its loop.
 class MetricsEndpoint {
  public:
-  // Serves /metrics on `address` from threads of its own. Each scrape calls `collect_metrics` on the loop's
+  // Serves /metrics on `address` from a thread of its own. Each scrape calls `collect_metrics` on the loop's
   // thread; nothing is computed between scrapes.
   static absl::StatusOr<std::unique_ptr<MetricsEndpoint>> start(
       const std::string& address, EventLoop& loop, std::function<MetricFamilies()> collect_metrics);

@@ -78,7 +78,9 @@ def test_more_shards_than_file_descriptors(commands, tmp_path):
 
 
 def test_input_without_rows(commands, tmp_path):
-    assert "has no rows" in get_error("import", *commands.target, save_array(tmp_path / "0.npy", make_matrix(0)))
+    assert "has no rows" in get_error(
+        "import", *commands.target, save_array(tmp_path / "0.npy", make_matrix(0))
+    )
     (tmp_path / "0.bin").touch()
     make_matrix().tofile(tmp_path / "1.bin")
     commands.import_files(tmp_path / "0.bin", tmp_path / "1.bin", "--shape", "301,12", "--dtype", "float32")
@@ -102,7 +104,8 @@ def test_sharded_checkpoint(commands, tmp_path, pattern):
 
 def test_shard_without_the_tensor_is_not_skipped(commands, tmp_path):
     paths = [
-        save_tensors(tmp_path / f"{index}.safetensors", **{name: make_matrix()}) for index, name in enumerate("aba")
+        save_tensors(tmp_path / f"{index}.safetensors", **{name: make_matrix()})
+        for index, name in enumerate("aba")
     ]
     assert "2 of 3 files have the tensor" in get_error("import", *commands.target, *paths, "--tensor", "a")
 
@@ -124,7 +127,9 @@ def test_parts_compare_every_row_of_different_files(commands, tmp_path):
         save_array(tmp_path / "2.npy", matrix)
         assert [result.returncode for result in pool.map(import_part, range(3))] == [0, 0, 0]
     ids = np.arange(0, 50000, 7)
-    np.testing.assert_array_equal(commands.export_array("--ids", save_array(tmp_path / "ids.npy", ids)), matrix[ids])
+    np.testing.assert_array_equal(
+        commands.export_array("--ids", save_array(tmp_path / "ids.npy", ids)), matrix[ids]
+    )
 
 
 def test_file_that_changes_during_the_import_creates_no_table(commands, tmp_path):
@@ -153,7 +158,9 @@ def test_unsupported_input_names_its_format(commands, tmp_path):
         error = get_error("import", *commands.target, tmp_path / name)
         assert cause in error
         assert "--shape" not in error
-    assert "is text" in get_error("import", *commands.target, tmp_path / "a.csv", "--shape=1,1", "--dtype=float32")
+    assert "is text" in get_error(
+        "import", *commands.target, tmp_path / "a.csv", "--shape=1,1", "--dtype=float32"
+    )
 
 
 def test_oversized_input_is_refused_before_it_is_loaded(commands, tmp_path):
