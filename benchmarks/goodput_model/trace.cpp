@@ -57,9 +57,9 @@ void Trace::append_batch() {
     if (workload.keeps_duplicates || std::ranges::find(ranks_, rank) == ranks_.end()) ranks_.push_back(rank);
   }
   const uint64_t phase = workload.hot_set_batches == 0 ? 0 : batch_starts_.size() / workload.hot_set_batches;
-  const uint64_t first_row = mix_bits(mix_bits(scenario_.seed) + phase) % kRowCount;
+  const uint64_t hot_set_seed = mix_bits(mix_bits(scenario_.seed) + phase);
   for (const uint64_t rank : ranks_) {
-    const RowLocation location = placement_.locate_row((first_row + rank) % kRowCount);
+    const RowLocation location = placement_.locate_row(mix_bits(hot_set_seed + rank) % kRowCount);
     reads_.push_back({location.pattern, scenario_.layout->get_plain_position(location.pattern, location.slot),
                       static_cast<uint16_t>(location.group), rank <= kSpareHotRows});
   }

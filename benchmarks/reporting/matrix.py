@@ -24,7 +24,10 @@ DEFAULT_LAYOUTS = {
     "cpu": (DEFAULT_CODE, SOCKETS, REDIS),
     "scaling": (DEFAULT_CODE,),
 }
-ZIPF_EXPONENTS = (0, 0.9, 0.99, 1.1, 1.3)
+ZIPF_EXPONENTS = (0.99, 1.1, 1.3)
+CACHED_WORKLOADS = ("Zipf 1.1", "Zipf 1.1, updates", "Zipf 1.1, 10x updates")
+SEARCH_PRECISION = 0.015
+EVENT_INTERVAL_ROUNDS = 200  # Between bursts, and between moves of the hot set.
 UPDATES_PER_TOKEN = 200 / (480 * 500)
 DOWN_FRACTION = 0.05
 SCALING_FACTOR = 4
@@ -45,9 +48,9 @@ class Scale:
     workers: int = 300
     rows: int = 200_000
     read_budget: int = 500
-    cache_bytes: int = 32 << 20
+    cache_bytes: int = 24 << 20
     warmup_seconds: float = 3
-    trial_seconds: float = 1.5
+    trial_seconds: float = 6
 
     def get_token_rate(self) -> int:
         return self.servers * self.read_budget
@@ -102,29 +105,28 @@ def list_large_lookup_workloads(scale: Scale, common_options: str) -> Iterator[W
 def list_token_workloads(scale: Scale) -> list[Workload]:
     """Return the workloads that the read budget limits. Those with servers down come last."""
     update_rate = scale.get_token_rate() * UPDATES_PER_TOKEN
+    interval = f"{EVENT_INTERVAL_ROUNDS / scale.read_budget:g}"
     clients = f"--workers {scale.workers}"
     common = f"--seconds {scale.trial_seconds}"
-    steady = f"{common} --update-rate {update_rate:g} --uniform-updates"
-    search = f"{steady} --find-goodput --precision 0.05"
-    hot_search = f"{common} --find-goodput --precision 0.05 --zipf 1.1"
-    light = f"{steady} --zipf 1.1 --rate {scale.get_token_rate() / 4:g}"
+    search = f"{common} --find-goodput --precision {SEARCH_PRECISION}"
+    skewed = f"{search} --zipf 1.1"
+    bursts = f"{common} --zipf 1.1 --rate {scale.get_token_rate() / 4:g} --burst-interval {interval}"
     down_count = max(1, round(scale.servers * DOWN_FRACTION))
     return [
+        Workload("Zipf 0", clients, search),
         *(
-            Workload(f"Zipf {exponent}", clients, f"{search} --zipf {exponent}")
+            Workload(f"Zipf {exponent}{suffix}", clients, f"{search} --zipf {exponent} --batch {batch}")
+            for batch, suffix in ((64, ""), (8, ", batch 8"), (1, ", batch 1"))
             for exponent in ZIPF_EXPONENTS
         ),
-        Workload("Zipf 1.1, batch 8", clients, f"{search} --zipf 1.1 --batch 8"),
-        Workload("Zipf 1.3, batch 1", clients, f"{search} --zipf 1.3 --batch 1"),
-        Workload("Zipf 1.1, moving hot set", clients, f"{search} --zipf 1.1 --hot-shift-interval 0.5"),
-        Workload(
-            "Zipf 1.1, 10x updates on hot rows", clients, f"{hot_search} --update-rate {10 * update_rate:g}"
-        ),
-        Workload("Burst on a cold row", clients, f"{light} --burst-interval 0.25", "burst_p99_ms"),
-        Workload("Lock step, slowest batch", clients, f"{light} --lock-step", "step_p50_ms"),
-        Workload("Zipf 1.1, 512 B rows", f"{clients} --row-bytes 512", f"{search} --zipf 1.1"),
-        *list_large_lookup_workloads(scale, steady),
-        Workload("Zipf 1.1, 5% of servers down", clients, f"{search} --zipf 1.1", down_count=down_count),
+        Workload("Zipf 1.1, lock step", clients, f"{skewed} --lock-step"),
+        Workload("Zipf 1.1, moving hot set", clients, f"{skewed} --hot-shift-interval {interval}"),
+        Workload("Zipf 1.1, updates", clients, f"{skewed} --update-rate {update_rate:g}"),
+        Workload("Zipf 1.1, 10x updates", clients, f"{skewed} --update-rate {10 * update_rate:g}"),
+        Workload("Burst on a cold row", clients, bursts, "burst_p99_ms"),
+        Workload("Burst on 16 cold rows", clients, f"{bursts} --burst-rows 16", "burst_p99_ms"),
+        *list_large_lookup_workloads(scale, common),
+        Workload("Zipf 1.1, 5% of servers down", clients, skewed, down_count=down_count),
     ]
 
 
@@ -150,7 +152,7 @@ def list_cpu_workloads(scale: Scale, layout: str) -> Iterator[Workload]:
 def list_scaling_points(layout: str, scale: Scale) -> Iterator[Point]:
     """Yield read-only searches, with few workers and small rows to bound the sockets and the disk space."""
     clients = f"--workers {min(scale.workers, 64)} --row-bytes 512"
-    search = f"--seconds {scale.trial_seconds} --find-goodput --precision 0.05"
+    search = f"--seconds {scale.trial_seconds} --find-goodput --precision {SEARCH_PRECISION}"
     for factor in (1, SCALING_FACTOR):
         for exponent in (0, 1.1):
             name = f"Zipf {exponent}, {factor * scale.servers:,} servers"
@@ -177,6 +179,7 @@ def list_points(suite: str, layouts: Sequence[str], scale: Scale) -> Iterator[Po
             for workload in list_token_workloads(scale):
                 if suite == "tokens":
                     yield Point(suite, layout, scale.read_budget, workload)
-                    yield Point(suite, layout, scale.read_budget, workload, has_cache=True)
+                    if workload.name in CACHED_WORKLOADS:
+                        yield Point(suite, layout, scale.read_budget, workload, has_cache=True)
                 elif workload.name in ("Zipf 0", "Zipf 1.1", "Burst on a cold row"):
                     yield Point(suite, layout, scale.read_budget, workload)

@@ -88,9 +88,12 @@ def collect_grids(records: dict[str, list[Result]]) -> dict[str, tuple[str, Grid
     latencies = filter_records(records["tokens"], lambda metric: metric.endswith("_ms"))
     large_lookups = filter_records(records["tokens"], lambda metric: metric == "rows_per_second")
     cached = [record for record in searches if record["has_cache"]]
-    on_disk = [record for record in searches if record["result"].get("file_system") != "tmpfs"]
+    with_roofline = [record for record in searches if "roofline_fraction" in record["result"]]
+    updated = [record for record in searches if record["result"]["written_rows"]]
+    on_disk = [record for record in updated if record["result"].get("file_system") != "tmpfs"]
     grids = {
         "goodput": ("Goodput, rows/s", collect_grid(searches)),
+        "roofline": ("Goodput / token roofline", collect_grid(with_roofline, "roofline_fraction")),
         "tokens-per-row": ("Tokens per row at the goodput", collect_grid(searches, "tokens_per_row")),
         "write-latency": ("Write p99 at the goodput, ms", collect_grid(on_disk, "write_p99_ms")),
         "cache-hit-rate": ("Cache hit rate", collect_grid(cached, "cache_hit_rate")),

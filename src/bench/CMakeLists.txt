@@ -1,1 +1,1 @@
-add_module(bench batchstore_client batchstore_config batchstore_tensor_file)
+add_module(bench batchstore_client batchstore_cluster batchstore_tensor_file)

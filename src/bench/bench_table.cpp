@@ -1,7 +1,6 @@
 #include "bench/bench_table.h"
 
-#include <numeric>
-
+#include "bench/random.h"
 #include "bench/row_content.h"
 #include "bench/worker.h"
 
@@ -52,7 +51,7 @@ Status load_sparse_rows(const Table& table, std::span<const int64_t> ids, const 
   }
   record.end_time = static_cast<uint64_t>(get_wall_time().count() / 1000 + 1);
   if (verifier.check_read(record, rows).wrong_rows == 0) return {};
-  return {ErrorCode::kInvalidArgument, fmt::format("a row of {} to {} is wrong", ids.front(), ids.back())};
+  return {ErrorCode::kInvalidArgument, "one of the --written-rows has wrong content"};
 }
 
 Status prepare_table(const BenchOptions& options, const Verifier& verifier,
@@ -70,11 +69,14 @@ Status prepare_table(const BenchOptions& options, const Verifier& verifier,
   }
   std::vector<int64_t> ids;
   const uint64_t total_row_count = options.sparse_written_row_count;
-  for (uint64_t first_id = 0; first_id < total_row_count; first_id += ids.size()) {
-    ids.resize(std::min(kSparseLoadRows, total_row_count - first_id));
-    std::iota(ids.begin(), ids.end(), first_id);
+  const RowPermutation rows(options.row_count, options.seed);
+  for (uint64_t first_rank = 0; first_rank < total_row_count; first_rank += ids.size()) {
+    ids.resize(std::min(kSparseLoadRows, total_row_count - first_rank));
+    for (size_t index = 0; index < ids.size(); ++index) {
+      ids[index] = static_cast<int64_t>(rows.get_id(first_rank + index));
+    }
     if (Status status = load_sparse_rows(*table, ids, verifier); !status.ok()) return status;
-    if (!on_progress(first_id + ids.size(), total_row_count)) return {ErrorCode::kCancelled, "cancelled"};
+    if (!on_progress(first_rank + ids.size(), total_row_count)) return {ErrorCode::kCancelled, "cancelled"};
   }
   return {};
 }

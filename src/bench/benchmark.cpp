@@ -1,9 +1,12 @@
 #include "bench/benchmark.h"
 
+#include <cmath>
 #include <utility>
 
 #include "bench/goodput_search.h"
+#include "bench/server_samples.h"
 #include "bench/worker_pool.h"
+#include "cluster/cluster_session.h"
 #include "common/errors.h"
 
 namespace batchstore {
@@ -16,6 +19,7 @@ constexpr double kCapacityProbeSeconds = 0.5;
 // A trial at a low rate is extended to this many batches. The limit on that sets the lowest rate.
 constexpr double kMinTrialBatches = 20;
 constexpr double kMaxExtendedTrialSeconds = 10;
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(200);
 constexpr double kAbortLateFraction = 0.02;  // Twice what a p99 allows.
 
 // Returns a short closed loop whose throughput is near the goodput.
@@ -36,7 +40,13 @@ class Benchmark {
   Benchmark(const BenchOptions& options, const Verifier& verifier)
       : options_(options), measurements_(options), context_{options, verifier, measurements_} {}
 
-  absl::Status start_workers() { return pool_.start_workers(); }
+  absl::Status start_workers() {
+    BATCHSTORE_RETURN_IF_ERROR(pool_.start_workers());
+    BATCHSTORE_ASSIGN_OR_RETURN(cluster_,
+                                ClusterSession::open(options_.cluster_file, Role::kClient, kStatusTimeout));
+    if (has_roofline()) query_servers();  // Opens the connections before the clock starts.
+    return absl::OkStatus();
+  }
 
   // `start_at` is a Unix time, or 0 for now.
   absl::StatusOr<BenchReport> measure_load(const LoadOptions& load, double start_at) {
@@ -61,16 +71,44 @@ class Benchmark {
   }
 
  private:
+  bool has_roofline() const { return cluster_->get_config().read_budget != 0 && !options_.trace; }
+
+  std::vector<ServerStatus> query_servers() {
+    std::vector<Node> nodes = list_nodes(cluster_->get_config());
+    std::erase_if(nodes, [](const Node& node) { return node.role != NodeRole::kServer; });
+    std::vector<ServerStatus> servers;
+    for (const NodeReply& reply : cluster_->get_client().query_status(nodes)) {
+      if (reply.ok()) servers.push_back(std::get<ServerStatus>(*reply));
+    }
+    return servers;
+  }
+
   absl::StatusOr<BenchReport> run_phase(Phase phase, const std::function<void()>& on_poll = nullptr) {
     measurements_.clear();
     phase.index = phase_count_++;
     if (phase.start_time == Duration{}) {
       phase.start_time = get_steady_time() + kStartDelay + kStartDelayPerWorker * options_.worker_count;
     }
-    BATCHSTORE_RETURN_IF_ERROR(pool_.run_phase(phase, on_poll));
+    ServerSamples samples(cluster_->get_config(), phase.load);
+    BATCHSTORE_RETURN_IF_ERROR(pool_.run_phase(phase, [&] {
+      if (on_poll) on_poll();
+      const Duration time = get_steady_time() - phase.start_time;
+      if ((has_roofline() || phase.load.finds_goodput) && samples.is_due(time))
+        samples.add_sample(time, query_servers());
+    }));
     wrong_rows_ += measurements_.get_totals().verdict.wrong_rows;
     stale_rows_ += measurements_.get_totals().verdict.stale_rows;
-    return make_phase_report(context_, phase);
+    BenchReport report = make_phase_report(context_, phase);
+    if (const std::optional<bool> is_sustained = samples.check_sustained())
+      report["sustained"] = *is_sustained;
+    if (has_roofline() && samples.get_token_capacity() != 0) {
+      const double roofline = samples.get_token_capacity() / estimate_distinct_fraction(options_, phase.load);
+      report["token_roofline"] = std::round(roofline);
+      report["roofline_fraction"] =
+          std::round(report["rows_per_second"].get<double>() / roofline * 1e3) / 1e3;
+      report["server_tokens_per_second"] = std::round(samples.get_token_rate());
+    }
+    return report;
   }
 
   absl::Status run_warmup(LoadOptions load) {
@@ -95,9 +133,11 @@ class Benchmark {
     };
     BATCHSTORE_ASSIGN_OR_RETURN(BenchReport trial, run_phase({load}, abort_if_failed));
     trial["passed"] = totals.is_aborted == 0 && totals.error_count == 0 && totals.verified_rows != 0 &&
+                      trial.value("sustained", false) &&
                       totals.batch_latency.get_quantile_ms(0.99) <= load.latency_bound_ms;
-    fmt::print(stderr, "trial at {:.0f} rows/s: p99 {} ms, {}\n", load.rate, trial["batch_p99_ms"].dump(),
-               trial["passed"] ? "passed" : "failed");
+    fmt::print(stderr, "trial at {:.0f} rows/s: p99 {} ms, {}{}\n", load.rate, trial["batch_p99_ms"].dump(),
+               trial["passed"] ? "passed" : "failed",
+               trial.value("sustained", true) ? "" : " (retained deltas grew)");
     return trial;
   }
 
@@ -107,7 +147,8 @@ class Benchmark {
       BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport probe, run_phase({make_capacity_probe(load)}));
       load.rate = probe["rows_per_second"];
     }
-    const double seconds = load.seconds;
+    const double seconds =
+        std::max(load.seconds, ServerSamples::get_min_seconds(cluster_->get_config(), load));
     const double min_trial_rows = kMinTrialBatches * load.batch_size;
     const double min_rate = min_trial_rows / std::max(seconds, kMaxExtendedTrialSeconds);
     GoodputSearch search(std::max(load.rate, min_rate), min_rate, load.goodput_precision);
@@ -125,6 +166,7 @@ class Benchmark {
       if (trial["passed"] || !best["passed"]) best = std::move(trial);
     }
     best["goodput"] = best["passed"] ? best["rows_per_second"].get<double>() : 0.0;
+    if (!best["passed"] && has_roofline()) best["roofline_fraction"] = 0.0;
     best["latency_bound_ms"] = load.latency_bound_ms;
     best["trials"] = std::move(trials);
     return best;
@@ -134,6 +176,7 @@ class Benchmark {
   Measurements measurements_;
   BenchContext context_;
   WorkerPool pool_{context_};
+  std::unique_ptr<ClusterSession> cluster_;
   uint32_t phase_count_ = 0;
   uint64_t wrong_rows_ = 0;
   uint64_t stale_rows_ = 0;

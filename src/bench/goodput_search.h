@@ -1,6 +1,7 @@
 // Searches for the highest rate at which a trial passes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -29,7 +30,7 @@ class GoodputSearch {
   std::optional<double> next_rate_;
   double min_rate_;
   double precision_;
-  double factor_ = 1.12;
+  double factor_ = 1 + 4 * std::min(precision_, 0.03);
   double passed_rate_ = 0;
   bool has_margin_ = false;           // At passed_rate_.
   std::vector<double> failed_rates_;  // Descending.

@@ -1,7 +1,9 @@
 #include "bench/random.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <utility>
 
 namespace batchstore {
 
@@ -33,6 +35,25 @@ uint64_t ZipfDistribution::draw_rank(RandomSource& random) const {
       return static_cast<uint64_t>(nearest) - 1;
     }
   }
+}
+
+RowPermutation::RowPermutation(uint64_t row_count, uint64_t seed)
+    : row_count_(row_count), key_(mix_bits(seed)), half_bits_((std::bit_width(row_count - 1) + 1) / 2) {}
+
+// A Feistel network on 2 * half_bits_ bits, repeated until the result is in range.
+uint64_t RowPermutation::permute_value(uint64_t value, bool is_inverse) const {
+  constexpr uint64_t kRoundCount = 4;
+  const uint64_t mask = (uint64_t{1} << half_bits_) - 1;
+  do {
+    uint64_t left = value >> half_bits_;
+    uint64_t right = value & mask;
+    for (uint64_t step = 0; step < kRoundCount; ++step) {
+      const uint64_t round = is_inverse ? kRoundCount - 1 - step : step;
+      left = std::exchange(right, left ^ (mix_bits(key_ + right * kRoundCount + round) & mask));
+    }
+    value = right << half_bits_ | left;
+  } while (value >= row_count_);
+  return value;
 }
 
 }  // namespace batchstore

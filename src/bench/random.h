@@ -43,4 +43,21 @@ class ZipfDistribution {
   double accepted_distance_;  // A point at most this far below its nearest integer is always accepted.
 };
 
+// A pseudorandom bijection between popularity ranks and row ids, both in [0, row_count). It scatters the hot
+// rows, since consecutive ids would balance the groups.
+class RowPermutation {
+ public:
+  RowPermutation(uint64_t row_count, uint64_t seed);
+
+  uint64_t get_id(uint64_t rank) const { return permute_value(rank, /*is_inverse=*/false); }
+  uint64_t get_rank(uint64_t id) const { return permute_value(id, /*is_inverse=*/true); }
+
+ private:
+  uint64_t permute_value(uint64_t value, bool is_inverse) const;
+
+  uint64_t row_count_;
+  uint64_t key_;
+  uint32_t half_bits_;
+};
+
 }  // namespace batchstore

@@ -38,7 +38,8 @@ bool Verifier::record_version(const CallRecord& call, size_t index, uint64_t tag
                               Verdict& verdict) const {
   const auto id = static_cast<uint64_t>(call.ids[index]);
   const Version version = call.versions[index];
-  const bool is_observed = id < options_.observed_row_count;
+  const bool is_observed =
+      options_.observed_row_count != 0 && rows_.get_rank(id) < options_.observed_row_count;
   if (version == initial_version_ && !is_observed) return true;
 
   VersionRecord* record =

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/random.h"
 #include "bench/shared_memory.h"
 
 namespace batchstore {
@@ -12,8 +13,9 @@ namespace batchstore {
 struct VerifierOptions {
   uint64_t row_count = 0;
   bool is_sparse = false;  // The table was created empty, not imported.
-  // Rows below this id get VersionRecord times, with which freshness is checked across machines.
+  // This many of the hottest rows get VersionRecord times, with which freshness is checked across machines.
   uint64_t observed_row_count = 0;
+  uint64_t seed = 0;  // Of the RowPermutation.
 };
 
 // One completed call. Times are wall-clock microseconds.
@@ -71,6 +73,7 @@ class Verifier {
                       Verdict& verdict) const;
 
   VerifierOptions options_;
+  RowPermutation rows_{options_.row_count, options_.seed};
   Version initial_version_;
   SharedHashTable<NewestVersion> newest_versions_;  // Only rows above their initial version.
   SharedHashTable<VersionRecord> version_records_;

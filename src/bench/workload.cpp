@@ -28,9 +28,10 @@ class SyntheticSource {
     if (!time || *time >= phase_.get_duration()) return false;
     request.time = *time;
     request.ids.resize(get_request_size());
-    const uint64_t offset =
-        get_hot_set_offset(is_closed_loop() ? get_steady_time() - phase_.start_time : *time);
-    for (int64_t& id : request.ids) id = static_cast<int64_t>((draw_rank() + offset) % options_.row_count);
+    const RowPermutation rows(
+        options_.row_count,
+        get_hot_set_seed(is_closed_loop() ? get_steady_time() - phase_.start_time : *time));
+    for (int64_t& id : request.ids) id = static_cast<int64_t>(rows.get_id(draw_rank()));
     return true;
   }
 
@@ -64,11 +65,10 @@ class SyntheticSource {
     return options_.row_count - 1 - random_.draw_below((options_.row_count + 1) / 2);
   }
 
-  // Returns the id of the hottest row at `time`.
-  uint64_t get_hot_set_offset(Duration time) const {
-    if (phase_.load.hot_shift_seconds == 0) return 0;
+  uint64_t get_hot_set_seed(Duration time) const {
+    if (phase_.load.hot_shift_seconds == 0) return options_.seed;
     const int64_t shift_count = time / convert_to_duration(phase_.load.hot_shift_seconds);
-    return shift_count <= 0 ? 0 : derive_seed(~common_seed_, shift_count) % options_.row_count;
+    return shift_count <= 0 ? options_.seed : derive_seed(~common_seed_, shift_count);
   }
 
   const BenchOptions& options_;
@@ -98,6 +98,22 @@ RequestSource make_request_source(const BenchOptions& options, const Phase& phas
   if (kind == RequestKind::kBurst) return make_replay_source({});
   const WorkerTrace& trace = options.trace->workers[worker];
   return make_replay_source(kind == RequestKind::kRead ? trace.reads : trace.writes);
+}
+
+double estimate_distinct_fraction(const BenchOptions& options, const LoadOptions& load) {
+  constexpr size_t kSampledRows = size_t{1} << 19U;
+  if (!options.client.deduplicate) return 1;
+  const ZipfDistribution distribution(options.row_count, load.zipf_exponent);
+  RandomSource random(0);
+  std::vector<uint64_t> ranks(load.batch_size);
+  size_t row_count = 0;
+  size_t repeat_count = 0;
+  for (; row_count < kSampledRows; row_count += ranks.size()) {
+    for (uint64_t& rank : ranks) rank = distribution.draw_rank(random);
+    std::ranges::sort(ranks);
+    repeat_count += static_cast<size_t>(ranks.end() - std::unique(ranks.begin(), ranks.end()));
+  }
+  return 1 - static_cast<double>(repeat_count) / static_cast<double>(row_count);
 }
 
 Duration get_step_period(const BenchOptions& options, const Phase& phase) {

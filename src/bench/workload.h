@@ -16,6 +16,9 @@ using RequestSource = std::function<bool(Request&)>;
 RequestSource make_request_source(const BenchOptions& options, const Phase& phase, uint32_t worker,
                                   RequestKind kind);
 
+// Returns the rows that a lookup must read per requested row, since it reads a repeated id once.
+double estimate_distinct_fraction(const BenchOptions& options, const LoadOptions& load);
+
 // Returns the time between two steps of a lock-step phase.
 Duration get_step_period(const BenchOptions& options, const Phase& phase);
 

@@ -91,7 +91,7 @@ absl::Status run_bench(BenchArguments& arguments) {
   BATCHSTORE_RETURN_IF_ERROR(complete_options(arguments));
   const BenchOptions& options = arguments.options;
   raise_open_file_limit();
-  const Verifier verifier({options.row_count, options.is_sparse, options.observed_row_count});
+  const Verifier verifier({options.row_count, options.is_sparse, options.observed_row_count, options.seed});
   {
     TransferProgress progress("load");
     BATCHSTORE_RETURN_IF_ERROR(prepare_bench_table(options, verifier, progress.get_callback()));
@@ -141,7 +141,7 @@ void add_bench_command(CLI::App& app) {
   command.add_flag("--timeline", options.has_timeline, "Add latencies per 100 ms")->needs("--json");
   command.add_flag("--histograms", options.has_histograms, "Add mergeable histograms")->needs("--json");
   add_number(command, "--observe-rows", options.observed_row_count, 0, 1e6,
-             "Add the versions seen of the first rows, to check freshness across machines")
+             "Add the versions seen of the hottest rows, to check freshness across machines")
       ->needs("--json");
   add_number(command, "--start-at", options.start_at, 0, 1e10, "Unix time at which the measurement starts");
   CLI::Option* trace = command.add_option("--trace", arguments->trace_file, "Replay this trace file");

@@ -105,7 +105,7 @@ def test_optional_report_fields(shared_cluster: Cluster) -> None:
     counts = [sum(count for _, count in report[f"{name}_histogram"]) for name in ("batch", "step", "burst")]
     assert counts == [24, 10, 4]
     assert sum(interval["batches"] for interval in report["timeline"]) == 24
-    assert {observation[0] for observation in report["observations"]} == set(range(10))
+    assert len({observation[0] for observation in report["observations"]}) == 10
 
 
 def test_concurrent_runs_merge(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -134,6 +134,8 @@ def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..
     assert search["latency_bound_ms"] == 1000
     assert {trial["passed"] for trial in search["trials"]} == {True, False}
     assert 0 < search["goodput"] < 7 * (50 + 16)
+    assert search["token_roofline"] == 7 * 50
+    assert search["roofline_fraction"] == pytest.approx(search["goodput"] / (7 * 50), abs=0.01)
 
 
 @pytest.mark.parametrize(
@@ -222,17 +224,17 @@ def test_report_starts_at_the_stored_rate_and_keeps_commits_apart(tmp_path: Path
         return list(json.loads(results_file.read_text())["records"])
 
     results_file = tmp_path / "results/tokens.json"
-    search, lock_step = run_report("--commit", "old", "--workload", "Lock step, slowest batch")
+    search, burst = run_report("--commit", "old", "--workload", "Burst on a cold row")
     search["repeat"] = 1
     search["result"] |= {"goodput": 300, "offered_rate": 321}
-    lock_step["date"] = "2000-01-01"
-    results_file.write_text(json.dumps({"records": [search, lock_step]}))
+    burst["date"] = "2000-01-01"
+    results_file.write_text(json.dumps({"records": [search, burst]}))
 
-    new_search, kept_lock_step = run_report("--commit", "new")
+    new_search, kept_burst = run_report("--commit", "new")
     assert (new_search["commit"], new_search["repeat"]) == ("new", 0)
     assert new_search["result"]["trials"][0]["offered_rate"] == 321
-    assert kept_lock_step == lock_step
+    assert kept_burst == burst
     (marked_line,) = [
         line for line in (tmp_path / "results/tables.md").read_text().split("\n") if "†" in line
     ]
-    assert "Lock step" in marked_line
+    assert "Burst" in marked_line

@@ -2,6 +2,8 @@
 // prefix of what was sent. Datagrams can be lost, duplicated and reordered.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <memory>
 
@@ -51,7 +53,7 @@ class SimulatedNetwork final : public Network {
   std::shared_ptr<SimulatedRuntime> runtime_;
   Role role_;
   std::map<std::string, NetworkHandler*> listen_handlers_;
-  std::map<ConnectionId, Socket> sockets_;
+  absl::btree_map<ConnectionId, Socket> sockets_;
   ConnectionId last_connection_id_ = 0;
   Buffer discarded_frame_;
 };

@@ -51,7 +51,7 @@ class TestCall {
 
 class VerifierTest : public testing::Test {
  protected:
-  Verifier verifier_{{.row_count = 100, .observed_row_count = 8}};
+  Verifier verifier_{{.row_count = 100, .observed_row_count = RowPermutation(100, 0).get_rank(kId) + 1}};
 };
 
 TEST_F(VerifierTest, DetectsEveryFlippedBit) {

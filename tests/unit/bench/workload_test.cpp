@@ -58,6 +58,29 @@ TEST(Zipf, CoversTwoBillionRows) {
   EXPECT_NEAR(upper_half_count, 1e6 * std::log(2) / (std::log(2e9) + std::numbers::egamma), 800);
 }
 
+TEST(RowPermutation, IsABijectionForAnyRowCount) {
+  for (const uint64_t row_count : {1, 2, 3, 64, 65, 1000}) {
+    const RowPermutation rows(row_count, 7);
+    for (uint64_t rank = 0; rank < row_count; ++rank) {
+      ASSERT_LT(rows.get_id(rank), row_count);
+      ASSERT_EQ(rows.get_rank(rows.get_id(rank)), rank);
+    }
+  }
+}
+
+TEST(RowPermutation, ScattersTheHottestRanks) {
+  const RowPermutation rows(2'000'000'000, 1);
+  std::array<int, 10> decile_counts{};
+  for (uint64_t rank = 0; rank < 10'000; ++rank) ++decile_counts.at(rows.get_id(rank) / 200'000'000);
+  for (const int count : decile_counts) EXPECT_NEAR(count, 1000, 120);
+  EXPECT_NE(rows.get_id(0), RowPermutation(2'000'000'000, 2).get_id(0));
+}
+
+TEST(Workload, DistinctFractionMatchesTheOccupancyFormula) {
+  EXPECT_NEAR(estimate_distinct_fraction({.row_count = 100}, {.batch_size = 64}),
+              100 * (1 - std::pow(0.99, 64)) / 64, 0.003);
+}
+
 TEST(Workload, ArrivalsArePoissonAtTheRequestedRowRate) {
   const BenchOptions options{
       .row_count = 1000, .worker_count = 4, .loads = {{.rate = 32'000, .batch_size = 8}}};
@@ -79,12 +102,15 @@ TEST(Workload, UpdatesFollowTheHotSetUnlessUniform) {
       .loads = {{.zipf_exponent = 1.3, .rate = 6400, .update_rate = 100, .hot_shift_seconds = 5}}};
   const std::vector<Request> reads = list_requests(options, 0, RequestKind::kRead);
   const std::vector<Request> writes = list_requests(options, 1, RequestKind::kWrite);
-  EXPECT_EQ(find_hottest_id(reads, 0s, 5s), 0);
-  EXPECT_NE(find_hottest_id(reads, 5s, 10s), 0);
+  const int64_t hottest_id = find_hottest_id(reads, 0s, 5s);
+  EXPECT_EQ(hottest_id, RowPermutation(options.row_count, options.seed).get_id(0));
+  EXPECT_NE(find_hottest_id(reads, 5s, 10s), hottest_id);
   EXPECT_EQ(find_hottest_id(writes, 5s, 10s), find_hottest_id(reads, 5s, 10s));
   options.loads.front().has_uniform_updates = true;
   const std::vector<Request> uniform_writes = list_requests(options, 1, RequestKind::kWrite);
-  EXPECT_LT(std::ranges::count_if(uniform_writes, [](const Request& write) { return write.ids[0] < 10; }), 2);
+  EXPECT_LT(
+      std::ranges::count_if(uniform_writes, [&](const Request& write) { return write.ids[0] == hottest_id; }),
+      2);
 }
 
 TEST(Workload, WorkersShareStepTimesAndBurstRows) {
@@ -97,7 +123,7 @@ TEST(Workload, WorkersShareStepTimesAndBurstRows) {
   const std::vector<Request> bursts = list_requests(options, 1, RequestKind::kBurst);
   ASSERT_EQ(bursts.size(), 5);
   EXPECT_EQ(bursts[3].time, 7s);
-  EXPECT_GE(bursts[3].ids[0], 500);
+  EXPECT_GE(RowPermutation(options.row_count, options.seed).get_rank(bursts[3].ids[0]), 500);
   EXPECT_EQ(bursts[3].ids, list_requests(options, 0, RequestKind::kBurst)[3].ids);
 }
 

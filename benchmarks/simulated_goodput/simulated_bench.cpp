@@ -1,0 +1,168 @@
+#include "simulated_bench.h"
+
+#include <numeric>
+
+#include "bench/row_content.h"
+#include "bench/server_samples.h"
+
+namespace batchstore::simulation {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(30);
+constexpr double kMaxLateFraction = 0.01;
+
+}  // namespace
+
+SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options)
+    : cluster_(cluster), options_(options) {
+  for (ServerNode& server : cluster.servers) server.get_disk().get_behavior().cache_miss_probability = 0;
+  while (cluster.clients.size() < options.worker_count) cluster.add_client(options.client);
+  if (!cluster.wait_until_quiescent(kTimeout)) return;
+  const TableOptions table_options{.row_count = options.row_count, .dimension = options.row_bytes / 4};
+  const auto table = cluster.run_call<Result<TableSpec>>(
+      [&](TableCallback on_table) {
+        cluster.clients[0].start_creation("bench", table_options, kTimeout, std::move(on_table));
+      },
+      2 * kTimeout);
+  if (!table.ok()) {
+    cluster.monitor.report_violation(table.get_status().message);
+    return;
+  }
+  table_ = *table;
+  for (ClientNode& client : cluster.clients) {
+    client.get_core().open_connections(client.get_process()->get_runtime().get_time() + kTimeout,
+                                       [](const Status&) {});
+  }
+  events_.run_for(std::chrono::seconds(2));
+}
+
+void SimulatedBench::kill_servers(size_t count) {
+  const RowPermutation servers(cluster_.servers.size(), options_.seed);
+  for (size_t index = 0; index < count; ++index) cluster_.servers[servers.get_id(index)].crash();
+  if (count != 0) events_.run_for(4 * cluster_.config.timing.eviction_timeout);
+}
+
+TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
+  const Phase phase{load, trial_count_++};
+  const Duration now = events_.get_time();
+  trial_ = {now, now + phase.get_duration() / 3, now + phase.get_duration()};
+  for (uint32_t worker = 0; worker < options_.worker_count; ++worker) {
+    for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite, RequestKind::kBurst}) {
+      schedule_request(make_request_source(options_, phase, worker, kind), cluster_.clients[worker], kind);
+    }
+  }
+  events_.run_for(trial_.measurement_time - now);
+
+  TrialReport report;
+  const Duration duration = trial_.end_time - trial_.measurement_time;
+  const double max_late_batches =
+      kMaxLateFraction * load.rate / load.batch_size * convert_to_seconds(duration);
+  ServerSamples samples(cluster_.config, load);
+  add_counters(-1 / convert_to_rounds(duration), report);
+  while (events_.get_time() < trial_.end_time) {
+    if (samples.is_due(events_.get_time() - now)) {
+      std::vector<ServerStatus> servers;
+      for (ServerNode& server : cluster_.servers) {
+        if (server.get_process() != nullptr) servers.push_back(server.get_status());
+      }
+      samples.add_sample(events_.get_time() - now, servers);
+    }
+    if (load.finds_goodput && static_cast<double>(trial_.late_batches) > max_late_batches)
+      trial_.has_failed = true;
+    events_.run_for(cluster_.config.get_round_duration());
+  }
+  add_counters(1 / convert_to_rounds(duration), report);
+  if (!events_.run_until([&] { return pending_count_ == 0; }, 2 * kTimeout)) {
+    cluster_.monitor.report_violation("a call did not complete after its deadline");
+  }
+  events_.run_for(4 * cluster_.config.timing.delta_retention);
+
+  const auto get_quantile = [&](double quantile) {
+    return convert_to_rounds(convert_to_duration(trial_.latency.get_quantile_ms(quantile) / 1000));
+  };
+  report.row_rate = static_cast<double>(trial_.verified_rows) / convert_to_rounds(duration);
+  report.p50_latency = get_quantile(0.5);
+  report.p99_latency = get_quantile(0.99);
+  std::vector<Duration> bursts;
+  for (const auto& [time, latency] : trial_.burst_latencies) bursts.push_back(latency);
+  std::ranges::sort(bursts);
+  if (!bursts.empty()) report.burst_latency = convert_to_rounds(bursts[bursts.size() / 2]);
+  report.is_sustained = samples.check_sustained().value_or(false);
+  report.has_passed = !trial_.has_failed && report.is_sustained && report.p99_latency <= kLatencyBoundRounds;
+  return report;
+}
+
+void SimulatedBench::schedule_request(RequestSource source, ClientNode& client, RequestKind kind) {
+  Request request;
+  if (trial_.has_failed || !source(request)) return;
+  ++pending_count_;
+  events_.schedule_after(
+      trial_.start_time + request.time - events_.get_time(),
+      [this, &client, kind, source = std::move(source), ids = std::move(request.ids)]() mutable {
+        start_call(client, kind, std::move(ids));
+        schedule_request(std::move(source), client, kind);
+      });
+}
+
+void SimulatedBench::start_call(ClientNode& client, RequestKind kind, std::vector<int64_t> ids) {
+  struct Call {
+    Buffer rows;
+    std::vector<int64_t> ids;
+    std::vector<Version> minimum_versions = std::vector<Version>(ids.size());
+    std::vector<Version> versions = minimum_versions;
+  };
+  const auto call = std::make_shared<Call>(Call{Buffer(ids.size() * options_.row_bytes), std::move(ids)});
+  verifier_.get_minimum_versions(call->ids, call->minimum_versions);
+  const uint64_t tag = tags_.draw_bits() | 2U;
+  const auto finish_call = [this, call, kind, tag, start_time = events_.get_time()](const Status& status) {
+    --pending_count_;
+    if (!status.ok()) {
+      trial_.has_failed = true;
+      return;
+    }
+    const CallRecord record{call->ids, call->minimum_versions, call->versions};
+    const Verdict verdict = kind == RequestKind::kWrite ? verifier_.check_write(record, tag)
+                                                        : verifier_.check_read(record, call->rows);
+    if (verdict.wrong_rows + verdict.stale_rows != 0)
+      cluster_.monitor.report_violation("a row is wrong or stale");
+    if (kind != RequestKind::kWrite) record_lookup(kind, start_time, call->ids.size());
+  };
+  const Duration deadline = client.get_process()->get_runtime().get_time() + kTimeout;
+  if (kind == RequestKind::kWrite) {
+    fill_row(call->ids.front(), tag, call->rows);
+    client.get_core().write_rows(table_, WriteKind::kPut, call->ids, call->rows, 0, call->versions, deadline,
+                                 finish_call);
+  } else {
+    client.get_core().get_rows(table_, call->ids, call->rows, call->versions, deadline, finish_call);
+  }
+}
+
+void SimulatedBench::record_lookup(RequestKind kind, Duration start_time, size_t row_count) {
+  const Duration now = events_.get_time();
+  if (now >= trial_.measurement_time && now < trial_.end_time) trial_.verified_rows += row_count;
+  if (start_time < trial_.measurement_time) return;
+  trial_.latency.add_sample(now - start_time);
+  if (convert_to_rounds(now - start_time) > kLatencyBoundRounds) ++trial_.late_batches;
+  if (kind == RequestKind::kBurst) trial_.burst_latencies[start_time] = now - start_time;
+}
+
+void SimulatedBench::add_counters(double factor, TrialReport& report) const {
+  const auto add_count = [&](double& rate, uint64_t count) { rate += factor * static_cast<double>(count); };
+  for (const ServerNode& server : cluster_.servers) {
+    const ServerStatus status = server.get_status();
+    add_count(report.token_rate, status.symbols_served + status.maintenance_tokens);
+    add_count(report.maintenance_rate, status.maintenance_tokens);
+  }
+  for (const CoordinatorNode& coordinator : cluster_.coordinators) {
+    const CoordinatorStatus status = coordinator.get_status();
+    add_count(report.coded_read_rate, status.coded_reads);
+    add_count(report.busy_rate, status.busy_replies);
+    add_count(report.plan_rate, status.plan_requests / cluster_.config.group_count);
+  }
+}
+
+double SimulatedBench::convert_to_rounds(Duration duration) const {
+  return convert_to_seconds(duration) * cluster_.config.read_budget;
+}
+
+}  // namespace batchstore::simulation

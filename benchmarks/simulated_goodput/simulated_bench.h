@@ -1,0 +1,70 @@
+// The load of `batchstore bench` on a whole cluster of production nodes, in simulated time.
+#pragma once
+
+#include "bench/histogram.h"
+#include "bench/verifier.h"
+#include "bench/workload.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace batchstore::simulation {
+
+inline constexpr int kLatencyBoundRounds = 50;
+
+// Covers the last two thirds of a trial. Rates are per round, and latencies in rounds.
+struct TrialReport {
+  bool has_passed = false;
+  bool is_sustained = false;
+  double row_rate = 0;  // Of verified rows.
+  double p50_latency = 0;
+  double p99_latency = 0;
+  double burst_latency = 0;  // Of a burst's slowest lookup: the median over the bursts.
+  double token_rate = 0;
+  double maintenance_rate = 0;
+  double coded_read_rate = 0;
+  double copy_read_rate = 0;
+  double copy_load_rate = 0;
+  double lent_round_rate = 0;
+  double busy_rate = 0;
+  double plan_rate = 0;  // Per leader.
+};
+
+// Reports wrong rows, stale rows and a failed start to the cluster's monitor.
+class SimulatedBench {
+ public:
+  // Creates an empty table and the workers.
+  SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options);
+
+  void kill_servers(size_t count);
+  TrialReport run_trial(const LoadOptions& load);
+
+ private:
+  struct Trial {
+    Duration start_time{};
+    Duration measurement_time{};
+    Duration end_time{};
+    SharedHistogram latency;
+    std::map<Duration, Duration> burst_latencies;  // By start time.
+    uint64_t verified_rows = 0;
+    uint64_t late_batches = 0;
+    bool has_failed = false;  // No further call starts.
+  };
+
+  void schedule_request(RequestSource source, ClientNode& client, RequestKind kind);
+  void start_call(ClientNode& client, RequestKind kind, std::vector<int64_t> ids);
+  void record_lookup(RequestKind kind, Duration start_time, size_t row_count);
+  // Adds the nodes' counters, multiplied by `factor`, to the rates of `report`.
+  void add_counters(double factor, TrialReport& report) const;
+  double convert_to_rounds(Duration duration) const;
+
+  SimulatedCluster& cluster_;
+  EventQueue& events_ = cluster_.world.events;
+  const BenchOptions& options_;
+  const Verifier verifier_{{.row_count = options_.row_count, .is_sparse = true}};
+  RandomSource tags_{options_.seed};
+  TableSpec table_;
+  uint32_t trial_count_ = 0;
+  size_t pending_count_ = 0;  // Of scheduled requests and open calls.
+  Trial trial_;
+};
+
+}  // namespace batchstore::simulation
