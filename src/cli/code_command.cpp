@@ -19,6 +19,7 @@ constexpr size_t kMaxPlanLineBytes = 65536;
 struct CodeOptions {
   std::string spec;
   CodeRequirements requirements;
+  uint32_t fault_limit = 0;
   bool is_json = false;
 };
 
@@ -137,16 +138,31 @@ void plan_lines(const Layout& layout) {
 }
 
 void print_recommendations(const CodeOptions& options) {
-  const auto layouts = recommend_layouts(options.requirements);
+  CodeRequirements requirements = options.requirements;
+  requirements.min_batch_size =
+      std::max(requirements.min_batch_size, get_batch_size_for_faults(options.fault_limit));
+  const auto layouts = recommend_layouts(requirements);
   exit_on_error(layouts.status());
   Json rows = Json::array();
   for (const LayoutParameters& layout : *layouts) {
     rows.push_back(describe_layout(layout, options.requirements.server_count));
   }
   const std::string default_spec = choose_default_spec(options.requirements.server_count).value();
-  if (options.is_json) return fmt::print("{}\n", Json{{"default", default_spec}, {"codes", rows}}.dump());
+  // Without a required t or f, the cheapest layout would be one that survives no loss.
+  const bool has_requirement = requirements.min_batch_size > 1;
+  Json result = {{"default", default_spec}, {"codes", rows}};
+  if (has_requirement) {
+    const auto cheapest = make_layout(choose_cheapest_spec(requirements), requirements.server_count).value();
+    result["recommended"] = describe_layout(cheapest->get_parameters(), requirements.server_count);
+  }
+  if (options.is_json) return fmt::print("{}\n", result.dump());
   print_table(rows);
-  fmt::print("\nThe default for {} servers is {}.\n", options.requirements.server_count, default_spec);
+  fmt::print("\nThe default for {} servers is {}.\n", requirements.server_count, default_spec);
+  fmt::print("With hot copies, layouts with few spares have about the same goodput under steady skew.\n");
+  if (!has_requirement)
+    return fmt::print("Pass --batch or --failures to get the cheapest one for your t or f.\n");
+  fmt::print("The cheapest one for your requirements is:\n\n");
+  print_table(Json::array({result["recommended"]}));
 }
 
 std::shared_ptr<const Layout> load_layout(const CodeOptions& options) {
@@ -177,6 +193,9 @@ void add_code_command(CLI::App& app) {
   recommend->add_option("--max-overhead", options->requirements.max_storage_overhead,
                         "The most bytes stored per byte of rows.");
   recommend->add_option("--batch", options->requirements.min_batch_size, "The least proven batch size t.")
+      ->check(CLI::Range(1U, kMaxServerCount));
+  recommend
+      ->add_option("--failures", options->fault_limit, "The least f: lost servers that a group survives.")
       ->check(CLI::Range(1U, kMaxServerCount));
   info->callback([options] { print_info(*load_layout(*options), *options); });
   plan->callback([options] { plan_lines(*load_layout(*options)); });

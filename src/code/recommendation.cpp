@@ -86,7 +86,32 @@ absl::Status explain_no_fit(const std::vector<Candidate>& candidates, const Code
   return absl::NotFoundError(message);
 }
 
+// Spares hold no symbols, so they serve hot rows only.
+double get_member_fraction(const Candidate& candidate, uint32_t server_count) {
+  if (candidate.spec.starts_with("replica")) return 1;
+  return 1 - static_cast<double>(server_count % candidate.server_count) / server_count;
+}
+
 }  // namespace
+
+uint32_t get_batch_size_for_faults(uint32_t fault_limit) {
+  CodeShape shape{1, 1, 1, 1};
+  while (derive_parameters("", shape).fault_limit < fault_limit) ++shape.batch_size;
+  return shape.batch_size;
+}
+
+std::string choose_cheapest_spec(const CodeRequirements& requirements) {
+  constexpr double kSufficientMemberFraction = 0.9;
+  std::vector<Candidate> candidates = list_candidates();
+  std::erase_if(candidates,
+                [&](const Candidate& candidate) { return !meets_requirements(candidate, requirements); });
+  const auto get_cost = [&](const Candidate& candidate) {
+    return std::pair(
+        -std::min(get_member_fraction(candidate, requirements.server_count), kSufficientMemberFraction),
+        candidate.storage_overhead);
+  };
+  return std::ranges::min(candidates, {}, get_cost).spec;
+}
 
 absl::StatusOr<std::vector<LayoutParameters>> recommend_layouts(const CodeRequirements& requirements) {
   const absl::StatusOr<std::string> default_spec = choose_default_spec(requirements.server_count);

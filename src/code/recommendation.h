@@ -17,4 +17,12 @@ struct CodeRequirements {
 // in both t and storage; the default code; and replication. If none does, the error says what would fit.
 absl::StatusOr<std::vector<LayoutParameters>> recommend_layouts(const CodeRequirements& requirements);
 
+// Returns the least t of a layout that survives `fault_limit` lost servers per group.
+uint32_t get_batch_size_for_faults(uint32_t fault_limit);
+
+// With hot copies, steady goodput depends on the number of members rather than on the code. So this returns
+// the layout with the least storage among those that leave at most a tenth of the servers as spares, or else
+// the one with the fewest spares. Requires that recommend_layouts succeeds.
+std::string choose_cheapest_spec(const CodeRequirements& requirements);
+
 }  // namespace batchstore

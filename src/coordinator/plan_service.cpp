@@ -24,7 +24,8 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, request.message)) return false;
   request.connection = connection;
   ++context_.status.plan_requests;
-  ReplyCode code = build_job(request) ? check_table(request.message.table) : ReplyCode::kInvalidArgument;
+  ReplyCode code = build_job(request) ? check_table(request.message.table, request.message.creation_id)
+                                      : ReplyCode::kInvalidArgument;
   const bool needs_round = !request.message.items.empty();
   if (code == ReplyCode::kOk && !needs_round && !group_.has_lease()) code = ReplyCode::kRetry;
   if (code != ReplyCode::kOk) {
@@ -39,7 +40,7 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   return true;
 }
 
-ReplyCode PlanService::check_table(TableId table) {
+ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
   if (!group_.has_recovered) return ReplyCode::kRetry;
   // Servers refuse a dropped table from the Fence on, and the view change may not finish while etcd is down.
   const Catalog& newest = context_.catalog.get_catalog();
@@ -47,7 +48,10 @@ ReplyCode PlanService::check_table(TableId table) {
       std::ranges::find(newest.tables, table, &TableSpec::id) == newest.tables.end()) {
     return ReplyCode::kUnknownTable;
   }
-  if (group_.tables.find_visible_table(table) != nullptr) return ReplyCode::kOk;
+  if (const TableEntry* entry = group_.tables.find_visible_table(table)) {
+    return creation_id == 0 || creation_id == entry->spec.creation_id ? ReplyCode::kOk
+                                                                      : ReplyCode::kUnknownTable;
+  }
   const ReplyCode code = group_.tables.explain_missing_table(table);
   if (code == ReplyCode::kRetry) context_.catalog.refresh_if_idle();
   return code;

@@ -40,7 +40,7 @@ class PlanService {
     uint64_t cursor = 0;
   };
 
-  ReplyCode check_table(TableId table);
+  ReplyCode check_table(TableId table, uint64_t creation_id);
   bool build_job(Request& request) const;
   void plan_waiting_requests();
   void remove_undecided_rows(Request& request) const;

@@ -27,6 +27,8 @@ struct PlanRequest {
   static constexpr MessageType kType = MessageType::kPlanRequest;
   uint64_t request_id = 0;
   TableId table = 0;
+  uint64_t creation_id =
+      0;  // TableSpec::creation_id, or 0. A cluster restored from a backup reuses table ids.
   bool is_background = false;
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
@@ -38,8 +40,8 @@ struct PlanRequest {
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
-  BATCHSTORE_FIELDS(request_id, table, is_background, refusal_count, remaining_rounds, change_log_id,
-                    cache_cursor, items, excluded, allows_copies, excluded_servers)
+  BATCHSTORE_FIELDS(request_id, table, creation_id, is_background, refusal_count, remaining_rounds,
+                    change_log_id, cache_cursor, items, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {

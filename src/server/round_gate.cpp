@@ -28,12 +28,13 @@ RoundGate::RoundGate(const ServerEnvironment& environment, ServerStatus& status)
 
 void RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
   const bool is_new_term = std::exchange(term_, term) != term;
-  if (round_duration_ == Duration{}) return;
   if (is_new_term) {
+    round_duration_ = environment_.config.get_round_duration();
     // A previous process of this server may have served any earlier round.
-    first_round_ = static_cast<Round>(leader_time / round_duration_);
+    const bool has_budget = round_duration_ != Duration{};
+    first_round_ = has_budget ? static_cast<Round>(leader_time / round_duration_) : 0;
     newest_read_round_ = 0;
-    used_rounds_.assign(kRoundWordCount, {});
+    used_rounds_.assign(has_budget ? kRoundWordCount : 0, {});
     clock_offset_samples_.clear();
     spare_rounds_.clear();
     queued_read_count_ = 0;

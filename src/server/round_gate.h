@@ -74,7 +74,7 @@ class RoundGate {
 
   const ServerEnvironment& environment_;
   ServerStatus& status_;
-  const Duration round_duration_;
+  Duration round_duration_;  // The read budget can change between terms.
   std::unique_ptr<Timer> timer_;
   Duration timer_deadline_{};
   Duration bucket_full_time_{};

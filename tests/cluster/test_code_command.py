@@ -56,3 +56,11 @@ def test_recommendation_meets_limits() -> None:
         "code", "recommend", "--servers", 480, "--max-overhead", 6, "--batch", 40, "--json"
     )
     assert [code["spec"] for code in json.loads(result.stdout)["codes"]] == ["qc17_8,qc27_10"]
+
+
+def test_recommendation_for_a_fault_limit_has_few_spares() -> None:
+    output = run_batchstore("code", "recommend", "--servers", 480, "--failures", 6, "--json").stdout
+    recommended = json.loads(output)["recommended"]
+    assert recommended["f"] >= 6
+    assert recommended["spares"] <= 48
+    assert recommended["storage_overhead"] < 4

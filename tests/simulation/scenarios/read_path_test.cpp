@@ -88,6 +88,23 @@ TEST_F(StripeUnderConstantUpdates, ReadThatOutlastsItsSnapshotIsNotTorn) {
   EXPECT_EQ(cluster_->clients[0].get_core().get_statistics().decode_failures, 1);
 }
 
+using ReusedTableId = Scenario;
+
+TEST_F(ReusedTableId, IsNotReadThroughTheEarlierTablesHandle) {
+  start_cluster({});
+  std::set<ReplyCode> codes;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (PlanReply plan; decode_message(info.frame, plan)) codes.insert(plan.code);
+    return FrameAction::kDeliver;
+  });
+  const PlanRequest request{.table = table_->spec.id, .creation_id = table_->spec.creation_id + 1};
+  for (const NodeConfig& node : cluster_->config.coordinators)
+    cluster_->message_client.send(node.address, request);
+  run_for(100ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(codes, (std::set{ReplyCode::kNotLeader, ReplyCode::kUnknownTable}));
+}
+
 using PipelinedLookups = Scenario;
 
 TEST_F(PipelinedLookups, ReceiveEachChangeOnce) {
