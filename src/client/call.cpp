@@ -5,10 +5,18 @@
 namespace batchstore::client {
 
 void Call::finish(Status result) {
+  defer_finish(std::move(result));
+  stop_once();
+}
+
+void Call::stop_once() {
+  if (!std::exchange(is_stopped_, true)) stop();
+}
+
+void Call::defer_finish(Status result) {
   if (is_finished()) return;
   result_ = std::move(result);
   if (deadline_timer_) deadline_timer_->cancel();
-  stop();
   registry_->finished_calls_.push_back(this);
   if (!registry_->retire_timer_->is_set()) registry_->retire_timer_->set_deadline(Duration{});
 }
@@ -62,6 +70,7 @@ Call* CallRegistry::find_call(CallId id) {
 }
 
 void CallRegistry::run_callback(Call& call) {
+  call.stop_once();
   if (call.on_complete_) std::exchange(call.on_complete_, nullptr)(*call.result_);
 }
 

@@ -27,6 +27,8 @@ class Call {
   // Stops the call's work at once. The callback runs, and the call is destroyed, later in this turn of the
   // event loop, so the caller's stack never sees either. Does nothing if the call is finished.
   void finish(Status result);
+  // Like finish, but also stops the work later in this turn, so the caller's data structures do not change.
+  void defer_finish(Status result);
   // Finishes a call that may be incomplete.
   void abort(Status cause) { finish(get_abort_status(std::move(cause))); }
 
@@ -44,12 +46,15 @@ class Call {
  private:
   friend class CallRegistry;
 
+  void stop_once();
+
   CallRegistry* registry_ = nullptr;
   CallId id_ = 0;
   Duration start_time_{};
   Duration deadline_{};
   StatusCallback on_complete_;
   std::optional<Status> result_;
+  bool is_stopped_ = false;
   std::unique_ptr<Timer> deadline_timer_;
 };
 

@@ -4,8 +4,7 @@
 #include "client/call.h"
 #include "client/lookup_queue.h"
 #include "client/row_cache.h"
-#include "placement/placement.h"
-#include "protocol/row_record.h"
+#include "client/table_context.h"
 
 namespace batchstore::client {
 
@@ -19,16 +18,6 @@ struct ClientContext {
   RowCache cached_rows{options.cache_bytes};
   LookupQueue lookup_queue{runtime, config.group_count};
   CallRegistry calls{runtime};
-};
-
-// A table's metadata with what is derived from it.
-struct TableContext {
-  TableContext(const TableSpec& table, const LayoutParameters& layout)
-      : spec(table), placement(spec, layout), row_bytes(get_row_bytes(spec.options)) {}
-
-  TableSpec spec;
-  Placement placement;
-  size_t row_bytes;
 };
 
 }  // namespace batchstore::client

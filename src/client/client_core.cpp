@@ -6,6 +6,7 @@
 #include "client/decode_call.h"
 #include "client/import_call.h"
 #include "client/lookup_call.h"
+#include "client/server_router.h"
 #include "client/write_call.h"
 
 namespace batchstore {
@@ -15,7 +16,7 @@ struct ClientCore::State {
         const ClientOptions& options)
       : context{config, std::move(layout), runtime, network, options} {
     for (GroupId group = 0; group < config.group_count; ++group) {
-      groups.push_back(std::make_unique<client::GroupClient>(context, group));
+      groups.push_back(std::make_unique<client::GroupClient>(context, group, servers));
     }
   }
 
@@ -39,6 +40,8 @@ struct ClientCore::State {
   client::ClientContext context;
   client::GroupClients groups;
   client::WriteWindow write_window;
+  client::ServerRouter router{context, groups};
+  client::ServerPool servers{context, router};
   absl::flat_hash_map<TableId, std::shared_ptr<const client::TableContext>> tables;
 };
 

@@ -1,8 +1,8 @@
 // Keeps one group's cached rows, and its fetches in flight, coherent with the leader's commits.
 #pragma once
 
-#include "client/read_call.h"
-#include "client/row_cache.h"
+#include "client/client_context.h"
+#include "client/read_batch.h"
 
 namespace batchstore::client {
 
@@ -24,26 +24,23 @@ struct Waiter {
 // leader sent the last applied reply. So a lookup may use either right after the reply to its own request.
 class GroupCache {
  public:
-  explicit GroupCache(RowCache& rows) : rows_(rows) {}
+  // Receives targets that were expected from the cache, but must be read.
+  using MissHandler = absl::AnyInvocable<void(ReadPart&, std::span<ReadTarget* const>)>;
 
-  ChangeCursor get_cursor() const { return cursor_; }
+  GroupCache(ClientContext& context, MissHandler on_miss);
+
+  bool contains_part(const ReadPart& part) const;
+  // Adds each target to `batch`, as a cached target or as an attempt.
+  void add_targets(ReadBatch& batch, std::span<ReadTarget> targets);
+  void prepare_request(ReadBatch& batch, PlanRequest& request);
   // Requires every kOk and kBusy reply, in order. A skipped one may empty the cache.
   void apply_reply(const PlanReply& reply);
-
-  // Counts a use, and returns whether the row is cached or being fetched.
-  bool use_row(const RowKey& key);
-  const RowCache::Entry* find_row(const RowKey& key) const { return rows_.find_row(key, generation_); }
-  // Returns false if the row has no valid fetch.
-  bool join_fetch(const RowKey& key, const Waiter& waiter);
-
-  // `target` must have no attempt that is already planned. Does nothing if the row has a valid fetch.
-  void begin_fetch(const RowKey& key, ReadTarget& target);
-  // The last applied reply holds a plan for `target`, so every later change invalidates its fetch.
-  void mark_fetch_planned(const RowKey& key, const ReadTarget& target);
-  // Stores the row if the fetch is still valid. Both append the fetch's waiters to `waiters`.
-  void complete_fetch(const RowKey& key, ReadTarget& target, Version version, Bytes content,
-                      std::vector<Waiter>& waiters);
-  void abandon_fetch(const RowKey& key, ReadTarget& target, std::vector<Waiter>& waiters);
+  // For both, the last applied reply is that to the request of `batch`.
+  void record_plan(ReadBatch& batch);
+  void resolve_cached_targets(ReadBatch& batch);
+  void complete_fetch(const ReadPart& part, const ReadAttempt& attempt, Bytes content);
+  // The waiters read the row themselves, so that they share neither the owner's backoff nor its deadline.
+  void abandon_fetch(const ReadPart& part, ReadTarget& target);
 
  private:
   struct Fetch {
@@ -55,8 +52,15 @@ class GroupCache {
   Fetch* find_valid_fetch(const RowKey& key);
   // Returns whether the fetch was planned and is still valid.
   bool end_fetch(const RowKey& key, ReadTarget& target, std::vector<Waiter>& waiters);
+  void deliver_row(const Waiter& waiter, Version version, Bytes content);
+  void report_misses();
 
+  ClientContext& context_;
   RowCache& rows_;
+  MissHandler on_miss_;
+  std::unique_ptr<Timer> miss_timer_;
+  std::vector<Waiter> missed_targets_;
+  std::vector<const RowCache::Entry*> found_rows_;
   ChangeCursor cursor_;
   uint64_t generation_ = 1;  // Incrementing it invalidates every row and planned fetch of the group.
   absl::flat_hash_map<RowKey, Fetch> fetches_;

@@ -4,23 +4,29 @@
 
 namespace batchstore::client {
 
-GroupClient::GroupClient(ClientContext& context, GroupId group)
+GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers)
     : context_(context),
+      group_(group),
       leader_(context, group,
               [this] {
                 reader_.schedule_admission();
                 writer_.on_view_change();
                 context_.calls.notify_group_change();
               }),
-      servers_(context, leader_.get_view(), *this),
+      servers_(servers),
       reader_(context, group, leader_, servers_),
       writer_(context, leader_, servers_) {}
 
 void GroupClient::probe_servers() {
-  for (const Member& member : leader_.get_view().members) {
-    PeerLink& link = servers_.get_server_link(member.server);
-    if (member.state != MemberState::kInSync || !link.open()) continue;
-    if (probed_servers_.insert(member.server).second) link.send(StatusRequest{});
+  const std::vector<Member>& members = leader_.get_view().members;
+  for (ServerId server = 0; servers_.contains(server); ++server) {
+    if (context_.config.servers[server].group != group_) continue;
+    const auto member = std::ranges::find(members, server, &Member::server);
+    const bool is_spare = member == members.end();
+    PeerLink& link = servers_.get_server_link(server);
+    if ((!is_spare && member->state != MemberState::kInSync) || !link.open()) continue;
+    // The view does not say whether a spare is running, so no call waits for one.
+    if (is_spare || probed_servers_.insert(server).second) link.send(StatusRequest{});
   }
 }
 
@@ -28,25 +34,21 @@ void GroupClient::finish_probe(ServerId server) {
   if (probed_servers_.erase(server) != 0 && probed_servers_.empty()) context_.calls.notify_group_change();
 }
 
-bool GroupClient::on_peer_frame(PeerLink& peer, Bytes frame) {
-  if (get_message_type(frame) == MessageType::kSymbolReply) {
-    SymbolReply reply;
-    return decode_message(frame, reply) && reader_.handle_symbol(peer.get_index(), reply);
-  }
+bool GroupClient::handle_frame(ServerId server, Bytes frame) {
   if (get_message_type(frame) == MessageType::kServerStatus) {
-    finish_probe(peer.get_index());
+    finish_probe(server);
     return true;
   }
   return dispatch_message<WriteReply>(
-             frame, [&](const WriteReply& reply) { writer_.handle_reply(peer.get_index(), reply); }) ||
+             frame, [&](const WriteReply& reply) { writer_.handle_reply(server, reply); }) ||
          dispatch_message<WriteInvitation>(
              frame, [&](const WriteInvitation& invitation) { writer_.handle_invitation(invitation); });
 }
 
-void GroupClient::on_peer_failure(PeerLink& peer) {
-  reader_.on_server_failure(peer);
-  writer_.on_server_failure(peer.get_index());
-  finish_probe(peer.get_index());
+void GroupClient::on_server_failure(const PeerLink& server) {
+  reader_.on_server_failure(server);
+  writer_.on_server_failure(server.get_index());
+  finish_probe(server.get_index());
 }
 
 }  // namespace batchstore::client

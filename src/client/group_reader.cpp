@@ -2,17 +2,38 @@
 
 #include <fmt/core.h>
 
+#include "client/row_ids.h"
+#include "common/check.h"
+
 namespace batchstore::client {
 namespace {
 
-constexpr size_t kMaxFreeBatches = 32;
-constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
+// A server answers mostly in order, and consecutive answers belong to scattered attempts. Each reply costs
+// three dependent cache misses (read, attempt, target) unless each is requested one reply earlier.
+void prefetch_next_reads(ReadBatch& batch, const SymbolRead& read) {
+  const std::span<const SymbolRead> reads = batch.get_reads();
+  const SymbolRead& first = reads[read.next_read];
+  const SymbolRead& second = reads[first.next_read];
+  const ReadAttempt& attempt = batch.get_attempt(first);
+  __builtin_prefetch(&reads[second.next_read]);
+  __builtin_prefetch(&batch.get_attempt(second));
+  __builtin_prefetch(attempt.target);
+  batch.get_part().sink->prefetch_output(attempt);
+}
 
-bool is_in_flight(const ReadBatch& batch) { return batch.phase >= ReadBatch::Phase::kPlanning; }
+uint32_t count_rounds(Duration duration, Duration round_duration) {
+  if (round_duration == Duration{}) return UINT32_MAX;
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration / round_duration, 0, UINT32_MAX));
+}
+
+ReadFailure get_read_failure(ReplyCode code) {
+  if (code == ReplyCode::kBusy) return ReadFailure::kBusy;
+  return code == ReplyCode::kRetry ? ReadFailure::kGrantRefused : ReadFailure::kSymbolMissing;
+}
 
 }  // namespace
 
-GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerLinks& servers)
+GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerPool& servers)
     : context_(context),
       group_(group),
       leader_(leader),
@@ -20,159 +41,276 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       round_duration_(context.config.get_round_duration()),
       window_(context.config, context.layout->get_parameters()),
       hedging_(context.config, context.layout->get_parameters()),
-      cache_(context.cached_rows),
-      admission_timer_(context.runtime.create_timer([this] { run_admission(); })),
-      first_reads_(context.layout->get_parameters().position_count) {}
+      suspects_(context.layout->get_parameters()),
+      cache_(context, [this](ReadPart& part,
+                             std::span<ReadTarget* const> targets) { queue_missed_targets(part, targets); }),
+      batches_(window_, context.runtime, group, context.config.group_count,
+               [this](ReadBatch& batch) { on_batch_timer(batch); }),
+      retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
+      admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
 
 void GroupReader::add_part(ReadPart& part) {
-  waiting_parts_.emplace(part.call->get_id(), &part);
+  admission_.add_part(part);
   schedule_admission();
 }
 
 void GroupReader::remove_part(ReadPart& part) {
-  if (part.admitted_count < part.targets.size()) waiting_parts_.erase(part.call->get_id());
+  admission_.remove_part(part);
   while (!part.batches.empty()) {
-    ReadBatch& batch = *part.batches.back();
-    for (const ReadAttempt& attempt : batch.attempts) abandon_fetch(part, *attempt.target);
-    release_batch(batch);
+    ReadBatch& batch = *batches_.find_batch(part.batches.back());
+    for (const ReadAttempt& attempt : batch.get_attempts()) cache_.abandon_fetch(part, *attempt.target);
+    batches_.release_batch(batch);
   }
+  schedule_admission();
 }
 
 Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const {
   if (Status status = leader_.check_leader(); !status.ok()) return status;
-  for (const ReadBatch* batch : part.batches) cause = std::max(cause, batch->retry.cause);
-  switch (cause) {
-    case RetryCause::kUndecodable:
-      return {ErrorCode::kUnavailable,
-              fmt::format("too many servers of group {} are down or recovering to decode a row", group_)};
-    case RetryCause::kServerFailure:
-      return {ErrorCode::kUnavailable,
-              fmt::format("servers of group {} are unreachable or lack the symbols", group_)};
-    case RetryCause::kVerification:
-      return {ErrorCode::kUnavailable, fmt::format("the symbols of group {} failed verification", group_)};
-    case RetryCause::kBusy:
-      return {ErrorCode::kBusy, fmt::format("group {} is overloaded and answered BUSY", group_)};
-    default:
-      return {ErrorCode::kTimeout, fmt::format("replies from group {} are outstanding", group_)};
-  }
-}
-
-ReadBatch& GroupReader::create_batch(ReadPart& part) {
-  if (free_batches_.empty()) {
-    ReadBatch& batch = *free_batches_.emplace_back(std::make_unique<ReadBatch>());
-    batch.timer = context_.runtime.create_timer([this, &batch] { on_batch_timer(batch); });
-  }
-  ReadBatch& batch = *free_batches_.back();
-  batch.id = next_batch_id_++;
-  batches_.emplace_hint(batches_.end(), batch.id, std::move(free_batches_.back()));
-  free_batches_.pop_back();
-  batch.part = &part;
-  batch.phase = ReadBatch::Phase::kDelayed;
-  batch.is_hedge = false;
-  batch.retry = {};
-  batch.open_count = 0;
-  batch.new_target_count = 0;
-  batch.attempts.clear();
-  batch.reads.clear();
-  batch.cached_targets.clear();
-  batch.successors.clear();
-  batch.scratch = Buffer();
-  part.batches.push_back(&batch);
-  return batch;
-}
-
-ReadBatch* GroupReader::find_batch(uint64_t id) {
-  const auto entry = batches_.find(id);
-  return entry == batches_.end() ? nullptr : entry->second.get();
-}
-
-void GroupReader::release_batch(ReadBatch& batch) {
-  if (is_in_flight(batch)) open_cost_ -= batch.open_count * get_row_cost(*batch.part);
-  batch.timer->cancel();
-  batch.part->batches.erase(std::ranges::find(batch.part->batches, &batch));
-  free_batches_.push_back(std::move(batches_.extract(batch.id).mapped()));
-  batch.id = 0;
-  if (!waiting_parts_.empty() || free_batches_.size() > kMaxFreeBatches) schedule_admission();
-}
-
-void GroupReader::add_attempt(ReadBatch& batch, ReadTarget& target) {
-  batch.attempts.push_back({.target = &target});
-  ++batch.open_count;
-  ++target.attempt_count;
-}
-
-void GroupReader::close_attempt(ReadBatch& batch, ReadAttempt& attempt) {
-  attempt.is_open = false;
-  --attempt.target->attempt_count;
-  --batch.open_count;
-  if (is_in_flight(batch)) open_cost_ -= get_row_cost(*batch.part);
-}
-
-void GroupReader::release_batch_if_complete(ReadBatch& batch) {
-  if (batch.id != 0 && batch.open_count == 0) release_batch(batch);
-}
-
-void GroupReader::queue_batch(ReadBatch& batch) {
-  batch.phase = ReadBatch::Phase::kQueued;
-  queued_batches_.push_back(batch.id);
-}
-
-size_t GroupReader::get_row_cost(const ReadPart& part) const {
-  return window_.get_row_cost(part.call->get_reply_bytes());
+  for (const BatchId id : part.batches)
+    cause = std::max(cause, batches_.find_batch(id)->get_retry_state().cause);
+  return describe_retry_cause(cause, group_);
 }
 
 void GroupReader::schedule_admission() {
+  if (queued_batches_.empty() && !admission_.has_waiting_parts()) return;
   if (!admission_timer_->is_set()) admission_timer_->set_deadline(Duration{});
 }
 
-bool GroupReader::admit_batch(ReadPart& part) {
-  const size_t row_count = std::min(part.targets.size() - part.admitted_count,
-                                    window_.get_plan_rows(part.call->get_reply_bytes()));
-  // Targets that wait for a retry count against their own call only.
-  const size_t own_cost = (part.admitted_count - part.done_count) * get_row_cost(part);
-  if (own_cost != 0 &&
-      std::max(own_cost, open_cost_) + row_count * get_row_cost(part) > window_.get_window()) {
-    return false;
-  }
-  ReadBatch& batch = create_batch(part);
-  const std::span<ReadTarget> targets = std::span(part.targets).subspan(part.admitted_count, row_count);
-  if (uses_cache(part)) {
-    add_targets_through_cache(batch, targets);
-  } else {
-    for (ReadTarget& target : targets) add_attempt(batch, target);
-  }
-  part.admitted_count += row_count;
-  batch.new_target_count = row_count;
-  if (part.admitted_count == part.targets.size()) waiting_parts_.erase(part.call->get_id());
-  request_plan(batch);
-  return true;
-}
-
 bool GroupReader::is_plan_late() const {
+  constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
   return !plan_send_times_.empty() &&
          context_.runtime.get_time() - plan_send_times_.front() > round_duration_ + kPromptPlanTime;
 }
 
 void GroupReader::run_admission() {
-  if (free_batches_.size() > kMaxFreeBatches) free_batches_.resize(kMaxFreeBatches);
-  if (!missed_targets_.empty()) queue_missed_targets();
-  if ((queued_batches_.empty() && waiting_parts_.empty()) || !leader_.require_leader()) return;
-  if (is_plan_late()) return;
+  if (!leader_.require_leader() || is_plan_late()) return;
   for (; !queued_batches_.empty(); queued_batches_.pop_front()) {
-    if (ReadBatch* batch = find_batch(queued_batches_.front())) request_plan(*batch);
+    if (ReadBatch* const batch = batches_.find_batch(queued_batches_.front())) request_plan(*batch);
   }
-  CallId cursor = last_admitted_call_;
-  size_t refused_count = 0;
-  while (refused_count < waiting_parts_.size() && open_cost_ < window_.get_hard_limit()) {
-    auto entry = waiting_parts_.upper_bound(cursor);
-    if (entry == waiting_parts_.end()) entry = waiting_parts_.begin();
-    cursor = entry->first;
-    if (admit_batch(*entry->second)) {
-      last_admitted_call_ = cursor;
-      refused_count = 0;
-    } else {
-      ++refused_count;
+  admission_.admit_targets([&](ReadPart& part, std::span<ReadTarget> targets) {
+    ReadBatch& batch = batches_.create_batch(part);
+    batch.new_target_count = targets.size();
+    cache_.add_targets(batch, targets);
+    request_plan(batch);
+  });
+}
+
+void GroupReader::queue_batch(ReadBatch& batch) {
+  batch.mark_queued();
+  queued_batches_.push_back(batch.get_id());
+  schedule_admission();
+}
+
+void GroupReader::release_if_complete(ReadBatch& batch) {
+  if (!batch.is_complete()) return;
+  batches_.release_batch(batch);
+  schedule_admission();
+}
+
+void GroupReader::queue_missed_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
+  const size_t plan_rows = window_.get_plan_rows(part.options->reply_bytes);
+  for (size_t first = 0; first < targets.size(); first += plan_rows) {
+    ReadBatch& batch = batches_.create_batch(part);
+    for (ReadTarget* const target : targets.subspan(first, std::min(plan_rows, targets.size() - first))) {
+      batch.add_attempt(*target);
     }
+    queue_batch(batch);
+  }
+}
+
+void GroupReader::on_batch_timer(ReadBatch& batch) {
+  if (batch.get_phase() == ReadBatch::Phase::kDelayed) return queue_batch(batch);
+  retrier_.check_late_reads(batch);
+  release_if_complete(batch);
+}
+
+bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequest& request) {
+  const RetryState& retry = batch.get_retry_state();
+  request.allows_copies = batch.get_options().allows_copies && retry.allows_copies;
+  request.excluded_servers.clear();
+  if (retry.excluded_copy_server) request.excluded_servers.push_back(*retry.excluded_copy_server);
+  const PositionSet suspects =
+      retry.ignores_suspects ? PositionSet{} : suspects_.list_suspects(now, request.excluded_servers);
+  PositionSet excluded = suspects | retry.excluded;
+  if (const std::optional<Position> position = batch.get_options().excluded_position)
+    excluded.insert(*position);
+  request.excluded.clear();
+  for (const Position position : excluded) request.excluded.push_back(position);
+  return !suspects.empty();
+}
+
+void GroupReader::request_plan(ReadBatch& batch) {
+  batch.close_obsolete_attempts();
+  if (batch.is_complete()) return batches_.release_batch(batch);
+  const ReadOptions& options = batch.get_options();
+  const Duration now = context_.runtime.get_time();
+  PlanRequest& request = plan_request_;
+  batch.begin_planning(fill_exclusions(batch, now, request));
+  request.table = options.table->spec.id;
+  request.creation_id = options.table->spec.creation_id;
+  request.is_background = options.is_background;
+  request.refusal_count = batch.get_retry_state().refusal_count;
+  request.remaining_rounds = count_rounds(options.deadline - now, round_duration_);
+  request.items.clear();
+  for (const ReadAttempt& attempt : batch.get_attempts()) {
+    const Position position = request.items.emplace_back(attempt.target->item).position;
+    // Most reads are direct, so a new connection's handshake can overlap the plan's round trip.
+    const Member& member = leader_.get_view().members[position];
+    if (member.is_active() && !std::ranges::binary_search(request.excluded, position)) {
+      servers_.get_server_link(member.server).open();
+    }
+  }
+  cache_.prepare_request(batch, request);
+  plan_send_times_.push_back(now);
+  leader_.send_request(request,
+                       [this, id = batch.get_id()](Bytes frame) { return handle_plan_frame(id, frame); });
+}
+
+bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
+  if (!plan_send_times_.empty()) plan_send_times_.pop_front();  // A malformed reply gets a second call.
+  schedule_admission();
+  PlanReply& plan = plan_reply_;
+  plan.code = ReplyCode::kRetry;  // If the leader was lost.
+  if (!frame.empty() && !decode_message(frame, plan)) return false;
+  // Also if the call has finished, because later replies do not repeat these changes.
+  if (plan.code == ReplyCode::kOk || plan.code == ReplyCode::kBusy) cache_.apply_reply(plan);
+  ReadBatch* const batch = batches_.find_batch(batch_id);
+  if (batch == nullptr) return true;
+  if (!handle_plan(*batch, plan)) return false;
+  release_if_complete(*batch);
+  return true;
+}
+
+bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
+  ReadPart& part = batch.get_part();
+  const TableContext& table = *part.options->table;
+  switch (plan.code) {
+    case ReplyCode::kOk:
+      if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
+      leader_.record_commit_index(plan.snapshot);
+      window_.record_plan(plan, batch.get_attempts().size() + batch.get_cached_targets().size());
+      context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
+      start_reads(batch, plan);
+      cache_.resolve_cached_targets(batch);
+      break;
+    case ReplyCode::kBusy:
+      ++context_.statistics.busy_replies;
+      leader_.record_commit_index(plan.snapshot);
+      window_.record_busy();
+      if (!part.options->is_background) context_.lookup_queue.record_refusal(part);
+      retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * round_duration_);
+      cache_.resolve_cached_targets(batch);
+      break;
+    case ReplyCode::kUnknownTable:
+      part.sink->complete_part(make_table_dropped_status(table));
+      break;
+    case ReplyCode::kInvalidArgument:
+      part.sink->complete_part(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("the leader of group {} rejected a plan request for table '{}'; check that the "
+                       "cluster file matches the cluster",
+                       group_, table.spec.name)});
+      break;
+    default:
+      retrier_.repeat_lost_plan(batch);
+  }
+  return true;
+}
+
+void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
+  if (plan.roster_epoch > leader_.get_view().roster_epoch) {
+    BATCHSTORE_PROBE("client.plan_has_newer_roster");
+    leader_.refresh_view();
+    return retrier_.repeat_lost_plan(batch);
+  }
+  const Duration now = context_.runtime.get_time();
+  batch.begin_reading(plan, leader_.get_view(), now, round_duration_);
+  cache_.record_plan(batch);
+  batch.close_obsolete_attempts();
+  for (ReadAttempt& attempt : batch.get_attempts()) {
+    if (!attempt.is_open || attempt.set_size != 0) continue;
+    retrier_.retry_attempt(
+        batch, attempt,
+        batch.excludes_suspects() ? ReadFailure::kUndecodableWithSuspects : ReadFailure::kUndecodable);
+  }
+  const size_t read_count = batch.get_reads().size();
+  batch.set_timer(now + hedging_.get_hedge_delay(read_count));
+
+  // With a read budget, a plan has about one row per server. A stream merges the requests of a large lookup's
+  // plans into one packet, however many replies they ask for.
+  const ReadPart& part = batch.get_part();
+  const bool has_parallel_plans =
+      part.batches.size() > 1 && part.targets.size() > window_.get_plan_rows(part.options->reply_bytes);
+  const ReadSender::Options options{
+      // A second attempt must not be lost like the first: restarted servers ignore datagrams, but reset a
+      // stream.
+      .allows_datagrams =
+          !has_parallel_plans && !batch.is_hedge() && batch.get_retry_state().retry_count == 0,
+      .urgency = hedging_.get_urgency(read_count),
+      // The next plan may be in the same packet as this one, and name the same servers.
+      .should_hold = !plan_send_times_.empty()};
+  sender_.send_reads(batch, plan, options, [&](const SymbolRead& read) {
+    retrier_.retry_attempt(batch, batch.get_attempt(read), ReadFailure::kDisconnected, read.source);
+  });
+}
+
+bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
+  if (reply.code == ReplyCode::kOk) {
+    ++context_.statistics.symbols_read;
+    suspects_.remove_suspect(server);
+  }
+  ReadBatch* const batch = batches_.find_batch(get_tag_batch(reply.tag));
+  if (batch == nullptr) return true;
+  const size_t read_index = get_tag_read_index(reply.tag);
+  if (read_index >= batch->get_reads().size()) return false;
+  SymbolRead& read = batch->get_reads()[read_index];
+  if (read.source.server != server) return false;
+  ReadAttempt& attempt = batch->get_attempt(read);
+  prefetch_next_reads(*batch, read);
+  if (reply.code == ReplyCode::kOk && reply.symbol.size() != batch->get_options().reply_bytes) return false;
+  if (std::exchange(read.is_answered, true) || !attempt.is_open) return true;
+
+  if (attempt.target->is_done) {
+    batch->close_attempt(attempt);
+  } else if (reply.code != ReplyCode::kOk) {
+    if (reply.code == ReplyCode::kBusy) ++context_.statistics.busy_replies;
+    retrier_.retry_attempt(*batch, attempt, get_read_failure(reply.code), read.source);
+  } else {
+    const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
+    if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
+  }
+  release_if_complete(*batch);
+  return true;
+}
+
+void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content) {
+  ReadPart& part = batch.get_part();
+  if (attempt.trailer.version < attempt.min_version || !part.sink->verify_attempt(attempt, content)) {
+    BATCHSTORE_PROBE("client.verification_failed");
+    ++context_.statistics.decode_failures;
+    const size_t read_index = attempt.first_read + context_.runtime.generate_random() % attempt.set_size;
+    return retrier_.retry_attempt(batch, attempt, ReadFailure::kVerification,
+                                  batch.get_reads()[read_index].source);
+  }
+  batch.close_attempt(attempt);
+  if (batch.is_complete() && !batch.is_hedge()) {
+    hedging_.record_batch(batch.get_reads().size(),
+                          context_.runtime.get_time() - batch.get_last_round_time());
+  }
+  cache_.complete_fetch(part, attempt, content);
+  part.complete_target(attempt, content);
+}
+
+void GroupReader::on_server_failure(const PeerLink& server) {
+  suspects_.add_suspect(
+      server.get_index(), leader_.get_view(),
+      std::max(server.get_reconnect_time(), context_.runtime.get_time() + SuspectList::kSuspicionDuration));
+  for (ReadBatch* const batch : batches_.list_reading_batches()) {
+    for (const SymbolRead& read : batch->get_reads()) {
+      if (read.source.server != server.get_index() || !batch->is_outstanding(read)) continue;
+      retrier_.retry_attempt(*batch, batch->get_attempt(read), ReadFailure::kDisconnected, read.source);
+    }
+    release_if_complete(*batch);
   }
 }
 

@@ -19,7 +19,7 @@ constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
 
 }  // namespace
 
-GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerLinks& servers)
+GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool& servers)
     : context_(context),
       leader_(leader),
       servers_(servers),

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/leader_link.h"
-#include "client/server_links.h"
+#include "client/server_pool.h"
 
 namespace batchstore::client {
 
@@ -10,7 +10,7 @@ class WriteCall;
 
 class GroupWriter {
  public:
-  GroupWriter(ClientContext& context, LeaderLink& leader, ServerLinks& servers);
+  GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool& servers);
 
   // Writes the row at `index` of `call`, and reports to WriteCall::complete_row, never inside this call.
   void add_write(WriteCall& call, uint32_t index, const RowLocation& location);
@@ -49,7 +49,7 @@ class GroupWriter {
 
   ClientContext& context_;
   LeaderLink& leader_;
-  ServerLinks& servers_;
+  ServerPool& servers_;
   PositionSet primary_candidates_;
   uint64_t next_request_id_;
   Writes writes_;

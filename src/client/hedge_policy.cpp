@@ -6,6 +6,7 @@ namespace batchstore::client {
 namespace {
 
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(125);
 constexpr int kMinHedgeRounds = 4;
 constexpr size_t kMaxSmallBatchReads = 256;
 constexpr int kQueueingDelayFactor = 4;
@@ -26,11 +27,9 @@ size_t get_size_class(size_t read_count) { return read_count > kMaxSmallBatchRea
 HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& layout)
     : has_budget_(config.read_budget != 0),
       min_delay_(kMinHedgeDelay + kMinHedgeRounds * config.get_round_duration()),
-      max_delay_(std::max(min_delay_, config.timing.eviction_timeout / 2)),
+      max_delay_(std::max(min_delay_, kMaxHedgeDelay)),
       fault_limit_(layout.fault_limit),
-      max_suspect_count_(std::max(layout.distance - 1, layout.position_count / 4)),
-      hedge_budget_(kInitialHedgeBudget),
-      suspect_expiries_(layout.position_count) {}
+      hedge_budget_(kInitialHedgeBudget) {}
 
 Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
   const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
@@ -67,26 +66,6 @@ bool HedgePolicy::spend_hedge(Duration now) {
   if (hedge_budget_ < 1) return false;
   hedge_budget_ -= 1;
   return true;
-}
-
-void HedgePolicy::add_suspect(Position position, Duration expiry) {
-  suspects_.insert(position);
-  suspect_expiries_[position] = expiry;
-}
-
-void HedgePolicy::clear_suspicion(ServerId server, const GroupView& view) {
-  if (suspects_.empty()) return;
-  for (const Position position : suspects_) {
-    if (view.members[position].server == server) suspects_.erase(position);
-  }
-}
-
-PositionSet HedgePolicy::get_suspects(Duration now) {
-  if (suspects_.empty()) return {};
-  for (const Position position : suspects_) {
-    if (suspect_expiries_[position] <= now) suspects_.erase(position);
-  }
-  return suspects_.size() <= max_suspect_count_ ? suspects_ : PositionSet{};
 }
 
 }  // namespace batchstore::client

@@ -1,10 +1,11 @@
-// When a read counts as late, how many may be hedged, and which servers plans should avoid.
+// When a read counts as late, and how many may be hedged. Pure.
 #pragma once
 
 #include <array>
 
-#include "client/client_context.h"
-#include "protocol/group_view.h"
+#include "code/layout.h"
+#include "config/cluster_config.h"
+#include "io/network.h"
 
 namespace batchstore::client {
 
@@ -24,11 +25,6 @@ class HedgePolicy {
   // Returns false if the hedge budget is exhausted.
   bool spend_hedge(Duration now);
 
-  void add_suspect(Position position, Duration expiry);
-  void clear_suspicion(ServerId server, const GroupView& view);
-  // Returns no position if there are too many for failures to explain.
-  PositionSet get_suspects(Duration now);
-
  private:
   // Smoothed like TCP's round-trip time (RFC 6298).
   struct LatencyEstimate {
@@ -41,12 +37,9 @@ class HedgePolicy {
   Duration min_delay_;
   Duration max_delay_;
   size_t fault_limit_;
-  size_t max_suspect_count_;
   std::array<LatencyEstimate, 2> estimates_;  // Of small and of large batches.
   double hedge_budget_;
   Duration refill_time_{};
-  PositionSet suspects_;
-  std::vector<Duration> suspect_expiries_;  // By position.
 };
 
 }  // namespace batchstore::client

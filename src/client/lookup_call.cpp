@@ -87,8 +87,8 @@ void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
   const TableSpec& table = get_table().spec;
   if (version == 0) {
     if (table.options.unwritten_rows == UnwrittenRows::kError) {
-      return finish({ErrorCode::kUnwrittenRow, fmt::format("row {} of table '{}' was never written",
-                                                           arguments_.ids[index], table.name)});
+      return defer_finish({ErrorCode::kUnwrittenRow, fmt::format("row {} of table '{}' was never written",
+                                                                 arguments_.ids[index], table.name)});
     }
     fill_initial_content(table.options, static_cast<uint64_t>(arguments_.ids[index]), get_output(index));
     content = get_output(index);

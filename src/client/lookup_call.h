@@ -14,12 +14,18 @@ struct LookupArguments {
 
 class LookupCall final : public ReadCall {
  public:
-  LookupCall(ClientContext& context, std::span<const std::unique_ptr<GroupClient>> groups,
-             std::shared_ptr<const TableContext> table, const LookupArguments& arguments,
+  LookupCall(ClientContext& context, const GroupClients& groups,
+             const std::shared_ptr<const TableContext>& table, const LookupArguments& arguments,
              StatusCallback on_complete)
-      : ReadCall(context, groups, std::move(table), std::nullopt, std::move(on_complete)),
+      : ReadCall(context, groups,
+                 {.table = table,
+                  .reply_bytes = get_record_bytes(table->row_bytes),
+                  .uses_cache = context.options.cache_bytes != 0,
+                  .allows_copies = true},
+                 std::move(on_complete)),
         arguments_(arguments) {}
 
+ private:
   // A hedge races an attempt that decodes in the caller's buffer, so it needs its own.
   size_t get_scratch_bytes(bool is_hedge) const override { return is_hedge ? get_table().row_bytes : 0; }
   std::byte* get_output_address(const ReadTarget& target) const override {
@@ -32,8 +38,6 @@ class LookupCall final : public ReadCall {
 
   // Fills the output of the id at `index` and of its repeats.
   void deliver_row(uint32_t index, Bytes content, Version version);
-
- private:
   void start() override;
   void stop() override;
   bool has_large_output() const;

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "client/read_call.h"
 #include "common/check.h"
 
 namespace batchstore::client {
@@ -20,44 +19,43 @@ LookupQueue::LookupQueue(Runtime& runtime, size_t group_count)
   for (SizeClass& size_class : size_classes_) size_class.groups.resize(group_count);
 }
 
-size_t LookupQueue::get_class_index(const ReadCall& call) {
-  const size_t doubling_count = std::bit_width((call.get_target_count() - 1) / kMaxBudgetedPlanItems);
+size_t LookupQueue::get_class_index(const ReadOptions& options) {
+  const size_t doubling_count = std::bit_width((options.target_count - 1) / kMaxBudgetedPlanItems);
   return std::min((doubling_count + 2) / 3, kSizeClassCount - 1);
 }
 
 LookupQueue::GroupLimit& LookupQueue::get_limit(const ReadPart& part) {
-  return size_classes_[get_class_index(*part.call)].groups[part.group];
+  return size_classes_[get_class_index(*part.options)].groups[part.group];
 }
 
-const ReadPart* LookupQueue::find_limited_part(const ReadCall& call) const {
-  const SizeClass& size_class = size_classes_[get_class_index(call)];
-  for (const ReadPart& part : call.get_parts()) {
+const ReadPart* LookupQueue::find_limited_part(const Entry& call) const {
+  const SizeClass& size_class = size_classes_[get_class_index(call.options)];
+  for (const ReadPart& part : call.parts) {
     const GroupLimit& limit = size_class.groups[part.group];
     if (!part.targets.empty() && limit.pending_count >= limit.max_pending_count) return &part;
   }
   return nullptr;
 }
 
-GroupId LookupQueue::find_limiting_group(const ReadCall& call) const {
+GroupId LookupQueue::find_limiting_group(const Entry& call) const {
   if (const ReadPart* const part = find_limited_part(call)) return part->group;
-  return std::ranges::find_if(call.get_parts(), [](const ReadPart& part) { return !part.targets.empty(); })
-      ->group;
+  return std::ranges::find_if(call.parts, [](const ReadPart& part) { return !part.targets.empty(); })->group;
 }
 
-void LookupQueue::add_call(ReadCall& call) {
-  SizeClass& size_class = size_classes_[get_class_index(call)];
+void LookupQueue::add_call(Entry& call) {
+  SizeClass& size_class = size_classes_[get_class_index(call.options)];
   if (size_class.recent_calls.empty() && try_start_call(call)) return;
   if (call.is_cached()) return call.start_parts();  // It needs no token.
   BATCHSTORE_PROBE("client.lookup_held");
-  size_class.recent_calls[{call.get_start_time(), call.get_id()}] = &call;
+  size_class.recent_calls[{call.options.start_time, call.options.call}] = &call;
   if (find_limited_part(call) == nullptr) schedule_starts(size_class);
 }
 
-void LookupQueue::remove_call(ReadCall& call) {
-  SizeClass& size_class = size_classes_[get_class_index(call)];
-  size_class.recent_calls.erase({call.get_start_time(), call.get_id()});
-  size_class.overdue_calls.erase({call.get_deadline(), call.get_id()});
-  for (ReadPart& part : call.get_parts()) {
+void LookupQueue::remove_call(Entry& call) {
+  SizeClass& size_class = size_classes_[get_class_index(call.options)];
+  size_class.recent_calls.erase({call.options.start_time, call.options.call});
+  size_class.overdue_calls.erase({call.options.deadline, call.options.call});
+  for (ReadPart& part : call.parts) {
     if (part.pending_count != 0) end_pending_part(part);
   }
 }
@@ -79,7 +77,7 @@ void LookupQueue::record_admission(ReadPart& part, size_t target_count) {
 void LookupQueue::end_pending_part(ReadPart& part) {
   part.pending_count = 0;
   --get_limit(part).pending_count;
-  schedule_starts(size_classes_[get_class_index(*part.call)]);
+  schedule_starts(size_classes_[get_class_index(*part.options)]);
 }
 
 void LookupQueue::schedule_starts(const SizeClass& size_class) {
@@ -87,9 +85,9 @@ void LookupQueue::schedule_starts(const SizeClass& size_class) {
   if (!timer_->is_set()) timer_->set_deadline(Duration{});
 }
 
-bool LookupQueue::try_start_call(ReadCall& call) {
+bool LookupQueue::try_start_call(Entry& call) {
   if (find_limited_part(call) != nullptr) return false;
-  for (ReadPart& part : call.get_parts()) {
+  for (ReadPart& part : call.parts) {
     part.pending_count = part.targets.size();
     if (part.pending_count != 0) ++get_limit(part).pending_count;
   }
@@ -105,9 +103,9 @@ void LookupQueue::start_held_calls(SizeClass& size_class) {
   CallsByTime& overdue = size_class.overdue_calls;
   size_t skipped_count = 0;
   for (auto entry = recent.begin(); entry != recent.end() && skipped_count < kMaxSkippedCalls;) {
-    ReadCall& call = *entry->second;
-    if (now - call.get_start_time() > call.get_deadline() - now) {
-      overdue[{call.get_deadline(), call.get_id()}] = &call;
+    Entry& call = *entry->second;
+    if (now - call.options.start_time > call.options.deadline - now) {
+      overdue[{call.options.deadline, call.options.call}] = &call;
     } else if (!try_start_call(call)) {
       ++skipped_count;
       ++entry;

@@ -8,24 +8,28 @@
 #include <memory>
 #include <vector>
 
-#include "client/client_core.h"
+#include "client/read_part.h"
 
 namespace batchstore::client {
-
-class ReadCall;
-struct ReadPart;
 
 // A started lookup's part is *pending* until the leader has admitted a plan request for each of its targets.
 // Each group has a limit on pending parts, which BUSY halves and a part that was never refused raises by one.
 class LookupQueue {
  public:
+  struct Entry {
+    const ReadOptions& options;
+    std::span<ReadPart> parts;  // By group.
+    Callback start_parts;
+    absl::AnyInvocable<bool()> is_cached;
+  };
+
   LookupQueue(Runtime& runtime, size_t group_count);
 
-  // Runs ReadCall::start_parts, at once unless a group of `call` is at its limit.
-  void add_call(ReadCall& call);
-  void remove_call(ReadCall& call);
+  // Runs Entry::start_parts, at once unless a group of `call` is at its limit.
+  void add_call(Entry& call);
+  void remove_call(Entry& call);
   // Returns a group whose limit holds `call`, or else its first group.
-  GroupId find_limiting_group(const ReadCall& call) const;
+  GroupId find_limiting_group(const Entry& call) const;
 
   void record_refusal(ReadPart& part);
   // `target_count` more targets of `part` had their first plan request admitted.
@@ -36,7 +40,7 @@ class LookupQueue {
     size_t pending_count = 0;
     size_t max_pending_count = SIZE_MAX / 2;
   };
-  using CallsByTime = absl::btree_map<std::pair<Duration, CallId>, ReadCall*>;
+  using CallsByTime = absl::btree_map<std::pair<Duration, CallId>, Entry*>;
 
   // Lookups whose sizes differ by less than a factor of 8. A lookup waits only for those of its own class.
   struct SizeClass {
@@ -46,10 +50,10 @@ class LookupQueue {
   };
   static constexpr size_t kSizeClassCount = 6;
 
-  static size_t get_class_index(const ReadCall& call);
-  const ReadPart* find_limited_part(const ReadCall& call) const;
+  static size_t get_class_index(const ReadOptions& options);
+  const ReadPart* find_limited_part(const Entry& call) const;
   GroupLimit& get_limit(const ReadPart& part);
-  bool try_start_call(ReadCall& call);
+  bool try_start_call(Entry& call);
   void end_pending_part(ReadPart& part);
   void schedule_starts(const SizeClass& size_class);
   void start_held_calls(SizeClass& size_class);

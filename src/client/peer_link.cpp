@@ -21,6 +21,8 @@ auto get_shared_fields(const ReadRequest& request) {
   return std::tie(request.table, request.position, request.with_versions, request.term, request.snapshot);
 }
 
+size_t count_reads(const ReadRequest& request) { return request.items.size() + request.copy_items.size(); }
+
 }  // namespace
 
 PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index,
@@ -41,22 +43,23 @@ void PeerLink::close() {
   if (connection_ != 0) context_.network.close(std::exchange(connection_, 0));
   silence_timer_.reset();
   held_read_.items.clear();
+  held_read_.copy_items.clear();
   unanswered_read_count_ = 0;
 }
 
 void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency,
                          bool should_hold) {
   Network& network = context_.network;
-  unanswered_read_count_ += request.items.size();
+  unanswered_read_count_ += count_reads(request);
   const size_t reply_bytes =
       std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + symbol_bytes, kMinReplyCost);
   const size_t owed_bytes = unanswered_read_count_ * reply_bytes;
   request.is_datagram = allows_datagram && owed_bytes <= context_.config.limits.datagram_bytes &&
                         owed_bytes <= network.get_datagram_capacity(connection_);
   if (!request.is_datagram) return send(request);
-  if (!should_hold && held_read_.items.empty()) return send_datagram(request, urgency);
+  if (!should_hold && count_reads(held_read_) == 0) return send_datagram(request, urgency);
   if (get_shared_fields(held_read_) != get_shared_fields(request)) flush_held_read();
-  if (held_read_.items.empty()) {
+  if (count_reads(held_read_) == 0) {
     held_read_ = request;
     held_urgency_ = urgency;
   } else {
@@ -65,14 +68,17 @@ void PeerLink::send_read(ReadRequest& request, size_t symbol_bytes, bool allows_
       held_read_.pins.push_back(pin);
     }
     held_read_.items.insert(held_read_.items.end(), request.items.begin(), request.items.end());
+    held_read_.copy_items.insert(held_read_.copy_items.end(), request.copy_items.begin(),
+                                 request.copy_items.end());
     held_urgency_ = std::min(held_urgency_, urgency);
   }
 }
 
 void PeerLink::flush_held_read() {
-  if (held_read_.items.empty()) return;
+  if (count_reads(held_read_) == 0) return;
   send_datagram(held_read_, held_urgency_);
   held_read_.items.clear();
+  held_read_.copy_items.clear();
 }
 
 void PeerLink::send_datagram(ReadRequest& request, Urgency urgency) {
@@ -82,7 +88,7 @@ void PeerLink::send_datagram(ReadRequest& request, Urgency urgency) {
   const SplitFrame frame{encoding};
   request.is_datagram = context_.network.try_send_datagram(connection_, {&frame, 1}, urgency);
   if (!request.is_datagram) return send(request);
-  context_.statistics.datagram_reads += request.items.size();
+  context_.statistics.datagram_reads += count_reads(request);
 }
 
 void PeerLink::report_datagram_loss() {

@@ -2,23 +2,18 @@
 
 #include <fmt/core.h>
 
-#include "client/group_client.h"
-
 namespace batchstore::client {
 
-ReadCall::ReadCall(ClientContext& context, std::span<const std::unique_ptr<GroupClient>> groups,
-                   std::shared_ptr<const TableContext> table, std::optional<Position> repaired_position,
+ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptions options,
                    StatusCallback on_complete)
     : Call(std::move(on_complete)),
       context_(context),
       groups_(groups),
-      table_(std::move(table)),
-      repaired_position_(repaired_position),
-      reply_bytes_(get_symbol_bytes(table_->row_bytes,
-                                    repaired_position ? context.layout->get_parameters().slot_count : 0)),
+      options_(std::move(options)),
       parts_(groups.size()) {
   for (GroupId group = 0; group < parts_.size(); ++group) {
-    parts_[group].call = this;
+    parts_[group].options = &options_;
+    parts_[group].sink = this;
     parts_[group].group = group;
   }
 }
@@ -30,10 +25,16 @@ void ReadCall::reserve_targets(size_t target_count) {
 }
 
 void ReadCall::submit_targets() {
-  for (const ReadPart& part : parts_) target_count_ += part.targets.size();
-  if (target_count_ == 0) return finish({});
-  if (repaired_position_) return start_parts();
-  context_.lookup_queue.add_call(*this);
+  options_.call = get_id();
+  options_.start_time = get_start_time();
+  options_.deadline = get_deadline();
+  for (const ReadPart& part : parts_) {
+    options_.target_count += part.targets.size();
+    if (!part.targets.empty()) ++open_part_count_;
+  }
+  if (options_.target_count == 0) return finish({});
+  if (options_.is_background) return start_parts();
+  context_.lookup_queue.add_call(queue_entry_);
 }
 
 bool ReadCall::is_cached() const {
@@ -48,31 +49,32 @@ void ReadCall::start_parts() {
   }
 }
 
-void ReadCall::complete_target(ReadPart& part, ReadTarget& target) {
-  target.is_done = true;
-  ++part.done_count;
-  if (++done_count_ == target_count_) finish({});
+void ReadCall::complete_part(Status result) {
+  if (!result.ok() || --open_part_count_ == 0) defer_finish(std::move(result));
 }
 
 void ReadCall::stop() {
-  context_.lookup_queue.remove_call(*this);
-  for (GroupId group = 0; group < parts_.size(); ++group) {
-    if (!parts_[group].targets.empty()) groups_[group]->get_reader().remove_part(parts_[group]);
+  context_.lookup_queue.remove_call(queue_entry_);
+  for (ReadPart& part : parts_) {
+    if (!part.targets.empty()) groups_[part.group]->get_reader().remove_part(part);
   }
 }
 
 Status ReadCall::describe_timeout() const {
   Status status{ErrorCode::kTimeout, ""};
   if (!has_started_parts_) {
-    const GroupId group = context_.lookup_queue.find_limiting_group(*this);
+    const GroupId group = context_.lookup_queue.find_limiting_group(queue_entry_);
     status = groups_[group]->get_reader().describe_delay(parts_[group], RetryCause::kBusy);
   }
-  for (GroupId group = 0; group < parts_.size() && status.code == ErrorCode::kTimeout; ++group) {
-    const ReadPart& part = parts_[group];
-    if (part.done_count < part.targets.size()) status = groups_[group]->get_reader().describe_delay(part);
+  size_t done_count = 0;
+  for (const ReadPart& part : parts_) {
+    done_count += part.done_count;
+    if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size()) {
+      status = groups_[part.group]->get_reader().describe_delay(part);
+    }
   }
-  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count_,
-                               target_count_, table_->spec.name, status.message);
+  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count,
+                               options_.target_count, get_table().spec.name, status.message);
   return status;
 }
 

@@ -1,7 +1,8 @@
 // Flow control of the reads in one group. See journal/client-reads.md.
 #pragma once
 
-#include "client/client_context.h"
+#include "code/layout.h"
+#include "config/cluster_config.h"
 #include "protocol/read_messages.h"
 
 namespace batchstore::client {
@@ -19,6 +20,11 @@ class ReadWindow {
   // Limits the first plan of a call too.
   size_t get_hard_limit() const { return hard_limit_; }
 
+  // The cost of the attempts that are being planned or read.
+  size_t get_open_cost() const { return open_cost_; }
+  void add_open_cost(size_t cost) { open_cost_ += cost; }
+  void remove_open_cost(size_t cost) { open_cost_ -= cost; }
+
   // `row_count` includes the cache hits that the request validated.
   void record_plan(const PlanReply& reply, size_t row_count);
   void record_busy();
@@ -29,6 +35,7 @@ class ReadWindow {
   size_t max_window_;
   size_t window_;
   size_t hard_limit_;
+  size_t open_cost_ = 0;
 };
 
 }  // namespace batchstore::client

@@ -1,16 +1,17 @@
-// The links to one group's servers, created on first use.
+// A client's links to the servers of all groups, created on first use.
 #pragma once
 
 #include "client/peer_link.h"
-#include "protocol/group_view.h"
 
 namespace batchstore::client {
 
 // PeerLink::get_index() is the ServerId.
-class ServerLinks {
+class ServerPool {
  public:
-  ServerLinks(ClientContext& context, const GroupView& view, PeerLink::Observer& observer)
-      : context_(context), view_(view), observer_(observer), links_(context.config.servers.size()) {}
+  ServerPool(ClientContext& context, PeerLink::Observer& observer)
+      : context_(context), observer_(observer), links_(context.config.servers.size()) {}
+
+  bool contains(ServerId server) const { return server < links_.size(); }
 
   PeerLink& get_server_link(ServerId server) {
     std::unique_ptr<PeerLink>& link = links_[server];
@@ -20,8 +21,6 @@ class ServerLinks {
     }
     return *link;
   }
-
-  PeerLink& get_position_link(Position position) { return get_server_link(view_.members[position].server); }
 
   // Sends the read that `link` holds at the end of this turn of the event loop.
   void schedule_flush(PeerLink& link) {
@@ -38,7 +37,6 @@ class ServerLinks {
   }
 
   ClientContext& context_;
-  const GroupView& view_;
   PeerLink::Observer& observer_;
   std::vector<std::unique_ptr<PeerLink>> links_;
   std::vector<PeerLink*> holding_links_;

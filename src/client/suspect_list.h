@@ -1,0 +1,36 @@
+// The servers that recently were late or disconnected, which the plans of one group should avoid. Pure.
+#pragma once
+
+#include "client/retry_policy.h"
+#include "protocol/group_view.h"
+
+namespace batchstore::client {
+
+class SuspectList {
+ public:
+  // By then the leader itself avoids a failed server.
+  static constexpr Duration kSuspicionDuration = std::chrono::milliseconds(500);
+
+  explicit SuspectList(const LayoutParameters& layout)
+      : max_member_count_(std::max(layout.distance - 1, layout.position_count / 4)) {}
+
+  void add_suspect(ServerId server, const GroupView& view, Duration expiry_time);
+  void remove_suspect(ServerId server) {
+    if (!suspects_.empty())
+      std::erase_if(suspects_, [&](const Suspect& suspect) { return suspect.source.server == server; });
+  }
+  // Returns the positions of the suspects that are members, or none if there are too many for failures to
+  // explain. Appends the other suspects to `other_servers`, up to a size of kMaxExcludedServers.
+  PositionSet list_suspects(Duration now, std::vector<ServerId>& other_servers);
+
+ private:
+  struct Suspect {
+    ReadSource source;
+    Duration expiry_time{};
+  };
+
+  size_t max_member_count_;
+  std::vector<Suspect> suspects_;
+};
+
+}  // namespace batchstore::client
