@@ -1,0 +1,69 @@
+# Adds a test that the instance with the given MACROS has no violation, and one for each of the RULES that the
+# same instance has a violation without that rule. A LARGE instance runs only with `ctest -C Large`.
+function(add_model_instance model name)
+  cmake_parse_arguments(PARSE_ARGV 2 instance LARGE "" "MACROS;RULES")
+  set(command ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model} ${instance_MACROS})
+  if(instance_LARGE)
+    add_test(NAME model.large.${name} COMMAND ${command} CONFIGURATIONS Large)
+  else()
+    add_test(NAME model.${name} COMMAND ${command})
+  endif()
+  foreach(rule ${instance_RULES})
+    add_test(NAME model.${name}.without_${rule} COMMAND ${command} REMOVED_RULE=${rule})
+    set_tests_properties(model.${name}.without_${rule} PROPERTIES PASS_REGULAR_EXPRESSION
+                                                                  "assertion violated (is|has)_")
+  endforeach()
+endfunction()
+
+add_model_instance(replication skipped_holder MACROS WRITES=2 DECODES RULES DURABLE_BYTES STABLE_ON_ALL)
+add_model_instance(replication moved_primary
+  MACROS HOLDER_COUNT=3 WRITES=2 "VIEWS=MOVE_PRIMARY,MOVE_PRIMARY"
+  RULES COMMIT_EPOCH CONTINUOUS_PRIMARY KEEP_PENDING)
+add_model_instance(replication evictions
+  MACROS "VIEWS=EVICT(1),LOWER_W,EVICT(2),EVICT(3)" VIEWS_IN_DOUBT
+  RULES LOWER_AFTER_FETCH BOTH_QUORUMS EVICTION_LIMIT COMMIT_UNSETTLED)
+add_model_instance(replication unreachable_holder
+  MACROS EVICTED_HOLDER=1 "VIEWS=MARK_UNREACHABLE(2),MARK_REACHABLE(2)"
+  RULES STABLE_REACHABLE ANNOUNCE_ON_RETURN)
+add_model_instance(replication takeover
+  MACROS EVICTED_HOLDER=1 VIEWS=TAKEOVER OLD_LEADER PARTIAL_HEARTBEATS
+  RULES COMMIT_QUORUM PREPARE_TERM COMPLETE_LOG COVER_SKIPPED ROLL_FORWARD)
+add_model_instance(replication competing_deltas
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=2 WRITES=2 "VIEWS=MOVE_PRIMARY,TAKEOVER"
+  RULES PRIMARY_LOG PREPARE_INDEX HIGHEST_EPOCH)
+add_model_instance(replication late_report
+  MACROS EVICTED_HOLDER=2 WRITES=2 VIEWS=TAKEOVER "FIRST_VIEW_CONDITION=IS_FIRST_DELTA_ONLY_ON(1)"
+  RULES IGNORE_LATE_REPORT)
+add_model_instance(replication abandoned_roll_forward
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=2 "VIEWS=TAKEOVER,NO_CHANGE"
+  RULES ABANDON_IF_COVERED)
+add_model_instance(replication old_disk
+  MACROS HOLDER_COUNT=3 VIEWS=NO_CHANGE OLD_DISK
+  RULES DISK_CHECK RESET_DURABLE_INDEX)
+add_model_instance(replication old_disk_and_takeover
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=1 VIEWS=TAKEOVER OLD_LEADER OLD_DISK DELAYED_READS
+  RULES PREPARE_SESSION COVER_RESTARTED JOIN_IF_COVERED FENCE_AFTER_VIEW PLAN_TERM)
+add_model_instance(replication old_disk_and_two_takeovers
+  MACROS HOLDER_COUNT=3 "VIEWS=TAKEOVER,TAKEOVER" OLD_DISK PARTIAL_HEARTBEATS
+         "FIRST_VIEW_CONDITION=folded_deltas != 0 && restart_epoch != 0"
+  RULES JOIN_WITH_WHOLE_LOG)
+add_model_instance(replication old_disk_after_catch_up
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=2 "VIEWS=REJOIN(2),PROMOTE(2),NO_CHANGE" OLD_DISK
+  RULES CATCH_UP_CHECK)
+add_model_instance(replication rejoin_during_write
+  MACROS HOLDER_COUNT=3 "VIEWS=EVICT(2),REJOIN(2),PROMOTE(2),TAKEOVER"
+  RULES REJOIN_NOT_COUNTED)
+add_model_instance(replication rejoin_with_pending_delta
+  MACROS HOLDER_COUNT=3 WRITES=2 "VIEWS=EVICT(0),REJOIN(0),PROMOTE(0),TAKEOVER"
+         "FIRST_VIEW_CONDITION=IS_FIRST_DELTA_ONLY_ON(0)"
+  RULES REJOIN_DISCARDS)
+add_model_instance(replication promotion_after_takeover
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=1 "VIEWS=MARK_UNREACHABLE(2),REJOIN(1),TAKEOVER,PROMOTE(1),EVICT(2)"
+         "FIRST_VIEW_CONDITION=committed_version != 0"
+  RULES PROMOTE_WITH_COMMITS PROMOTE_WITH_PENDING)
+
+add_model_instance(confirmation confirmation MACROS RESTARTS=1 VIEW_CHANGES
+  RULES FRESH_REPLIES NEWEST_TERM WITNESSES_NEED_LEASE FENCE_POSITIONS FENCE_WITNESSES WAIT_AFTER_RESTART
+        FENCE_AFTER_VIEW BOTH_QUORUMS DROP_REPLACED_SERVER)
+add_model_instance(confirmation stopped_clocks MACROS RESTARTS=1 STOPPED_CLOCKS RULES CLOCK_ASSUMPTION)
+add_model_instance(confirmation three_terms MACROS TERMS=3 VIEW_CHANGES WITHOUT_LEASE_WAIT RULES CHANGE_AFTER_DEPOSING)
