@@ -26,7 +26,7 @@ spin -o2 -a instance.pml
 gcc -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR -DHC4 -DMEMLIM=16000 pan.c -o pan
 ./pan -E -n -w22 | tee report.txt
 if [[ -f instance.pml.trail ]]; then
-  ./pan -r instance.pml.trail
+  ./pan -r instance.pml.trail | grep -F '[D_STEP'
   exit 1
 fi
 ! grep -qE 'Search not completed|max search depth too small' report.txt
