@@ -9,7 +9,7 @@ GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& serv
       group_(group),
       leader_(context, group,
               [this] {
-                reader_.schedule_admission();
+                reader_.on_view_change();
                 writer_.on_view_change();
                 context_.calls.notify_group_change();
               }),

@@ -71,6 +71,14 @@ Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const
   return describe_retry_cause(cause, group_);
 }
 
+// A backoff that a failing leader caused must not delay the requests to its successor.
+void GroupReader::on_view_change() {
+  for (ReadBatch* const batch : batches_.list_batches(ReadBatch::Phase::kDelayed)) {
+    if (batch->get_retry_state().cause == RetryCause::kTransient) batch->set_timer(Duration{});
+  }
+  schedule_admission();
+}
+
 void GroupReader::schedule_admission() {
   if (queued_batches_.empty() && !admission_.has_waiting_parts()) return;
   if (!admission_timer_->is_set()) admission_timer_->set_deadline(Duration{});
@@ -305,7 +313,7 @@ void GroupReader::on_server_failure(const PeerLink& server) {
   suspects_.add_suspect(
       server.get_index(), leader_.get_view(),
       std::max(server.get_reconnect_time(), context_.runtime.get_time() + SuspectList::kSuspicionDuration));
-  for (ReadBatch* const batch : batches_.list_reading_batches()) {
+  for (ReadBatch* const batch : batches_.list_batches(ReadBatch::Phase::kReading)) {
     for (const SymbolRead& read : batch->get_reads()) {
       if (read.source.server != server.get_index() || !batch->is_outstanding(read)) continue;
       retrier_.retry_attempt(*batch, batch->get_attempt(read), ReadFailure::kDisconnected, read.source);

@@ -22,7 +22,7 @@ class GroupReader {
   Status describe_delay(const ReadPart& part, RetryCause cause = RetryCause::kNone) const;
   bool is_cached(const ReadPart& part) const { return cache_.contains_part(part); }
 
-  void schedule_admission();
+  void on_view_change();
   // Returns false if the reply is malformed.
   bool handle_symbol(ServerId server, const SymbolReply& reply);
   void on_server_failure(const PeerLink& server);
@@ -31,6 +31,7 @@ class GroupReader {
   // While a plan is late, new requests wait for it and then leave in one packet. A leader's cost is per
   // packet, so its load falls as its latency rises.
   bool is_plan_late() const;
+  void schedule_admission();
   void run_admission();
   void queue_batch(ReadBatch& batch);
   void release_if_complete(ReadBatch& batch);

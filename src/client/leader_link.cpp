@@ -6,13 +6,14 @@
 
 #include "client/backoff.h"
 #include "common/check.h"
+#include "protocol/leader_announcement.h"
 
 namespace batchstore::client {
 namespace {
 
 using std::chrono::milliseconds;
 
-// A standby takes over about 550 ms after a failure, so these add at most 100 ms to an outage.
+// A successor announces itself, so probes only need to find one to which the client had no connection.
 constexpr Duration kLeaderSilenceTimeout = milliseconds(150);
 constexpr Backoff kProbeBackoff{milliseconds(10), milliseconds(100)};
 constexpr Duration kMaxReconnectDelay = milliseconds(250);
@@ -42,7 +43,8 @@ LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change
 
 bool LeaderLink::require_leader() {
   // The checks stop while there is no call, even if the leader still owes a reply.
-  if ((leader_ == nullptr || is_awaiting_leader()) && !check_timer_->is_set()) schedule_check(Duration{});
+  if ((leader_ == nullptr || needs_view_ || is_awaiting_leader()) && !check_timer_->is_set())
+    schedule_check(Duration{});
   return leader_ != nullptr;
 }
 
@@ -58,7 +60,7 @@ void LeaderLink::refresh_view() {
   const bool was_requested = std::exchange(needs_view_, true);
   if (!require_leader()) return;
   if (!was_requested) send_probe(*leader_);
-  if (!check_timer_->is_set()) schedule_check(kProbeBackoff.first_delay);
+  schedule_check(kProbeBackoff.first_delay);
 }
 
 void LeaderLink::record_commit_index(CommitIndex index) {
@@ -163,6 +165,16 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
   return true;
 }
 
+void LeaderLink::handle_announcement(Coordinator& coordinator, Epoch term) {
+  if (term <= view_.term) return;
+  BATCHSTORE_PROBE("client.followed_announcement");
+  if (leader_ != &coordinator) replace_leader(&coordinator);
+  probe_count_ = 0;
+  needs_view_ = false;  // An earlier request went to the predecessor.
+  refresh_view();
+  on_change_();
+}
+
 bool LeaderLink::handle_leader_reply(Bytes frame) {
   ReplyHeader header;
   if (!decode_reply_header(frame, header)) return false;
@@ -189,6 +201,11 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
 bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
   Coordinator& coordinator = coordinators_[peer.get_index()];
   if (&coordinator == leader_) silence_start_ = context_.runtime.get_time();
+  if (get_message_type(frame) == MessageType::kLeaderAnnouncement) {
+    return dispatch_message<LeaderAnnouncement>(frame, [&](const LeaderAnnouncement& announcement) {
+      handle_announcement(coordinator, announcement.term);
+    });
+  }
   if (get_message_type(frame) != MessageType::kViewReply) return handle_leader_reply(frame);
   ViewReply reply;
   return decode_message(frame, reply) && handle_view_reply(coordinator, reply);

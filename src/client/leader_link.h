@@ -9,7 +9,8 @@
 namespace batchstore::client {
 
 // A leader that is silent or answers kRetry is doubted. It keeps its requests, since it may only be slow,
-// while every coordinator is probed with a ViewRequest. The requests move when another one answers as leader.
+// while every coordinator is probed with a ViewRequest. The requests move when another one answers as leader,
+// or announces its election.
 class LeaderLink final : private PeerLink::Observer {
  public:
   // Receives the reply, or an empty frame if the leader was lost; the request may have been executed then.
@@ -61,6 +62,7 @@ class LeaderLink final : private PeerLink::Observer {
   void run_check();
   void replace_leader(Coordinator* leader);
   bool handle_view_reply(Coordinator& coordinator, const ViewReply& reply);
+  void handle_announcement(Coordinator& coordinator, Epoch term);
   bool handle_leader_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
   void on_peer_failure(PeerLink& peer) override;

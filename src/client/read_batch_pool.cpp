@@ -31,10 +31,10 @@ void ReadBatchPool::release_batch(ReadBatch& batch) {
   if (free_batches_.size() < kMaxFreeBatches) free_batches_.push_back(std::move(node.mapped()));
 }
 
-std::vector<ReadBatch*> ReadBatchPool::list_reading_batches() const {
+std::vector<ReadBatch*> ReadBatchPool::list_batches(ReadBatch::Phase phase) const {
   std::vector<ReadBatch*> batches;
   for (const auto& [id, batch] : batches_) {
-    if (batch->get_phase() == ReadBatch::Phase::kReading) batches.push_back(batch.get());
+    if (batch->get_phase() == phase) batches.push_back(batch.get());
   }
   return batches;
 }

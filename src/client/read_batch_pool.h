@@ -22,7 +22,7 @@ class ReadBatchPool {
   ReadBatch* find_batch(BatchId id) const;
   // `batch` may be destroyed.
   void release_batch(ReadBatch& batch);
-  std::vector<ReadBatch*> list_reading_batches() const;
+  std::vector<ReadBatch*> list_batches(ReadBatch::Phase phase) const;
 
  private:
   ReadWindow& window_;

@@ -4,6 +4,7 @@
 
 #include "coordinator/import_registry.h"
 #include "coordinator/leader.h"
+#include "coordinator/leader_announcer.h"
 #include "coordinator/standby.h"
 #include "node/frame_guard.h"
 
@@ -47,6 +48,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       if (leader_) deposed_leader_ = std::move(leader_);
       cleanup_timer_->set_deadline({});
     });
+    announcer_.announce_term(view.view.term);
   }
 
   void finish_term() {
@@ -68,6 +70,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
+    announcer_.remove_connection(connection);
     if (!server && imports_) imports_->handle_disconnect(connection);
     if (!server) return;
     const bool had_replied = links_.get_link(*server).has_replied;
@@ -98,6 +101,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   }
 
   bool dispatch_client_frame(ConnectionId connection, Bytes frame) {
+    announcer_.observe_frame(connection, frame);
     if (get_message_type(frame) == MessageType::kStatusRequest) {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }
@@ -133,6 +137,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
+  LeaderAnnouncer announcer_{environment_.network};
   std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> deposed_leader_;

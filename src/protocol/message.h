@@ -27,6 +27,7 @@ enum class MessageType : uint8_t {
   kImportPartRequest,
   kImportPartReply,
   kWriteInvitation,
+  kLeaderAnnouncement,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

@@ -4,6 +4,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "protocol/import_part_messages.h"
+#include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/read_messages.h"
@@ -44,6 +45,7 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(WriteInvitation)
     BATCHSTORE_MESSAGE_CASE(ViewRequest)
     BATCHSTORE_MESSAGE_CASE(ViewReply)
+    BATCHSTORE_MESSAGE_CASE(LeaderAnnouncement)
     BATCHSTORE_MESSAGE_CASE(CatalogRequest)
     BATCHSTORE_MESSAGE_CASE(CatalogReply)
     BATCHSTORE_MESSAGE_CASE(ImportPartRequest)

@@ -8,6 +8,7 @@
 
 #include "common/bit_set.h"
 #include "protocol/import_part_messages.h"
+#include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"
 #include "protocol/write_messages.h"
 
@@ -96,6 +97,7 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(ViewReply);
   TRACE_TYPE(CatalogRequest);
   TRACE_TYPE(CatalogReply);
+  TRACE_TYPE(LeaderAnnouncement);
   TRACE_TYPE(ImportRequest);
   TRACE_TYPE(ImportPartRequest);
   TRACE_TYPE(ImportPartReply);

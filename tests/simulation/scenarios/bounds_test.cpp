@@ -85,8 +85,12 @@ TEST_F(UnboundedState, FullWriteQueueAnswersBusy) {
 
 TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   start_cluster({.read_budget = 500, .limits = {.queued_reads = 4}});
-  const ServerNode& server = cluster_->servers[0];
+  ServerNode& server = cluster_->servers[0];
+  // The leader plans within the queue's capacity, so only reads that accumulate can overflow it.
+  server.pause();
   const PendingCall read = start_read(list_first_rows(1000));
+  run_for(60ms);
+  server.resume();
   EXPECT_EQ(measure_peak(read, [&] { return server.get_status().queued_reads; }), 4);
   EXPECT_GT(server.get_status().busy_replies, 0);
 }

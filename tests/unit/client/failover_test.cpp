@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "protocol/leader_announcement.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace batchstore::client {
@@ -160,6 +161,48 @@ TEST_F(Failover, LeavesASilentLeaderOnlyForItsSuccessor) {
   const auto plan = take_message<PlanRequest>(110ms);
   EXPECT_EQ(plan.host, "coordinator1");
   EXPECT_TRUE(answer_plan(lost_plan).empty());
+  answer_reads(answer_plan(plan));
+  expect_rows(call);
+}
+
+class Announcement : public ScriptedCluster {
+ protected:
+  void SetUp() override { start_client(); }
+
+  void announce_standby(Epoch term) {
+    network_.deliver_message(network_.find_connection("coordinator1"), LeaderAnnouncement{term});
+  }
+  void elect_standby() {
+    leader_ = "coordinator1";
+    view_.epoch = view_.term = 2;
+    announce_standby(view_.term);
+  }
+};
+
+TEST_F(Announcement, MovesRequestsBeforeTheSuccessorHasAView) {
+  const PendingCall& call = start_lookup({kRow});
+  take_message<PlanRequest>();
+  silent_hosts_ = {"coordinator0", "coordinator1"};
+  elect_standby();
+  const auto plan = take_message<PlanRequest>(1ms);
+  EXPECT_EQ(plan.host, "coordinator1");
+  answer_reads(answer_plan(plan));
+  expect_rows(call);
+}
+
+TEST_F(Announcement, EndsTheBackoffThatThePredecessorCaused) {
+  start_lookup({kRow});
+  silent_hosts_ = {"coordinator0"};
+  for (int retry = 0; retry < 10; ++retry) refuse_plan(take_message<PlanRequest>(), ReplyCode::kRetry);
+  elect_standby();
+  EXPECT_EQ(take_message<PlanRequest>(1ms).host, "coordinator1");
+}
+
+TEST_F(Announcement, OfAnEarlierTermIsIgnored) {
+  view_.epoch = view_.term = 5;
+  const PendingCall& call = start_lookup({kRow});
+  const auto plan = take_message<PlanRequest>();
+  announce_standby(4);
   answer_reads(answer_plan(plan));
   expect_rows(call);
 }

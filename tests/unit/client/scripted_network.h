@@ -66,6 +66,14 @@ class ScriptedNetwork final : public Network {
     peer->second.handler->on_frame(connection, Role::kNode, frame);
   }
 
+  // Returns 0 if there is none.
+  ConnectionId find_connection(const std::string& host) const {
+    for (const auto& [connection, peer] : peers_) {
+      if (peer.host == host) return connection;
+    }
+    return 0;
+  }
+
   void disconnect_host(const std::string& host, const absl::Status& cause = absl::UnavailableError("reset")) {
     for (const auto& [connection, peer] : std::map(peers_)) {
       if (peer.host == host && peers_.erase(connection) != 0) peer.handler->on_disconnect(connection, cause);
