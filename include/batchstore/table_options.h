@@ -25,6 +25,7 @@ struct TableOptions {
   UnwrittenRows unwritten_rows = UnwrittenRows::kZeros;
   uint64_t initial_seed = 0;
   float initial_scale = 0.01F;
+  bool operator==(const TableOptions&) const = default;
 };
 
 inline constexpr uint32_t kMaxImportParts = 512;

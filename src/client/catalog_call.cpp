@@ -31,6 +31,7 @@ void CatalogCall::start() {
     if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
     if (request_.table.creation_id == 0) request_.table.creation_id = context_.runtime.generate_random() | 1U;
   }
+  request_.change_id = context_.runtime.generate_random();
   retry_timer_ = context_.runtime.create_timer([this] {
     if (!unconfirmed_groups_.empty()) return poll_unconfirmed_groups();
     if (is_awaiting_leader_) group_ = (group_ + 1) % groups_.size();
@@ -50,8 +51,10 @@ void CatalogCall::send_request() {
   if (is_awaiting_leader_)
     return retry_timer_->set_deadline(context_.runtime.get_time() + kLeaderSearchTimeout);
   retry_timer_->cancel();
-  ++doubt_count_;
-  leader.send_request(request_, [&calls = context_.calls, id = get_id()](Bytes frame) {
+  request_.is_retry = doubt_count_ != 0;
+  CatalogRequest request = needs_base_version_ ? CatalogRequest{} : request_;
+  if (!needs_base_version_) ++doubt_count_;
+  leader.send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
     Call* const call = calls.find_call(id);
     return call == nullptr || static_cast<CatalogCall*>(call)->handle_reply(frame);
   });
@@ -67,8 +70,18 @@ bool CatalogCall::handle_reply(Bytes frame) {
   switch (reply.code) {
     case ReplyCode::kOk:
       catalog_ = std::move(reply.catalog);
-      begin_confirmation();
+      request_.base_version = catalog_.get_version();
+      std::exchange(needs_base_version_, false) ? send_request() : begin_confirmation();
       return true;
+    case ReplyCode::kHistoryTooShort:
+      last_failure_ = {ErrorCode::kBusy,
+                       fmt::format("more than {} other changes overtook the request", kMaxRecentChangeCount)};
+      if (--doubt_count_ != 0) {
+        abort(last_failure_);
+        return true;
+      }
+      needs_base_version_ = true;
+      break;
     case ReplyCode::kAlreadyExists:
       finish(describe_failure(ErrorCode::kAlreadyExists, "already exists"));
       return true;
@@ -79,7 +92,7 @@ bool CatalogCall::handle_reply(Bytes frame) {
       finish(describe_failure(ErrorCode::kInvalidArgument, "was rejected as invalid"));
       return true;
     case ReplyCode::kBusy:
-      --doubt_count_;
+      if (!needs_base_version_) --doubt_count_;
       last_failure_ = {ErrorCode::kBusy, "the leader is overloaded and answered BUSY"};
       break;
     default:

@@ -33,6 +33,7 @@ class CatalogCall final : public Call {
   Catalog catalog_;
   size_t group_ = 0;
   std::vector<GroupId> unconfirmed_groups_;  // Not empty only once `catalog_` is stored in etcd.
+  bool needs_base_version_ = !is_idempotent(request_.action);  // A kList is sent first.
   bool is_awaiting_leader_ = true;
   uint32_t doubt_count_ = 0;  // Requests that may have been executed.
   uint32_t retry_count_ = 0;

@@ -1,50 +1,60 @@
-// Reads and changes the table catalog in the metadata store, one operation at a time.
+// Reads and changes the table catalog in the metadata store, one operation at a time. If the store has gone
+// back to an ancestor of this coordinator's catalog, the service stores its own again.
 #pragma once
 
 #include <deque>
 
 #include "coordinator/coordinator.h"
-#include "metadata/metadata_format.h"
+#include "metadata/catalog_store.h"
 #include "protocol/metadata_messages.h"
 
 namespace batchstore {
 
 class CatalogService {
  public:
+  using ReplyCallback = absl::AnyInvocable<void(CatalogReply)>;
+
   CatalogService(const CoordinatorEnvironment& environment, CoordinatorStatus& status)
       : environment_(environment), status_(status) {}
 
   // The newest catalog that has been read or written.
   const Catalog& get_catalog() const { return catalog_; }
+  // Returns DataLoss unless that catalog descends from `version`, which a server reported before the last
+  // refresh.
+  absl::Status check_descends_from(const CatalogVersion& version) const;
 
   // Starts a read unless an operation is in progress.
   void refresh_if_idle();
-  // Calls `on_read` with whether a read that started after this call succeeded.
-  void refresh(absl::AnyInvocable<void(bool)> on_read);
+  // Calls `on_read` with the status of a read that started after this call.
+  void refresh_catalog(absl::AnyInvocable<void(const absl::Status&)> on_read);
 
-  void handle_request(ConnectionId connection, const CatalogRequest& request);
+  // While the store is down, kList yields the cached catalog, which is current only if this coordinator still
+  // leads. `on_reply` may run inside the call.
+  void handle_request(const CatalogRequest& request, ReplyCallback on_reply);
   // Makes one attempt to drop `table`, unless it has been published.
   void drop_import(TableId table);
 
  private:
   struct Operation {
     CatalogRequest request;
-    absl::AnyInvocable<void(CatalogReply)> on_reply;
-    int attempt_count = 0;
+    absl::AnyInvocable<void(const absl::StatusOr<CatalogReply>&)> on_result;
+    int conflict_count = 0;
   };
 
   void enqueue_operation(Operation operation);
   void read_catalog();
-  void apply_operation(StoredValue<Catalog> stored);
-  void finish_operations(size_t count, const CatalogReply& reply);
+  void handle_stored_catalog(StoredCatalog stored);
+  void restore_stored_catalog(const StoredCatalog& stored);
+  void apply_operation(StoredCatalog stored);
+  void retry_operations(const absl::Status& conflict);
+  void finish_operations(const absl::StatusOr<CatalogReply>& result);
 
   const CoordinatorEnvironment& environment_;
   CoordinatorStatus& status_;
   Catalog catalog_;
   std::deque<Operation> operations_;
+  size_t active_operation_count_ = 0;  // Those at the front of `operations_` that the current read serves.
+  uint64_t read_count_ = 0;
 };
-
-// Applies a request to `catalog`, whose generation it raises if it changes anything.
-CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint32_t group_count);
 
 }  // namespace batchstore

@@ -264,8 +264,17 @@ bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
                                 views_.get_catalog_progress()});
       });
     case MessageType::kCatalogRequest:
-      return dispatch_message<CatalogRequest>(
-          frame, [&](auto& request) { context_.catalog.handle_request(connection, request); });
+      return dispatch_message<CatalogRequest>(frame, [&](auto& request) {
+        // While etcd is down, the list comes from the cached catalog.
+        if (request.action == CatalogAction::kList && !group_.has_lease()) {
+          return context_.send(connection, CatalogReply{request.request_id, ReplyCode::kRetry,
+                                                        "the leader has not been confirmed by its servers"});
+        }
+        context_.catalog.handle_request(request,
+                                        [&context = context_, connection](const CatalogReply& reply) {
+                                          context.send(connection, reply);
+                                        });
+      });
     default:
       return dispatch_message<DrainRequest>(frame, [&](const DrainRequest& request) {
         const bool is_known = context_.links.contains(request.server);

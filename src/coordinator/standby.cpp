@@ -42,6 +42,7 @@ void Standby::run_tick() {
                              }) != 0;
   timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
   missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
+  if (!missing_since_) context_.status.metadata_error.clear();
   probe_servers(is_suspicious);
   // After a pause of the whole machine, the leader's next heartbeat is on its way.
   if (missing_since_ && now - *missing_since_ >= interval && !is_campaigning_ && now >= next_campaign_time_) {
@@ -120,20 +121,26 @@ void Standby::read_view() {
           return abandon_campaign(absl::AbortedError("another coordinator has just written a view"));
         }
         // Read after the view and before the swap, the catalog is at least as new as in any earlier epoch.
-        context_.catalog.refresh([this, stored = *std::move(stored)](bool is_read) mutable {
-          if (!is_read) return abandon_campaign(absl::UnavailableError("cannot read the catalog from etcd"));
-          if (!is_leader_missing())
-            return abandon_campaign(absl::AbortedError("the group has a leader again"));
-          claim_view(std::move(stored));
-        });
+        std::vector<CatalogVersion> versions;
+        for (const ServerId server : context_.links.get_servers()) {
+          versions.push_back(context_.links.get_link(server).probe_reply.catalog_version);
+        }
+        context_.catalog.refresh_catalog(
+            [this, versions, stored = *std::move(stored)](absl::Status result) mutable {
+              for (const CatalogVersion& version : versions)
+                result.Update(context_.catalog.check_descends_from(version));
+              if (!result.ok()) return abandon_campaign(result);
+              if (!is_leader_missing())
+                return abandon_campaign(absl::AbortedError("the group has a leader again"));
+              claim_view(std::move(stored));
+            });
       });
 }
 
 absl::Status Standby::check_view(const GroupView& view, Epoch server_epoch) const {
   if (view.epoch < server_epoch) {
-    return absl::DataLossError(fmt::format(
-        "etcd has epoch {} but a server has seen epoch {}: etcd lost data or is the wrong cluster",
-        view.epoch, server_epoch));
+    return absl::DataLossError(fmt::format("etcd has epoch {} but a server has seen epoch {}; {}", view.epoch,
+                                           server_epoch, kRebuildAdvice));
   }
   if (view.epoch != 0 && (view.members.size() != context_.get_parameters().position_count ||
                           std::any_of(view.members.begin(), view.members.end(), [&](const Member& member) {
@@ -159,6 +166,7 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
         if (!revision.ok()) return abandon_campaign(revision.status());
         timer_->cancel();
         last_failure_ = absl::OkStatus();
+        context_.status.metadata_error.clear();
         backoff_.record_term(proposal.view.term, context_.get_time());
         on_elected_(std::move(proposal), *revision);
       });
@@ -167,6 +175,8 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
 void Standby::abandon_campaign(const absl::Status& cause) {
   BATCHSTORE_PROBE("standby.campaign_abandoned");
   if (!absl::IsAborted(cause)) ++context_.status.metadata_errors;
+  const bool needs_operator = absl::IsDataLoss(cause) || absl::IsFailedPrecondition(cause);
+  context_.status.metadata_error = needs_operator ? std::string(cause.message()) : "";
   if (std::exchange(last_failure_, cause) != cause)
     spdlog::warn("not taking over: {}", std::string(cause.message()));
   is_campaigning_ = false;

@@ -141,7 +141,9 @@ void ViewChanger::reread_view() {
   read_stored_view([this](const auto& stored) {
     is_writing_ = false;
     if (!stored.ok()) return;
-    if (stored->value.leader_id != group_.view.leader_id) return callbacks_.on_deposed();
+    // A lower epoch means that the store has lost data. The next view replaces it.
+    if (stored->value.leader_id != group_.view.leader_id && stored->value.epoch >= group_.view.epoch)
+      return callbacks_.on_deposed();
     revision_ = stored->revision;
     if (stored->value.epoch > group_.view.epoch) unfenced_view_ = stored->value;
   });
@@ -149,8 +151,9 @@ void ViewChanger::reread_view() {
 
 void ViewChanger::check_stored_term() {
   if (std::exchange(is_checking_term_, true)) return;
-  read_stored_view([this](const auto& stored) {
+  read_stored_view([this, epoch = group_.view.epoch](const auto& stored) {
     is_checking_term_ = false;
+    if (stored.ok() && stored->value.epoch < epoch) has_failed_write_ = true;
     if (stored.ok() && stored->value.term > group_.view.term) callbacks_.on_deposed();
   });
 }

@@ -1,1 +1,2 @@
-add_module(metadata batchstore_protocol)
+add_module(metadata batchstore_placement batchstore_protocol)
+add_protobuf_sources(metadata)

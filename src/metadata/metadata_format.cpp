@@ -1,6 +1,8 @@
 #include "metadata/metadata_format.h"
 
 #include "common/errors.h"
+#include "common/protobuf_mapping.h"
+#include "metadata/catalog_head.pb.h"
 #include "metadata/version1.h"
 
 namespace batchstore {
@@ -14,7 +16,7 @@ absl::Status decode_any_version(Bytes encoded, std::string_view description, Val
                                     description, format_version, kMetadataFormatVersion);
   }
   if (Version1Value stored; format_version == 1 && wire::decode(encoded, stored)) {
-    value = migrate_value(stored);
+    value = Value{migrate_value(stored)};
     return absl::OkStatus();
   }
   if (format_version == kMetadataFormatVersion && wire::decode(encoded, value)) return absl::OkStatus();
@@ -24,12 +26,14 @@ absl::Status decode_any_version(Bytes encoded, std::string_view description, Val
 
 }  // namespace
 
+BATCHSTORE_DEFINE_PROTOBUF(CatalogHead, catalog, base_generation, omitted_tables)
+
 absl::Status decode_metadata_value(Bytes encoded, GroupView& view) {
   return decode_any_version<version1::GroupView>(encoded, "the stored view", view);
 }
 
-absl::Status decode_metadata_value(Bytes encoded, Catalog& catalog) {
-  return decode_any_version<version1::Catalog>(encoded, "the stored catalog", catalog);
+absl::Status decode_metadata_value(Bytes encoded, CatalogHead& head) {
+  return decode_any_version<version1::Catalog>(encoded, "the stored catalog", head);
 }
 
 }  // namespace batchstore

@@ -11,6 +11,19 @@ namespace batchstore {
 
 inline constexpr uint32_t kMetadataFormatVersion = 2;
 inline constexpr const char* kCatalogKey = "catalog";
+inline constexpr const char* kCatalogBaseKey = "catalog-base";
+inline constexpr const char* kRebuildAdvice =
+    "if etcd has lost data, run `batchstore cluster rebuild-metadata`";
+
+// The value of kCatalogKey. It omits the tables that have not changed since `base_generation`, so that a
+// change writes a few kilobytes however many tables exist. Any catalog from that generation up to this one
+// has them, and kCatalogBaseKey holds such a catalog.
+struct CatalogHead {
+  Catalog catalog;
+  uint64_t base_generation = 0;
+  std::vector<TableId> omitted_tables;
+};
+BATCHSTORE_DECLARE_PROTOBUF(CatalogHead);
 
 inline std::string get_view_key(GroupId group) { return fmt::format("views/{}", group); }
 
@@ -27,7 +40,7 @@ struct StoredValue {
 
 // Both accept every format version up to kMetadataFormatVersion.
 absl::Status decode_metadata_value(Bytes encoded, GroupView& view);
-absl::Status decode_metadata_value(Bytes encoded, Catalog& catalog);
+absl::Status decode_metadata_value(Bytes encoded, CatalogHead& head);
 
 template <typename Value>
 absl::StatusOr<StoredValue<Value>> decode_metadata(const absl::StatusOr<MetadataEntry>& entry) {

@@ -33,17 +33,23 @@ struct TableSpec {
   TableState state = TableState::kCreated;
   TableOptions options;
   std::vector<GroupId> shard_groups;  // The group that stores each shard.
-  uint64_t creation_id = 0;           // Chosen by the client, so that a retried creation is recognized.
+  uint64_t creation_id = 0;           // Random. Unlike `id`, not reused after a cold restore.
   // Tables with equal placement ids, row counts and shard_groups store each row id on the same servers.
   TableId placement_id = 0;  // 0 stands for `id`.
   // Nonzero for a table that holds the state of `optimizer` for that parent. Such a table has no name.
   TableId parent_id = 0;
   OptimizerKind optimizer = OptimizerKind::kSgd;
+  uint64_t generation = 0;  // Of the catalog in which this entry last changed.
   std::string unknown_fields;
+  bool operator==(const TableSpec&) const = default;
 
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
 BATCHSTORE_DECLARE_PROTOBUF(TableSpec);
+
+inline bool is_same_table(const TableSpec& left, const TableSpec& right) {
+  return left.id == right.id && left.creation_id == right.creation_id;
+}
 
 }  // namespace batchstore

@@ -2,16 +2,46 @@
 #pragma once
 
 #include "placement/table_spec.h"
+#include "protocol/message.h"
 
 namespace batchstore {
 
 inline constexpr size_t kMaxTableCount = 1024;
+inline constexpr size_t kMaxRecentChangeCount = 256;
 
+// Identifies one catalog among those of equal generation, which arise if etcd goes back to an earlier state.
+struct CatalogVersion {
+  uint64_t generation = 0;
+  uint64_t change_id = 0;
+  bool operator==(const CatalogVersion&) const = default;
+};
+
+// The request that produced one generation.
+struct CatalogChange {
+  uint64_t id = 0;  // Random.
+  ReplyCode code = ReplyCode::kOk;
+  BATCHSTORE_FIELDS(id, code)
+};
+
+// Invariant: a coordinator or server replaces its catalog only by one that descends from it.
 struct Catalog {
   uint64_t generation = 0;  // Increases with each change.
   TableId next_table_id = 1;
   std::vector<TableSpec> tables;
+  std::vector<CatalogChange> recent_changes;  // Of consecutive generations, ending with this one.
   std::string unknown_fields;
+
+  CatalogVersion get_version() const {
+    return {generation, recent_changes.empty() ? 0 : recent_changes.back().id};
+  }
+
+  // A catalog descends from itself. A version older than `recent_changes` counts as an ancestor.
+  bool descends_from(const CatalogVersion& version) const {
+    if (generation < version.generation) return false;
+    const uint64_t age = generation - version.generation;
+    return age >= recent_changes.size() ||
+           recent_changes[recent_changes.size() - 1 - age].id == version.change_id;
+  }
 };
 BATCHSTORE_DECLARE_PROTOBUF(Catalog);
 

@@ -36,8 +36,9 @@ struct LeaderProbeReply {
   LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.
   DiskState disk_state = DiskState::kNormal;
   uint64_t catalog_generation = 0;  // Of the server's view.
+  CatalogVersion catalog_version;
   BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected,
-                    leader_health, disk_state, catalog_generation)
+                    leader_health, disk_state, catalog_generation, catalog_version)
 };
 
 // Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any

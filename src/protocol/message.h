@@ -43,6 +43,8 @@ enum class MessageType : uint8_t {
   kDigestReply,
   kDrainRequest,
   kDrainReply,
+  kMetadataRequest,
+  kMetadataReply,
   kHistoryRequest,
   kHistoryReply,
   kLeaseRelease,

@@ -60,24 +60,48 @@ enum class CatalogAction : uint8_t {
   kCreateOptimizerState,
 };
 
-// Any group's leader answers. Every action can be retried.
+// These only move one table, which they name by identity, towards its end, so a late copy changes nothing.
+constexpr bool is_idempotent(CatalogAction action) {
+  return action == CatalogAction::kList || action == CatalogAction::kSeal ||
+         action == CatalogAction::kPublish || action == CatalogAction::kDrop;
+}
+
+// Any group's leader answers. All copies of a request together take effect at most once, however late they
+// arrive.
 struct CatalogRequest {
   static constexpr MessageType kType = MessageType::kCatalogRequest;
   uint64_t request_id = 0;
   CatalogAction action = CatalogAction::kList;
   TableSpec table;
+  uint64_t change_id = 0;       // Random, and equal in all copies.
+  CatalogVersion base_version;  // Unless idempotent: a catalog from before the first copy was sent.
+  bool is_retry = false;        // An earlier copy may still be executed.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogRequest);
 
 struct CatalogReply {
   static constexpr MessageType kType = MessageType::kCatalogReply;
   uint64_t request_id = 0;
-  // kOk, kNotLeader, kBusy, kRetry (etcd did not answer), kAlreadyExists, kUnknownTable, kInvalidArgument.
+  // kOk, kNotLeader, kBusy, kRetry (etcd did not answer), kAlreadyExists, kUnknownTable, kInvalidArgument, or
+  // kHistoryTooShort (Catalog::recent_changes does not reach back to base_version).
   ReplyCode code = ReplyCode::kOk;
   std::string cause;
   Catalog catalog;  // With kOk: the catalog after the action, unfinished imports included.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogReply);
+
+// Asks a server for the view and catalog in its log, from which etcd's content can be rebuilt.
+struct MetadataRequest {
+  static constexpr MessageType kType = MessageType::kMetadataRequest;
+  BATCHSTORE_FIELDS()
+};
+
+struct MetadataReply {
+  static constexpr MessageType kType = MessageType::kMetadataReply;
+  GroupView view;
+  Catalog catalog;
+};
+BATCHSTORE_DECLARE_PROTOBUF(MetadataReply);
 
 // Marks a server as drained or returns it to service. The leader evicts a drained server as soon as the
 // group is durable without it, and gives its position to a spare if one is available.

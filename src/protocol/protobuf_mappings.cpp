@@ -15,9 +15,9 @@ BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwrit
                            initial_scale)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
-                           parent_id, optimizer)
+                           parent_id, optimizer, generation)
 
-BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables)
+BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes)
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
@@ -27,9 +27,11 @@ BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, durable_generatio
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress)
 
-BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table)
+BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table, change_id, base_version, is_retry)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
+
+BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
 
@@ -45,7 +47,7 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time)
+                           planning_time, metadata_error)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

@@ -70,6 +70,7 @@ struct CoordinatorStatus {
   uint64_t evictions = 0;
   uint64_t metadata_errors = 0;
   LatencyHistogram planning_time;  // Of one round's requests together.
+  std::string metadata_error;      // Set while etcd's content keeps this standby from leading.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 

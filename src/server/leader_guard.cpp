@@ -47,7 +47,8 @@ void LeaderGuard::send_probe_reply(ConnectionId connection, Epoch term) {
       LeaderProbeReply{context_.environment.id, highest_epoch_,
                        (context_.get_time() - last_leader_time_).count(),
                        can_adopt(term) && !context_.session.is_stopping && !is_disk_stalled,
-                       context_.state.get_view().term, last_leader_connection_ != 0, last_leader_health_});
+                       context_.state.get_view().term, last_leader_connection_ != 0, last_leader_health_,
+                       context_.state.get_tables().get_catalog().get_version()});
 }
 
 bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
@@ -65,6 +66,7 @@ bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {
     send_probe_reply(connection, fence.view.term);
     return true;
   }
+  if (!fence.catalog.descends_from(context_.state.get_tables().get_catalog().get_version())) return false;
   highest_epoch_ = fence.view.epoch;
   record_leader_message(connection, LeaderHealth::kHealthy);
   const bool must_wait = !fence.has_fenced_majority && !can_adopt(fence.view.term);

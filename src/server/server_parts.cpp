@@ -18,6 +18,10 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
           frame, [&](auto& request) { imports_.handle_request(connection, request); });
     case MessageType::kStatusRequest:
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
+    case MessageType::kMetadataRequest:
+      context_.send(connection,
+                    MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog()});
+      return true;
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame,
                                            [&](auto& probe) { guard_.handle_probe(connection, probe); });

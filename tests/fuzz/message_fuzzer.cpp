@@ -70,6 +70,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(DigestReply)
     BATCHSTORE_MESSAGE_CASE(DrainRequest)
     BATCHSTORE_MESSAGE_CASE(DrainReply)
+    BATCHSTORE_MESSAGE_CASE(MetadataRequest)
+    BATCHSTORE_MESSAGE_CASE(MetadataReply)
     BATCHSTORE_MESSAGE_CASE(HistoryRequest)
     BATCHSTORE_MESSAGE_CASE(HistoryReply)
     BATCHSTORE_MESSAGE_CASE(LeaseRelease)

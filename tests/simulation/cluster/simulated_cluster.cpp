@@ -55,7 +55,11 @@ GroupView SimulatedCluster::get_view(GroupId group) const {
   return read_metadata<GroupView>(world.metadata, get_view_key(group));
 }
 
-Catalog SimulatedCluster::get_catalog() const { return read_metadata<Catalog>(world.metadata, kCatalogKey); }
+Catalog SimulatedCluster::get_catalog() const {
+  auto head = read_metadata<CatalogHead>(world.metadata, kCatalogKey);
+  complete_catalog(head, read_metadata<CatalogHead>(world.metadata, kCatalogBaseKey).catalog);
+  return head.catalog;
+}
 
 void SimulatedCluster::request_drain(ServerId server, bool is_drained) {
   for (const NodeConfig& coordinator : config.coordinators) {
