@@ -67,6 +67,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} keeps evicting servers. Look for a failing host, or raise eviction_timeout_ms."
+      - alert: BatchstoreEtcdMemberDown
+        expr: max by (cluster) (batchstore_coordinator_etcd_failed_endpoints) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} etcd endpoints are down or have no quorum. `cluster status` names them."
+      - alert: BatchstoreEtcdAlarm
+        expr: max by (cluster) (batchstore_coordinator_etcd_alarms) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has raised an alarm and refuses writes. `cluster status` names it."
+      - alert: BatchstoreMetadataUnusable
+        expr: max by (cluster, group) (batchstore_coordinator_metadata_unusable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd's content does not match the servers of group {{ $labels.group }}. See `cluster status`."
       - alert: BatchstoreEtcdErrors
         expr: rate(batchstore_coordinator_metadata_errors_total[2m]) > 0
         for: 5m

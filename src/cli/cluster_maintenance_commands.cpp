@@ -1,9 +1,10 @@
-// `cluster drain`, `undrain`, `replace`, `restart`, `backup-metadata` and `restore-metadata`.
+// `cluster drain`, `undrain`, `replace`, `restart`, and the commands that repair etcd.
 #include "cli/cluster_commands.h"
 #include "cluster/maintenance.h"
 #include "cluster/metadata_backup.h"
 #include "common/errors.h"
 #include "config/config_file.h"
+#include "etcd/etcd_maintenance.h"
 
 namespace batchstore {
 namespace {
@@ -94,6 +95,37 @@ absl::Status run_restore(const BackupSelection& options) {
   return restore_metadata(*session, options.file);
 }
 
+struct RebuildOptions {
+  ClusterLocation location;
+  Duration timeout = std::chrono::seconds(30);
+};
+
+void add_rebuild_options(CLI::App& command, RebuildOptions& options) {
+  add_location_options(command, options.location);
+  add_duration_option(command, "--timeout", options.timeout, "Limit for etcd and the local servers to start");
+}
+
+absl::Status run_rebuild(const RebuildOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(options.location.get_cluster_file(), Role::kNode));
+  BATCHSTORE_ASSIGN_OR_RETURN(const Catalog catalog, rebuild_metadata(*session, options.timeout));
+  fmt::print("rebuilt the catalog (tables: {}) and the view of each group; now start the coordinators\n",
+             catalog.tables.size());
+  return absl::OkStatus();
+}
+
+void add_compaction_options(CLI::App& command, ClusterLocation& location) {
+  add_location_options(command, location);
+}
+
+absl::Status run_compaction(const ClusterLocation& location) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(location.get_cluster_file()));
+  if (!config.etcd.members.empty()) return compact_etcd(config.etcd);
+  return make_failed_precondition(
+      "the cluster file has no [[etcd.members]], so other programs may need this etcd's history; compact it "
+      "with etcdctl");
+}
+
 }  // namespace
 
 void add_maintenance_commands(CLI::App& cluster) {
@@ -109,6 +141,11 @@ void add_maintenance_commands(CLI::App& cluster) {
                  add_backup_options, run_backup);
   add_subcommand(cluster, "restore-metadata", "Copy a backup into an empty etcd", add_file_options,
                  run_restore);
+  add_subcommand(cluster, "rebuild-metadata",
+                 "Rebuild the content of a lost or outdated etcd from the servers", add_rebuild_options,
+                 run_rebuild);
+  add_subcommand(cluster, "compact-etcd", "Free the space of etcd's history and clear its NOSPACE alarm",
+                 add_compaction_options, run_compaction);
 }
 
 }  // namespace batchstore

@@ -10,6 +10,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr Duration kWritePauseTimeout = std::chrono::seconds(1);
+
 struct StatusOptions {
   ClusterLocation location;
   bool prints_json = false;
@@ -67,8 +69,19 @@ absl::Status run_status(const StatusOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(options.location.get_cluster_file(),
                                                                        Role::kClient, options.reply_timeout));
   if (options.is_watching) return watch_status(options, *session);
-  fmt::print("{}", format_status(options, *session, session->query_status()));
-  return absl::OkStatus();
+  ClusterStatus status = session->query_status();
+  // A view change pauses writes for a moment, which clients see only as latency.
+  const Clock::time_point deadline = Clock::now() + kWritePauseTimeout;
+  const auto is_paused = [](const GroupStatus& group) {
+    return group.leader_status.accepts_reads && !group.leader_status.accepts_writes;
+  };
+  while (!options.prints_json && std::ranges::any_of(status.groups, is_paused) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kWritePauseTimeout / 10);
+    status = session->query_status();
+  }
+  fmt::print("{}", format_status(options, *session, status));
+  std::fflush(stdout);
+  return options.prints_json ? absl::OkStatus() : check_cluster_serving(status);
 }
 
 }  // namespace

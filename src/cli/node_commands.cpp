@@ -15,6 +15,7 @@
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
 #include "coordinator/coordinator.h"
+#include "etcd/etcd_maintenance.h"
 #include "etcd/etcd_store.h"
 #include "io/tcp_network.h"
 #include "metrics/metrics_endpoint.h"
@@ -135,9 +136,11 @@ absl::Status run_coordinator(const NodeOptions& options) {
   const ClusterConfig& config = process.config;
   BATCHSTORE_ASSIGN_OR_RETURN(const auto metadata,
                               create_etcd_store(*process.loop, config.etcd, get_etcd_key_prefix(config)));
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto coordinator,
-                              Coordinator::start({config, process.layout, process.node.index, *process.loop,
-                                                  *process.network, *metadata}));
+  const EtcdMonitor etcd_monitor(*process.loop, config.etcd);
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto coordinator,
+      Coordinator::start({config, process.layout, process.node.index, *process.loop, *process.network,
+                          *metadata, [&] { return etcd_monitor.get_health(); }}));
   BATCHSTORE_RETURN_IF_ERROR(process.run_loop([&] {
     return make_coordinator_metrics(config, *process.node.config, process.layout->get_parameters(),
                                     coordinator->get_status());
@@ -150,7 +153,8 @@ absl::Status run_coordinator(const NodeOptions& options) {
 absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
-  BATCHSTORE_ASSIGN_OR_RETURN(const Command command, make_etcd_command(config, *node.config));
+  BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, *node.config));
+  BATCHSTORE_RETURN_IF_ERROR(rejoin_if_empty(config.etcd, *node.config, command));
   return add_error_context("etcd 3.4 or newer must be on PATH (Debian package etcd-server)",
                            execute_command(command));
 }

@@ -45,6 +45,10 @@ std::vector<NodeReply> AdminClient::query_status(const std::vector<Node>& nodes)
   return replies;
 }
 
+std::vector<NodeReply> AdminClient::query_metadata(const std::vector<Node>& servers) {
+  return exchange_messages(servers, MetadataRequest{});
+}
+
 absl::Status AdminClient::request_drain(const Node& leader, const DrainRequest& request) {
   const NodeReply reply = exchange_messages({leader}, request).front();
   if (!reply.ok())
@@ -108,7 +112,7 @@ void AdminClient::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes fr
   if (!entry) return;
   NodeReply reply = absl::UnavailableError("the reply is malformed; the node may run another release");
   decode_reply<ServerStatus>(frame, reply) || decode_reply<CoordinatorStatus>(frame, reply) ||
-      decode_reply<DrainReply>(frame, reply);
+      decode_reply<DrainReply>(frame, reply) || decode_reply<MetadataReply>(frame, reply);
   finish_request(entry.mapped(), std::move(reply));
 }
 

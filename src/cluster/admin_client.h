@@ -13,7 +13,8 @@
 namespace batchstore {
 
 // std::monostate is the reply of an etcd member that served a linearizable read.
-using NodeReply = absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, DrainReply>>;
+using NodeReply =
+    absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, DrainReply, MetadataReply>>;
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds(2);
 
@@ -28,7 +29,8 @@ class AdminClient : private NetworkHandler {
   // Returns one reply per node, of the type that matches its role.
   std::vector<NodeReply> query_status(const std::vector<Node>& nodes);
 
-  // Requires Role::kNode.
+  // These require Role::kNode.
+  std::vector<NodeReply> query_metadata(const std::vector<Node>& servers);
   absl::Status request_drain(const Node& leader, const DrainRequest& request);
 
   const ClusterConfig& get_config() const { return config_; }

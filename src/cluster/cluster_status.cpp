@@ -1,5 +1,7 @@
 #include "cluster/cluster_status.h"
 
+#include <fmt/format.h>
+
 #include "common/errors.h"
 #include "config/cluster_layout.h"
 
@@ -79,6 +81,17 @@ void summarize_groups(const LayoutParameters& parameters, ClusterStatus& status)
   }
 }
 
+void summarize_metadata(ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply == nullptr) continue;
+    status.etcd.endpoint_count = std::max(status.etcd.endpoint_count, reply->etcd.endpoint_count);
+    status.etcd.add_problems(reply->etcd);
+    GroupStatus& group = status.groups[node.node.config->group];
+    if (!group.leader && group.metadata_error.empty()) group.metadata_error = reply->metadata_error;
+  }
+}
+
 }  // namespace
 
 const char* get_state_name(NodeState state) {
@@ -102,16 +115,20 @@ ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutPar
   for (NodeStatus& node : status.nodes)
     node.state = derive_node_state(node, status.groups[node.node.config->group]);
   summarize_groups(parameters, status);
+  summarize_metadata(status);
   return status;
 }
 
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
-  if (status.groups[group].is_serving()) return absl::OkStatus();
-  if (!status.groups[group].leader)
-    return absl::UnavailableError(fmt::format("group {} has no leader", group));
-  return absl::UnavailableError(
-      fmt::format("group {} accepts no {}", group,
-                  status.groups[group].leader_status.accepts_reads ? "writes" : "reads"));
+  const GroupStatus& state = status.groups[group];
+  if (state.is_serving()) return absl::OkStatus();
+  if (!state.leader) {
+    return absl::UnavailableError(fmt::format(
+        "group {} has no leader{}{}", group, state.metadata_error.empty() ? "" : ": ", state.metadata_error));
+  }
+  return absl::UnavailableError(fmt::format(
+      "group {} accepts no {} of some or all rows, with {} of {} servers in sync", group,
+      state.leader_status.accepts_reads ? "writes" : "reads", state.in_sync_count, state.members.size()));
 }
 
 absl::Status check_node_ready(const NodeStatus& node) {
@@ -129,6 +146,22 @@ absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<
   }
   for (const Node& node : nodes) BATCHSTORE_RETURN_IF_ERROR(check_node_ready(status.get_node(node)));
   return absl::OkStatus();
+}
+
+absl::Status check_cluster_serving(const ClusterStatus& status) {
+  BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
+  const EtcdHealth& etcd = status.etcd;
+  std::vector<NodeState> member_states;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == NodeRole::kEtcd) member_states.push_back(node.state);
+  }
+  const bool is_down = (etcd.endpoint_count != 0 && etcd.failed_endpoints.size() >= etcd.endpoint_count) ||
+                       (!member_states.empty() &&
+                        std::ranges::count(member_states, NodeState::kDown) == std::ssize(member_states));
+  if (!is_down && etcd.alarms.empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("etcd {}, so no table can change and no failed node can be replaced",
+                  is_down ? "is down" : fmt::format("has the alarm {}", fmt::join(etcd.alarms, ", "))));
 }
 
 }  // namespace batchstore

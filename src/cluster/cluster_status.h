@@ -34,13 +34,19 @@ struct GroupStatus {
   uint32_t in_sync_count = 0;
   uint32_t current_batch_size = 0;  // t minus the positions not in sync or slow; 0 while reads are refused.
   GroupTolerance tolerance;
+  std::string metadata_error;  // Why no standby leads, if the cause is etcd's content.
 
-  bool is_serving() const { return leader_status.accepts_reads && leader_status.accepts_writes; }
+  // The rows that an unreachable member holds accept no writes.
+  bool is_serving() const {
+    return leader_status.accepts_reads && leader_status.accepts_writes &&
+           leader_status.view.get_positions(MemberState::kUnreachable).empty();
+  }
 };
 
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;  // In the order of list_nodes, so a server's index is its ServerId.
   std::vector<GroupStatus> groups;
+  EtcdHealth etcd;  // What the coordinators report.
 
   const NodeStatus& get_node(const Node& node) const;
 };
@@ -57,5 +63,8 @@ absl::Status check_node_ready(const NodeStatus& node);
 
 // Checks that every group serves and that each of `nodes` is ready.
 absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<Node>& nodes);
+
+// Checks that every group serves, and that etcd accepts the writes that table changes and takeovers need.
+absl::Status check_cluster_serving(const ClusterStatus& status);
 
 }  // namespace batchstore

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "cluster/listen_address.h"
+#include "cluster/polling.h"
 #include "common/errors.h"
+#include "etcd/etcd_maintenance.h"
 
 namespace batchstore {
 
@@ -41,6 +43,19 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
     command.push_back(prefix + "key-file=" + etcd.member_key_file.string());
   }
   return command;
+}
+
+absl::Status rejoin_if_empty(const EtcdConfig& etcd, const NodeConfig& member, Command& command) {
+  std::error_code error;
+  if (std::filesystem::exists(member.data_directory / "member" / "wal", error) || error)
+    return absl::OkStatus();
+  // etcd refuses membership changes until its members have been connected for 5 s.
+  const absl::Status status = wait_until(std::chrono::seconds(30), [&] {
+    const absl::StatusOr<bool> is_joining = reregister_etcd_member(etcd, member);
+    if (is_joining.value_or(false)) command.emplace_back("--initial-cluster-state=existing");
+    return is_joining.status();
+  });
+  return add_error_context(member.name + " has no data and cannot rejoin the other members", status);
 }
 
 }  // namespace batchstore

@@ -10,6 +10,26 @@
 namespace batchstore {
 namespace {
 
+// A standby that has just read a repaired etcd clears its error well within this time.
+constexpr Duration kMetadataErrorTimeout = std::chrono::seconds(3);
+
+bool has_entries(const NodeConfig& node) {
+  std::error_code error;
+  return !std::filesystem::is_empty(node.data_directory, error) && !error;
+}
+
+// Refuses before etcd writes to what may be the mount point of its disk.
+absl::Status check_metadata_present(const ClusterConfig& config) {
+  const std::vector<NodeConfig>& members = config.etcd.members;
+  if (members.empty() || std::ranges::any_of(members, has_entries) ||
+      std::ranges::none_of(config.servers, has_entries))
+    return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{} is empty, but the servers have data; restore it, because it holds the catalog of "
+                  "tables, or run `batchstore cluster rebuild-metadata`",
+                  members.front().data_directory.string()));
+}
+
 // One run of `cluster up` on a configuration that has been written.
 class ClusterLauncher {
  public:
@@ -17,6 +37,7 @@ class ClusterLauncher {
       : session_(session), timeout_(timeout), is_new_(is_new), warnings_(warnings) {}
 
   absl::Status launch_cluster() {
+    BATCHSTORE_RETURN_IF_ERROR(check_metadata_present(session_.get_config()));
     // A leader evicts the servers that do not reply, so the coordinators start last.
     std::vector<Node> nodes = list_nodes(session_.get_config(), NodeRole::kEtcd);
     std::ranges::copy(list_nodes(session_.get_config(), NodeRole::kServer), std::back_inserter(nodes));
@@ -66,11 +87,24 @@ class ClusterLauncher {
     return absl::OkStatus();
   }
 
+  absl::Status check_metadata_usable(const ClusterStatus& status) {
+    const auto now = std::chrono::steady_clock::now();
+    for (const GroupStatus& group : status.groups) {
+      if (group.metadata_error.empty()) continue;
+      return now - last_usable_time_ < kMetadataErrorTimeout ? absl::OkStatus()
+                                                             : absl::DataLossError(group.metadata_error);
+    }
+    last_usable_time_ = now;
+    return absl::OkStatus();
+  }
+
   absl::Status wait_until_ready() {
+    last_usable_time_ = std::chrono::steady_clock::now();
     ClusterStatus status;
     absl::Status result = wait_until(timeout_, [&] {
       status = session_.query_status();
       BATCHSTORE_RETURN_IF_ERROR(handle_exited_nodes());
+      BATCHSTORE_RETURN_IF_ERROR(check_metadata_usable(status));
       return check_cluster_ready(status, running_nodes_);
     });
     if (result.ok() || is_new_ || is_wait_cancelled()) return result;
@@ -89,6 +123,7 @@ class ClusterLauncher {
   std::vector<std::string>& warnings_;
   std::vector<Node> running_nodes_;
   absl::Status first_start_failure_;
+  std::chrono::steady_clock::time_point last_usable_time_;
 };
 
 absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& report) {

@@ -37,11 +37,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
-bool has_entries(const std::filesystem::path& directory) {
-  std::error_code error;
-  return !std::filesystem::is_empty(directory, error) && !error;
-}
-
 }  // namespace
 
 struct NodeSupervisor::PendingStart {
@@ -73,22 +68,9 @@ absl::Status NodeSupervisor::check_node_running(const Node& node) const {
                                   read_last_line(log_file));
 }
 
-// No coordinator would lead with an empty etcd. Refusing here gives the cause at once instead of a timeout.
-absl::Status NodeSupervisor::check_metadata_present(const Node& member) const {
-  if (config_.etcd.members.size() > 1 || has_entries(member.config->data_directory)) return absl::OkStatus();
-  const auto has_data = [](const NodeConfig& server) { return has_entries(server.data_directory); };
-  if (std::ranges::none_of(config_.servers, has_data)) return absl::OkStatus();
-  return absl::DataLossError(fmt::format(
-      "{} is empty, but the servers have data; restore it, because it holds the catalog of tables",
-      member.config->data_directory.string()));
-}
-
 absl::Status NodeSupervisor::spawn_node(const Node& node) {
   const bool is_first_spawn =
       std::ranges::find(spawned_nodes_, node.config, &Node::config) == spawned_nodes_.end();
-  if (node.role == NodeRole::kEtcd && is_first_spawn) {
-    BATCHSTORE_RETURN_IF_ERROR(check_metadata_present(node));
-  }
   BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_lock_file(node).parent_path()));
   BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(get_log_file(node).parent_path()));
   const DaemonSession session =

@@ -47,7 +47,6 @@ class NodeSupervisor {
   std::filesystem::path get_log_file(const Node& node) const;
   absl::Status keep_node_running(PendingStart& start);
   bool has_come_up(const PendingStart& start) const;
-  absl::Status check_metadata_present(const Node& member) const;
   bool signal_and_wait(const std::vector<Node>& nodes, int signal_number) const;
 
   std::filesystem::path directory_;

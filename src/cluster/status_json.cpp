@@ -44,7 +44,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"leader", group.leader ? Json(group.leader->get_name()) : Json()},
                {"epoch", leader.view.epoch},
                {"accepts_reads", leader.accepts_reads},
-               {"accepts_writes", leader.accepts_writes},
+               {"accepts_writes", group.is_serving()},
                {"in_sync", group.in_sync_count},
                {"current_t", group.current_batch_size},
                {"direct_reads", leader.direct_reads},
@@ -53,6 +53,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"commits", leader.commits},
                {"view_changes", leader.view_changes},
                {"evictions", leader.evictions}};
+  if (!group.metadata_error.empty()) json["error"] = group.metadata_error;
   json.update(convert_tolerance_to_json(group.tolerance));
   return json;
 }
@@ -79,6 +80,10 @@ Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters&
   Json json = {{"cluster_id", config.cluster_id}, {"code", config.code},
                {"n", parameters.position_count},  {"t", parameters.batch_size},
                {"f", parameters.fault_limit},     {"read_budget", config.read_budget}};
+  const absl::Status service = check_cluster_serving(status);
+  json["serving"] = service.ok();
+  if (!service.ok()) json["error"] = std::string(service.message());
+  json["etcd"] = {{"failed_endpoints", status.etcd.failed_endpoints}, {"alarms", status.etcd.alarms}};
   for (GroupId id = 0; id < status.groups.size(); ++id)
     json["groups"].push_back(convert_group(id, status.groups[id]));
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(convert_node(node));

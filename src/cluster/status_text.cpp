@@ -85,6 +85,14 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
   return fmt::format("{}and {} more servers; --all lists every node\n", format_table(rows), omitted_count);
 }
 
+std::string format_etcd_problems(const EtcdHealth& etcd) {
+  std::string text;
+  for (const std::string& endpoint : etcd.failed_endpoints)
+    text += fmt::format("etcd endpoint {} is down or has no quorum\n", endpoint);
+  for (const std::string& alarm : etcd.alarms) text += fmt::format("etcd has the alarm {}\n", alarm);
+  return text;
+}
+
 // A server that restarted between the snapshots has smaller counters, and counts from zero.
 uint64_t count_spent_tokens(const NodeStatus& previous, const NodeStatus& current) {
   const auto get_total = [](const ServerStatus* server) {
@@ -123,8 +131,9 @@ std::string format_status_text(const ClusterConfig& config, const LayoutParamete
                                const ClusterStatus& status, bool lists_all_nodes) {
   std::vector<GroupTolerance> tolerances;
   for (const GroupStatus& group : status.groups) tolerances.push_back(group.tolerance);
-  return fmt::format("{}\n{}\n{}\n{}", describe_layout(config, parameters), format_group_table(status),
-                     format_tolerance_table(tolerances), format_node_table(status, lists_all_nodes));
+  return fmt::format("{}\n{}\n{}\n{}{}", describe_layout(config, parameters), format_group_table(status),
+                     format_tolerance_table(tolerances), format_node_table(status, lists_all_nodes),
+                     format_etcd_problems(status.etcd));
 }
 
 std::string format_load_map(const ClusterConfig& config, const ClusterStatus& previous,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/cluster_layout.h"
 #include "coordinator/import_registry.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader_announcer.h"
@@ -36,6 +37,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorStatus get_status() const override {
     CoordinatorStatus status = status_;
     if (leader_) leader_->fill_status(status);
+    if (!can_decode_every_row(*environment_.layout, status.readable))
+      status.accepts_reads = status.accepts_writes = false;
+    if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
     return status;
   }
 

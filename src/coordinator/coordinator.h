@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 
 #include "code/layout.h"
@@ -22,6 +23,7 @@ struct CoordinatorEnvironment {
   Runtime& runtime;
   Network& network;
   MetadataStore& metadata;
+  std::function<EtcdHealth()> get_etcd_health;  // Optional.
 };
 
 // The first leader of a group creates its view in the metadata store, so a new cluster needs no set-up

@@ -6,26 +6,17 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <nlohmann/json.hpp>
 
 #include "etcd/gateway_client.h"
+#include "etcd/gateway_json.h"
 
 namespace batchstore {
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr size_t kMaxPendingRequests = 64;
 
-// Returns null if `pointer` is absent. The gateway omits zero, false and empty members.
-const Json& find_member(const Json& root, const char* pointer) {
-  static const Json null_value;
-  const Json::json_pointer path(pointer);
-  return root.contains(path) ? root[path] : null_value;
-}
-
 // The gateway encodes 64-bit integers as strings.
-bool parse_revision(const Json& member, int64_t& revision) {
+bool parse_revision(const GatewayJson& member, int64_t& revision) {
   return member.is_string() && absl::SimpleAtoi(member.get<std::string>(), &revision) && revision > 0;
 }
 
@@ -33,10 +24,10 @@ absl::Status make_malformed_error() {
   return absl::UnknownError("the response is not that of etcd's v3 API");
 }
 
-absl::StatusOr<MetadataEntry> parse_range_response(const Json& response) {
+absl::StatusOr<MetadataEntry> parse_range_response(const GatewayJson& response) {
   MetadataEntry entry;
   if (find_member(response, "/kvs/0").is_null()) return entry;
-  const Json& encoded_value = find_member(response, "/kvs/0/value");
+  const GatewayJson& encoded_value = find_member(response, "/kvs/0/value");
   std::string value;
   if (!parse_revision(find_member(response, "/kvs/0/mod_revision"), entry.revision) ||
       !(encoded_value.is_null() ||
@@ -48,7 +39,7 @@ absl::StatusOr<MetadataEntry> parse_range_response(const Json& response) {
   return entry;
 }
 
-absl::StatusOr<int64_t> parse_transaction_response(const Json& response) {
+absl::StatusOr<int64_t> parse_transaction_response(const GatewayJson& response) {
   if (find_member(response, "/succeeded") != true) {
     return absl::AbortedError("the key's revision is not the expected one");
   }
@@ -63,9 +54,9 @@ absl::StatusOr<int64_t> parse_transaction_response(const Json& response) {
 // if copies of one Status are destroyed on two threads.
 template <typename Value>
 absl::StatusOr<Value> parse_response(absl::StatusOr<std::string> body,
-                                     absl::StatusOr<Value> (*parse_value)(const Json&)) {
+                                     absl::StatusOr<Value> (*parse_value)(const GatewayJson&)) {
   if (!body.ok()) return std::move(body).status();
-  const Json response = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  const GatewayJson response = GatewayJson::parse(*body, nullptr, /*allow_exceptions=*/false);
   int64_t revision = 0;
   if (!parse_revision(find_member(response, "/header/revision"), revision)) return make_malformed_error();
   return parse_value(response);
@@ -81,23 +72,24 @@ class EtcdStore final : public MetadataStore {
 
   void read_key(const std::string& key,
                 absl::AnyInvocable<void(absl::StatusOr<MetadataEntry>)> on_result) override {
-    const Json range = {{"key", encode_key(key)},
-                        {"serializable", consistency_ == ReadConsistency::kMemberLocal}};
+    const GatewayJson range = {{"key", encode_key(key)},
+                               {"serializable", consistency_ == ReadConsistency::kMemberLocal}};
     send_request({.path = "/v3/kv/range", .body = range.dump(), .is_idempotent = true}, parse_range_response,
                  std::move(on_result));
   }
 
   void compare_and_swap(const std::string& key, int64_t expected_revision, Buffer value,
                         absl::AnyInvocable<void(absl::StatusOr<int64_t>)> on_result) override {
-    const Json comparison = {{"key", encode_key(key)},
-                             {"target", "MOD"},
-                             {"result", "EQUAL"},
-                             {"mod_revision", std::to_string(expected_revision)}};
-    const Json put = {
+    const GatewayJson comparison = {{"key", encode_key(key)},
+                                    {"target", "MOD"},
+                                    {"result", "EQUAL"},
+                                    {"mod_revision", std::to_string(expected_revision)}};
+    const GatewayJson put = {
         {"key", encode_key(key)},
         {"value", absl::Base64Escape({reinterpret_cast<const char*>(value.data()), value.size()})}};
-    const Json transaction = {{"compare", Json::array({comparison})},
-                              {"success", Json::array({Json::object({{"request_put", put}})})}};
+    const GatewayJson transaction = {
+        {"compare", GatewayJson::array({comparison})},
+        {"success", GatewayJson::array({GatewayJson::object({{"request_put", put}})})}};
     send_request({.path = "/v3/kv/txn", .body = transaction.dump()}, parse_transaction_response,
                  std::move(on_result));
   }
@@ -106,7 +98,7 @@ class EtcdStore final : public MetadataStore {
   std::string encode_key(const std::string& key) const { return absl::Base64Escape(key_prefix_ + key); }
 
   template <typename Value>
-  void send_request(GatewayRequest request, absl::StatusOr<Value> (*parse_value)(const Json&),
+  void send_request(GatewayRequest request, absl::StatusOr<Value> (*parse_value)(const GatewayJson&),
                     absl::AnyInvocable<void(absl::StatusOr<Value>)> on_result) {
     // Runs on the client's thread, which `loop_` outlives.
     request.on_response = [&loop = loop_, parse_value, weak_count = std::weak_ptr(pending_count_),
@@ -157,11 +149,7 @@ absl::StatusOr<std::unique_ptr<MetadataStore>> create_etcd_store(EventLoop& loop
                                                                  std::string key_prefix,
                                                                  ReadConsistency consistency) {
   if (absl::Status status = validate_config(config); !status.ok()) return status;
-  EtcdConfig normalized_config = config;
-  for (std::string& endpoint : normalized_config.endpoints) {
-    if (endpoint.ends_with('/')) endpoint.pop_back();
-  }
-  return std::make_unique<EtcdStore>(loop, std::move(normalized_config), std::move(key_prefix), consistency);
+  return std::make_unique<EtcdStore>(loop, config, std::move(key_prefix), consistency);
 }
 
 }  // namespace batchstore

@@ -76,6 +76,9 @@ struct GatewayClient::Transfer {
 };
 
 GatewayClient::GatewayClient(EtcdConfig config, bool requires_leader) : config_(std::move(config)) {
+  for (std::string& endpoint : config_.endpoints) {
+    if (endpoint.ends_with('/')) endpoint.pop_back();
+  }
   static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   BATCHSTORE_CHECK(initialization_result == CURLE_OK && multi_handle_ != nullptr);
@@ -160,7 +163,8 @@ void GatewayClient::configure_attempt(Attempt& attempt, const GatewayRequest& re
   set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
   set_option(handle, CURLOPT_PROXY, "");  // Overrides http_proxy and its relatives.
   set_option(handle, CURLOPT_NOSIGNAL, 1L);
-  set_option(handle, CURLOPT_TIMEOUT_MS, kAttemptTimeout / std::chrono::milliseconds(1));
+  set_option(handle, CURLOPT_TIMEOUT_MS,
+             request.attempt_timeout.value_or(kAttemptTimeout) / std::chrono::milliseconds(1));
   set_option(handle, CURLOPT_ERRORBUFFER, attempt.error_text.data());
   set_option(handle, CURLOPT_WRITEFUNCTION, append_to_response);
   set_option(handle, CURLOPT_WRITEDATA, &attempt.response);

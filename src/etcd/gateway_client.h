@@ -7,6 +7,7 @@
 
 #include <list>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -21,6 +22,7 @@ struct GatewayRequest {
   bool is_idempotent = false;
   // Receives the body of a 200 response, or else Unavailable. Runs on the client's thread.
   absl::AnyInvocable<void(absl::StatusOr<std::string>)> on_response;
+  std::optional<Duration> attempt_timeout;  // By default GatewayClient::kAttemptTimeout.
 };
 
 // A request starts at the endpoint that answered last. It fails once every endpoint has failed it and no
@@ -52,7 +54,7 @@ class GatewayClient {
   void configure_attempt(Attempt& attempt, const GatewayRequest& request) const;
   void finish_attempt(CURL* handle, CURLcode result);
 
-  const EtcdConfig config_;
+  EtcdConfig config_;
   CURLM* multi_handle_ = nullptr;
   curl_slist* headers_ = nullptr;
   std::list<Transfer> transfers_;

@@ -125,6 +125,12 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
   builder.add_counter("coordinator_view_changes", "Views installed.", status.view_changes);
   builder.add_counter("coordinator_evictions", "Servers evicted.", status.evictions);
   builder.add_counter("coordinator_metadata_errors", "Failed etcd requests.", status.metadata_errors);
+  builder.add_gauge("coordinator_etcd_failed_endpoints", "etcd endpoints that are down or have no quorum.",
+                    status.etcd.failed_endpoints.size());
+  builder.add_gauge("coordinator_etcd_alarms", "Kinds of alarm that etcd has raised.",
+                    status.etcd.alarms.size());
+  builder.add_gauge("coordinator_metadata_unusable", "1 if etcd's content keeps this standby from leading.",
+                    !status.metadata_error.empty());
   builder.add_histogram("coordinator_planning", "Time to plan one round's requests.", status.planning_time);
   if (status.is_leader) add_group_metrics(builder, config, parameters, status);
   return builder.take_families();

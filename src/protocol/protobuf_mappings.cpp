@@ -33,6 +33,8 @@ BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog)
 
+BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
+
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainReply, code)
@@ -47,7 +49,7 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error)
+                           planning_time, metadata_error, etcd)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

@@ -50,6 +50,21 @@ struct ServerStatus {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ServerStatus);
 
+struct EtcdHealth {
+  uint32_t endpoint_count = 0;
+  std::vector<std::string> failed_endpoints;  // They do not answer, or have no quorum.
+  std::vector<std::string> alarms;            // etcd refuses writes while it has one.
+
+  void add_problems(const EtcdHealth& other) {
+    for (const auto list : {&EtcdHealth::failed_endpoints, &EtcdHealth::alarms}) {
+      for (const std::string& text : other.*list) {
+        if (std::ranges::count(this->*list, text) == 0) (this->*list).push_back(text);
+      }
+    }
+  }
+};
+BATCHSTORE_DECLARE_PROTOBUF(EtcdHealth);
+
 struct CoordinatorStatus {
   static constexpr MessageType kType = MessageType::kCoordinatorStatus;
   bool is_leader = false;
@@ -71,6 +86,7 @@ struct CoordinatorStatus {
   uint64_t metadata_errors = 0;
   LatencyHistogram planning_time;  // Of one round's requests together.
   std::string metadata_error;      // Set while etcd's content keeps this standby from leading.
+  EtcdHealth etcd;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 

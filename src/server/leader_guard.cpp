@@ -42,13 +42,15 @@ void LeaderGuard::handle_probe(ConnectionId connection, const LeaderProbe& probe
 
 void LeaderGuard::send_probe_reply(ConnectionId connection, Epoch term) {
   const bool is_disk_stalled = context_.replica.get_sync_delay() > context_.get_timing().eviction_timeout / 2;
-  context_.send(
-      connection,
-      LeaderProbeReply{context_.environment.id, highest_epoch_,
-                       (context_.get_time() - last_leader_time_).count(),
-                       can_adopt(term) && !context_.session.is_stopping && !is_disk_stalled,
-                       context_.state.get_view().term, last_leader_connection_ != 0, last_leader_health_,
-                       context_.state.get_tables().get_catalog().get_version()});
+  LeaderProbeReply reply{context_.environment.id,
+                         highest_epoch_,
+                         (context_.get_time() - last_leader_time_).count(),
+                         can_adopt(term) && !context_.session.is_stopping && !is_disk_stalled,
+                         context_.state.get_view().term,
+                         last_leader_connection_ != 0,
+                         last_leader_health_};
+  reply.catalog_version = context_.state.get_tables().get_catalog().get_version();
+  context_.send(connection, reply);
 }
 
 bool LeaderGuard::handle_fence(ConnectionId connection, Fence fence) {

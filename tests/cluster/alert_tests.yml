@@ -17,6 +17,9 @@ tests:
       - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+5x40}
       - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 3x40}
       - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 3x40}
+      - {series: 'batchstore_coordinator_etcd_failed_endpoints{cluster="c", group="0"}', values: 0x40}
+      - {series: 'batchstore_coordinator_etcd_alarms{cluster="c", group="0"}', values: 0x40}
+      - {series: 'batchstore_coordinator_metadata_unusable{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
       - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 0+1x40}
@@ -39,6 +42,9 @@ tests:
       - {series: 'batchstore_coordinator_busy_replies_total{cluster="c", group="0"}', values: 0+20x40}
       - {series: 'batchstore_coordinator_evictions_total{cluster="c", group="0"}', values: 0+1x40}
       - {series: 'batchstore_coordinator_metadata_errors_total{cluster="c", group="0"}', values: 0+1x40}
+      - {series: 'batchstore_coordinator_etcd_failed_endpoints{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_coordinator_etcd_alarms{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_coordinator_metadata_unusable{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0+1x40}
       - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
       - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 7x40}
@@ -56,4 +62,7 @@ tests:
           - {labels: '{alertname="BatchstoreCorruptSymbols"}', value: 1}
           - {labels: '{alertname="BatchstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="BatchstoreFrequentEvictions"}', value: 1}
+          - {labels: '{alertname="BatchstoreEtcdMemberDown"}', value: 1}
+          - {labels: '{alertname="BatchstoreEtcdAlarm"}', value: 1}
+          - {labels: '{alertname="BatchstoreMetadataUnusable"}', value: 1}
           - {labels: '{alertname="BatchstoreEtcdErrors"}', value: 1}

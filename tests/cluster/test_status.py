@@ -59,3 +59,26 @@ def test_standby_becomes_leader(cluster):
     cluster.signal_node(leader["name"])
     cluster.wait_for_state(standby["name"], "leader")
     assert cluster.get_node(leader["name"]).items() >= {"state": "down", "pid": None}.items()
+
+
+def test_the_exit_status_says_whether_clients_are_served(cluster):
+    assert "read-write" in cluster.run_command("status").stdout
+    cluster.run_command("stop-node", "etcd-0")
+    assert "etcd is down" in cluster.get_error("status")
+    assert not cluster.get_status()["serving"]
+
+
+def test_a_group_that_lost_all_disks_is_neither_ready_nor_serving(cluster):
+    import_random_table(cluster.cluster_file)
+    servers = cluster.list_nodes(role="server")
+    cluster.run_command(
+        "stop-node", *(node["name"] for node in cluster.list_nodes(role="coordinator") + servers)
+    )
+    for server in servers:
+        shutil.rmtree(server["data_dir"])
+    assert "group 0" in cluster.get_error("up", "--timeout", 4)
+    cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+    wait_until(lambda: cluster.list_nodes(state="leader"), "the group has a leader")
+    result = cluster.run_command("status", check=False)
+    assert result.returncode == 1
+    assert "unavailable" in result.stdout

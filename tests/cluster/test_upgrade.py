@@ -49,3 +49,16 @@ def test_every_row_survives_the_upgrade_and_later_writes(old_cluster):
     old_cluster.run_command("up")
     old_cluster.run_command("stop-node", "server-1", "server-2", "server-7", "server-8")
     assert_tables_equal(old_cluster, expected_tables)
+
+
+@pytest.mark.parametrize("uses_backup", [True, False])
+def test_etcd_is_restored_from_data_of_the_old_release(old_cluster, uses_backup):
+    shutil.rmtree(old_cluster.directory / "nodes/etcd-0")
+    assert "rebuild-metadata" in old_cluster.get_error("up")
+    if uses_backup:
+        old_cluster.run_command("start-node", "etcd-0")
+        old_cluster.run_command("restore-metadata", old_cluster.directory / "metadata.backup")
+    else:
+        old_cluster.run_command("rebuild-metadata")
+    old_cluster.run_command("up")
+    assert_tables_equal(old_cluster, load_expected_tables(old_cluster))

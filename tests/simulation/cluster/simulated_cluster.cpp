@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "metadata/metadata_format.h"
+#include "metadata/catalog_store.h"
 
 namespace batchstore::simulation {
 namespace {

@@ -44,10 +44,12 @@ TEST_F(MetadataLoss, APausedLeaderDoesNotRecreateADroppedTable) {
         request.action == CatalogAction::kCreate) {
       paused_leader = &*std::ranges::find(cluster_->coordinators, info.destination, &Node::get_name);
       paused_leader->pause();
+      return FrameAction::kHold;
     }
     return FrameAction::kDeliver;
   });
   ASSERT_TRUE(run_action(CatalogAction::kDrop, *create_table("second")).ok());
+  intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold, paused_leader->get_name());
   paused_leader->resume();
   run_for(2s);
   EXPECT_EQ(get_probe_count("catalog.duplicate_request"), 1U);

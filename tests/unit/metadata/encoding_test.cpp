@@ -175,7 +175,7 @@ TEST(MetadataFormat, ReadsVersion1) {
 }
 
 TEST(MetadataFormat, NamesALaterVersion) {
-  Catalog catalog;
+  CatalogHead catalog;
   const absl::Status status =
       decode_metadata_value(wire::encode(kMetadataFormatVersion + 1, catalog), catalog);
   EXPECT_THAT(std::string(status.message()), testing::HasSubstr("has format version 3"));

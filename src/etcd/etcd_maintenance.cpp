@@ -1,0 +1,148 @@
+#include "etcd/etcd_maintenance.h"
+
+#include <future>
+
+#include "common/errors.h"
+#include "etcd/gateway_client.h"
+#include "etcd/gateway_json.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kMonitorInterval = std::chrono::seconds(1);
+constexpr Duration kMembershipChangeTimeout = std::chrono::seconds(10);
+constexpr Duration kCompactionTimeout = std::chrono::minutes(5);
+
+EtcdConfig select_endpoints(EtcdConfig config, std::vector<std::string> endpoints) {
+  config.endpoints = std::move(endpoints);
+  return config;
+}
+
+// A request without `timeout` must be idempotent.
+absl::StatusOr<GatewayJson> call_gateway(const EtcdConfig& config, const char* path,
+                                         const GatewayJson& body = GatewayJson::object(),
+                                         std::optional<Duration> timeout = std::nullopt) {
+  std::promise<absl::StatusOr<std::string>> promise;
+  std::future<absl::StatusOr<std::string>> response = promise.get_future();
+  GatewayClient client(config, /*requires_leader=*/true);
+  client.send_request(
+      {.path = path,
+       .body = body.dump(),
+       .is_idempotent = !timeout,
+       .on_response = [&](absl::StatusOr<std::string> result) { promise.set_value(std::move(result)); },
+       .attempt_timeout = timeout});
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, response.get());
+  return GatewayJson::parse(text, nullptr, /*allow_exceptions=*/false);
+}
+
+EtcdHealth parse_status_response(const std::string& url, const absl::StatusOr<std::string>& body) {
+  const GatewayJson response = GatewayJson::parse(body.value_or(""), nullptr, /*allow_exceptions=*/false);
+  EtcdHealth health;
+  if (find_member(response, "/leader").is_null()) health.failed_endpoints.push_back(url);
+  for (const char* alarm : {"NOSPACE", "CORRUPT"}) {
+    if (find_member(response, "/errors").dump().find(alarm) != std::string::npos)
+      health.alarms.emplace_back(alarm);
+  }
+  return health;
+}
+
+}  // namespace
+
+struct EtcdMonitor::Endpoint {
+  Endpoint(const EtcdConfig& config, const std::string& endpoint)
+      : url(endpoint), client(select_endpoints(config, {endpoint}), /*requires_leader=*/false) {}
+
+  std::string url;
+  bool is_polling = false;
+  EtcdHealth health;
+  GatewayClient client;
+};
+
+EtcdMonitor::EtcdMonitor(EventLoop& loop, const EtcdConfig& config)
+    : loop_(loop), timer_(loop.create_timer([this] { poll_endpoints(); })) {
+  for (const std::string& url : config.endpoints)
+    endpoints_.push_back(std::make_shared<Endpoint>(config, url));
+  poll_endpoints();
+}
+
+EtcdMonitor::~EtcdMonitor() = default;
+
+void EtcdMonitor::poll_endpoints() {
+  timer_->set_deadline(loop_.get_time() + kMonitorInterval);
+  for (const std::shared_ptr<Endpoint>& endpoint : endpoints_) {
+    if (std::exchange(endpoint->is_polling, true)) continue;
+    // Runs on the client's thread.
+    auto on_response = [&loop = loop_, url = endpoint->url,
+                        weak_endpoint = std::weak_ptr(endpoint)](const absl::StatusOr<std::string>& body) {
+      loop.post([weak_endpoint, health = parse_status_response(url, body)] {
+        if (const std::shared_ptr<Endpoint> polled = weak_endpoint.lock()) {
+          polled->is_polling = false;
+          polled->health = health;
+        }
+      });
+    };
+    endpoint->client.send_request({.path = "/v3/maintenance/status",
+                                   .body = "{}",
+                                   .is_idempotent = true,
+                                   .on_response = std::move(on_response)});
+  }
+}
+
+EtcdHealth EtcdMonitor::get_health() const {
+  EtcdHealth health{.endpoint_count = static_cast<uint32_t>(endpoints_.size())};
+  for (const std::shared_ptr<Endpoint>& endpoint : endpoints_) health.add_problems(endpoint->health);
+  return health;
+}
+
+absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const NodeConfig& member) {
+  // A host without a coordinator has only the members' key.
+  EtcdConfig peers{.ca_file = config.ca_file,
+                   .certificate_file = config.member_certificate_file,
+                   .key_file = config.member_key_file};
+  for (const NodeConfig& peer : config.members) {
+    if (peer.name != member.name) peers.endpoints.push_back("https://" + peer.address);
+  }
+  if (peers.endpoints.empty()) return false;
+  const absl::StatusOr<GatewayJson> list = call_gateway(peers, "/v3/cluster/member/list");
+  if (!list.ok()) return false;
+  const GatewayJson peer_urls = GatewayJson::array({"https://" + member.peer_address});
+  for (const GatewayJson& entry : find_member(*list, "/members")) {
+    const GatewayJson& name = find_member(entry, "/name");
+    if (name != member.name && find_member(entry, "/peerURLs") != peer_urls) continue;
+    // A member publishes its client URLs when it first runs. Until then, only an initial member has a name.
+    if (find_member(entry, "/clientURLs").is_null()) return name.is_null();
+    BATCHSTORE_RETURN_IF_ERROR(call_gateway(peers, "/v3/cluster/member/remove",
+                                            {{"ID", find_member(entry, "/ID")}}, kMembershipChangeTimeout)
+                                   .status());
+  }
+  BATCHSTORE_RETURN_IF_ERROR(
+      call_gateway(peers, "/v3/cluster/member/add", {{"peerURLs", peer_urls}}, kMembershipChangeTimeout)
+          .status());
+  return true;
+}
+
+absl::Status compact_etcd(const EtcdConfig& config) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson status, call_gateway(config, "/v3/maintenance/status"));
+  const absl::Status compaction =
+      call_gateway(config, "/v3/kv/compaction",
+                   {{"revision", find_member(status, "/header/revision")}, {"physical", true}},
+                   kCompactionTimeout)
+          .status();
+  if (!compaction.ok() && compaction.message().find("has been compacted") == std::string::npos)
+    return compaction;
+  for (const std::string& endpoint : config.endpoints) {
+    BATCHSTORE_RETURN_IF_ERROR(call_gateway(select_endpoints(config, {endpoint}),
+                                            "/v3/maintenance/defragment", GatewayJson::object(),
+                                            kCompactionTimeout)
+                                   .status());
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson alarms, call_gateway(config, "/v3/maintenance/alarm"));
+  for (GatewayJson alarm : find_member(alarms, "/alarms")) {
+    if (find_member(alarm, "/alarm") != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    BATCHSTORE_RETURN_IF_ERROR(call_gateway(config, "/v3/maintenance/alarm", alarm).status());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace batchstore

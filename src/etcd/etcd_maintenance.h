@@ -1,0 +1,41 @@
+// Monitoring and repair of the etcd cluster itself, through its v3 JSON gateway.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "io/event_loop.h"
+#include "protocol/status_messages.h"
+
+namespace batchstore {
+
+// Polls the status of each endpoint once a second. Must be destroyed before `loop`, and used on its thread.
+class EtcdMonitor {
+ public:
+  EtcdMonitor(EventLoop& loop, const EtcdConfig& config);
+  ~EtcdMonitor();
+
+  EtcdHealth get_health() const;
+
+ private:
+  struct Endpoint;
+
+  void poll_endpoints();
+
+  EventLoop& loop_;
+  std::vector<std::shared_ptr<Endpoint>> endpoints_;
+  std::unique_ptr<Timer> timer_;
+};
+
+// For a member without data. Returns false if no other member answers or `member` has never run, in which
+// case it starts as part of a new cluster. Otherwise gives it a new identity in the running cluster, since
+// Raft must not count on the votes and entries of its old one, and returns true. Blocks, and can be repeated
+// after Unavailable.
+absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const NodeConfig& member);
+
+// Discards all old revisions, returns their space to the file system, and clears the NOSPACE alarms. Blocks.
+absl::Status compact_etcd(const EtcdConfig& config);
+
+}  // namespace batchstore

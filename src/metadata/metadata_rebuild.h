@@ -1,0 +1,23 @@
+// Computes etcd's content from the views and catalogs that the servers have logged.
+#pragma once
+
+#include <optional>
+
+#include "code/layout.h"
+#include "config/cluster_config.h"
+#include "protocol/metadata_messages.h"
+
+namespace batchstore {
+
+struct ClusterMetadata {
+  std::vector<GroupView> views;  // By group.
+  Catalog catalog;
+};
+
+// `replies` is indexed by ServerId, and must have been collected while no group had a leader. Fails if so
+// many servers of a group are silent or empty that a later view could be unknown.
+absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
+                                                 const LayoutParameters& parameters,
+                                                 const std::vector<std::optional<MetadataReply>>& replies);
+
+}  // namespace batchstore

@@ -1,0 +1,59 @@
+#include "metadata/metadata_rebuild.h"
+
+#include <gmock/gmock.h>
+
+namespace batchstore {
+namespace {
+
+// One simplex7 group, with f = 1.
+class MetadataRebuild : public testing::Test {
+ public:
+  MetadataRebuild() {
+    MetadataReply reply{
+        .view = {.epoch = 5},
+        .catalog = {
+            .generation = 2, .next_table_id = 3, .tables = {{.id = 1, .name = "a"}, {.id = 2, .name = "b"}}}};
+    for (ServerId id = 0; id < 7; ++id) {
+      config.servers.push_back({.name = "s" + std::to_string(id)});
+      reply.view.members.push_back({.server = id});
+    }
+    replies.assign(7, reply);
+  }
+
+  absl::StatusOr<ClusterMetadata> compute_result() const {
+    return compute_metadata(config, make_layout("simplex7", 0).value()->get_parameters(), replies);
+  }
+
+  ClusterConfig config{.group_count = 1};
+  std::vector<std::optional<MetadataReply>> replies;
+};
+
+TEST_F(MetadataRebuild, TakesTheNewestStateFromWhicheverServerHasIt) {
+  const MetadataReply old_reply = *replies[0];
+  for (std::optional<MetadataReply>& reply : replies) {
+    reply->view.epoch = 6;
+    reply->view.drained = {3};
+    reply->catalog = {.generation = 5,
+                      .next_table_id = 4,
+                      .tables = {{.id = 2, .name = "renamed"}, {.id = 3, .name = "c"}}};
+    const ClusterMetadata metadata = compute_result().value();
+    EXPECT_EQ(metadata.catalog.tables, reply->catalog.tables);
+    EXPECT_TRUE(metadata.catalog.descends_from(reply->catalog.get_version()));
+    EXPECT_GE(metadata.catalog.next_table_id, 4U);
+    EXPECT_GT(metadata.views.at(0).epoch, 6U);
+    EXPECT_THAT(metadata.views[0].drained, testing::ElementsAre(3));
+    reply = old_reply;
+  }
+}
+
+TEST_F(MetadataRebuild, EvictsUpToFSilentOrEmptyServers) {
+  replies[2].reset();
+  EXPECT_EQ(compute_result().value().views[0].members[2].state, MemberState::kOut);
+  replies[4] = MetadataReply{};
+  EXPECT_THAT(compute_result().status().ToString(), testing::HasSubstr("with their data: s2 s4"));
+  replies.assign(7, MetadataReply{});
+  EXPECT_THAT(compute_result().status().ToString(), testing::HasSubstr("none of its servers"));
+}
+
+}  // namespace
+}  // namespace batchstore
