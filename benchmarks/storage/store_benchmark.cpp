@@ -28,7 +28,7 @@ struct OpenStore : StoreObserver {
   OpenStore(const std::string& directory, uint32_t symbol_bytes)
       : files(open_posix_file_system(directory, *loop).value()),
         store(SymbolStore::open(*files, *loop, *this, {}).value()) {
-    store->create_table({kTable, symbol_bytes, kBucketStripes, uint64_t{1} << 36U});
+    store->create_table({kTable, symbol_bytes, kBucketStripes, uint64_t{1} << 36U, /*is_dense=*/true});
   }
 
   void replay_record(Bytes /*record*/) override {}

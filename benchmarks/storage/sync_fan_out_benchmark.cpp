@@ -65,7 +65,8 @@ class Log {
          lock.lock()) {
       const std::vector<Update*> batch = std::exchange(queued_updates_, {});
       lock.unlock();
-      const Buffer blocks(get_batch_bytes(batch.size() * record_bytes_), std::byte{1});
+      const Buffer blocks(get_batch_bytes(batch.size() * record_bytes_, file_->get_sector_bytes()),
+                          std::byte{1});
       if (offset + blocks.size() > kLogBytes) offset = 0;
       BATCHSTORE_CHECK(file_->write_durably(offset, blocks).ok());
       offset += blocks.size();

@@ -168,9 +168,11 @@ void GroupImport::apply_view(const GroupView& view) {
 Status GroupImport::check_durability() const {
   const PositionSet left_out = get_left_out_positions();
   if (left_out.empty() || context_.layout->is_durable_without(left_out)) return {};
-  return {ErrorCode::kUnavailable,
+  const auto full_stream = std::ranges::find_if(streams_, &ImportStream::has_full_disk);
+  const ImportStream& example = full_stream != streams_.end() ? *full_stream : streams_[*left_out.begin()];
+  return {example.has_full_disk() ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
           fmt::format("table '{}' would not be durable without {} servers of group {}; for example, {}",
-                      table_.spec.name, left_out.size(), group_, streams_[*left_out.begin()].get_failure())};
+                      table_.spec.name, left_out.size(), group_, example.get_failure())};
 }
 
 }  // namespace batchstore::client

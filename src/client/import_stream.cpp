@@ -94,6 +94,9 @@ bool ImportStream::on_peer_frame(PeerLink& /*peer*/, Bytes frame) {
   }
   if (reply.code == ReplyCode::kUnavailable) {
     leave_out("did not receive the symbols of every part");
+  } else if (reply.code == ReplyCode::kDiskFull) {
+    has_full_disk_ = true;
+    leave_out("has too little free disk space for its part of the table");
   } else if (reply.code == ReplyCode::kUnknownTable) {
     leave_out("has dropped the table, because a part failed or another import replaced it");
   } else if (reply.code != ReplyCode::kOk) {

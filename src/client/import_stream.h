@@ -25,6 +25,7 @@ class ImportStream final : private PeerLink::Observer {
   Phase get_phase() const { return phase_; }
   ServerId get_server() const { return peer_.get_index(); }
   const std::string& get_failure() const { return failure_; }
+  bool has_full_disk() const { return has_full_disk_; }
   bool is_awaiting_server() const { return phase_ == Phase::kConnecting || unanswered_count_ > 0; }
   bool accepts_symbol() const;
 
@@ -54,6 +55,7 @@ class ImportStream final : private PeerLink::Observer {
   uint32_t probe_count_ = 0;
   std::unique_ptr<Timer> probe_timer_;
   std::string failure_;
+  bool has_full_disk_ = false;
 };
 
 }  // namespace batchstore::client

@@ -5,9 +5,6 @@
 
 namespace batchstore {
 
-inline constexpr size_t kMaxDigestBuckets = 4096;
-inline constexpr size_t kMaxTagBuckets = 64;
-
 struct AppliedWrite {
   uint64_t request_id = 0;
   Version version = 0;
@@ -81,26 +78,6 @@ struct HistoryReply {
   Version version = 0;  // kOk: the version written, or 0 if not committed through `applied_index`.
   CommitIndex applied_index = 0;
   BATCHSTORE_FIELDS(epoch, lookup_id, code, version, applied_index)
-};
-
-// Asks for one digest per bucket, or with `per_stripe` for each stripe's tag, at a stable snapshot.
-struct DigestRequest {
-  static constexpr MessageType kType = MessageType::kDigestRequest;
-  uint64_t request_id = 0;
-  TableId table = 0;
-  Position position = 0;
-  CommitIndex snapshot = 0;
-  bool per_stripe = false;
-  std::vector<uint64_t> buckets;
-  BATCHSTORE_FIELDS(request_id, table, position, snapshot, per_stripe, buckets)
-};
-
-struct DigestReply {
-  static constexpr MessageType kType = MessageType::kDigestReply;
-  uint64_t request_id = 0;
-  ReplyCode code = ReplyCode::kOk;  // kOk or kUnavailable.
-  std::vector<uint64_t> digests;    // A digest that the server cannot vouch for is random.
-  BATCHSTORE_FIELDS(request_id, code, digests)
 };
 
 }  // namespace batchstore

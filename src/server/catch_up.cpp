@@ -3,12 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace batchstore {
-namespace {
-
-constexpr size_t kMaxPendingRepairs = 4096;
-constexpr uint64_t kMaxBucketsPerStep = 65536;  // Examined, including those of other servers.
-
-}  // namespace
 
 CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Repairer& repairer,
                  const ImportReceiver& imports)
@@ -16,14 +10,14 @@ CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Rep
       comparison_(comparison),
       repairer_(repairer),
       imports_(imports),
-      timer_(context.environment.runtime.create_timer([this] { advance(); })),
+      timer_(context.environment.runtime.create_timer([this] { advance_scan(); })),
       durable_epoch_(context.state.get_caught_up_epoch()) {
   repairer_.on_progress = [this] { handle_repair_progress(); };
 }
 
 void CatchUp::handle_repair_progress() {
   timer_->set_deadline({});
-  if (scan_) return;  // Its end is synced.
+  if (scan_) return;  // finish_scan syncs the repairs made during a scan.
   ++unsynced_repair_count_;
   context_.replica.sync([this] { --unsynced_repair_count_; });
 }
@@ -39,19 +33,22 @@ void CatchUp::start_epoch() {
   if (scan_ && scan_->joined_epoch != context_.state.get_member().joined_epoch) scan_.reset();
 }
 
-void CatchUp::advance() {
+void CatchUp::advance_scan() {
   // Every commit after a stable index of this epoch reaches this server, so the scan need not find it.
   const bool has_snapshot = get_stamp_epoch(context_.state.get_stable_index()) == context_.get_epoch();
   if (!context_.session.is_resolved || !has_snapshot || comparison_.is_running()) return;
   if (!scan_) begin_scan();
-  if (!scan_ || repairer_.get_pending_count() > kMaxPendingRepairs) return;
+  erase_replaced_stores();
+  if (!scan_ || repairer_.get_pending_count() > Repairer::kMaxBacklog) return;
   for (; scan_->table_index < scan_->tables.size(); ++scan_->table_index) {
     if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[scan_->table_index])) {
       if (imports_.is_writing()) return;
       if (!scan_->differing_buckets.empty()) return compare_stripes(*table);
-      if (scan_->next_bucket < table->placement.get_bucket_count()) return compare_buckets(*table);
+      if (!scan_->listed_buckets.empty()) return compare_buckets(*table);
+      if (scan_->next_bucket < table->placement.get_bucket_count()) return list_buckets(*table);
     }
     scan_->next_bucket = 0;
+    scan_->listed_buckets.clear();
     scan_->differing_buckets.clear();
   }
   if (repairer_.get_pending_count() == 0 && import_sync_count_ == 0) finish_scan();
@@ -85,29 +82,42 @@ void CatchUp::sync_imported_symbols() {
   }
 }
 
+// A damaged store is deleted once this server's rebuilt symbols are durable. If the disk cannot hold both, it
+// is deleted once peers have shown that they hold the symbols.
+void CatchUp::erase_replaced_stores() {
+  SymbolStore& store = context_.replica.get_store();
+  if (!store.has_other_stores()) return;
+  const bool is_rebuilt = !scan_ && context_.session.is_serving && repairer_.get_pending_count() == 0;
+  const StoreSpace space = store.get_space();
+  if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause))) return;
+  BATCHSTORE_PROBE("catch_up.replaced_store_erased");
+  spdlog::info("deleting the files of the replaced store, because {}",
+               is_rebuilt ? "this server is in sync" : "the rebuild needs their space");
+  store.erase_other_stores();
+}
+
+void CatchUp::list_buckets(const TableEntry& table) {
+  comparison_.start(table, {&scan_->next_bucket, 1}, DigestKind::kUsedBuckets,
+                    [this](std::vector<uint64_t> buckets) {
+                      if (buckets.empty()) return retry_later();
+                      has_recovery_sets_ = true;
+                      scan_->next_bucket = buckets.back();
+                      buckets.pop_back();
+                      scan_->listed_buckets = std::move(buckets);
+                      advance_scan();
+                    });
+}
+
 void CatchUp::compare_buckets(const TableEntry& table) {
-  const uint64_t limit =
-      std::min(table.placement.get_bucket_count(), scan_->next_bucket + kMaxBucketsPerStep);
-  std::vector<uint64_t> buckets;
-  uint64_t end = scan_->next_bucket;
-  for (; end < limit && buckets.size() < kMaxDigestBuckets; ++end) {
-    const StripeId stripe = end * table.placement.get_bucket_stripes();
-    if (context_.is_own_stripe(table, stripe) && !context_.get_own_slots(table, stripe).empty()) {
-      buckets.push_back(end);
-    }
-  }
-  if (buckets.empty()) {
-    scan_->next_bucket = end;
-    return timer_->set_deadline(context_.get_time() + std::chrono::microseconds(100));
-  }
-  comparison_.start(table, buckets, false, [this, buckets, end](const std::vector<uint64_t>& differences) {
+  auto on_result = [this](const std::vector<uint64_t>& differences) {
     if (differences.empty()) return retry_later();
-    for (size_t index = 0; index < buckets.size(); ++index) {
-      if (differences[index] != 0) scan_->differing_buckets.push_back(buckets[index]);
+    for (size_t index = 0; index < differences.size(); ++index) {
+      if (differences[index] != 0) scan_->differing_buckets.push_back(scan_->listed_buckets[index]);
     }
-    scan_->next_bucket = end;
-    advance();
-  });
+    scan_->listed_buckets.clear();
+    advance_scan();
+  };
+  comparison_.start(table, scan_->listed_buckets, DigestKind::kBucketDigests, std::move(on_result));
 }
 
 void CatchUp::compare_stripes(const TableEntry& table) {
@@ -115,7 +125,7 @@ void CatchUp::compare_stripes(const TableEntry& table) {
   const auto count = static_cast<ptrdiff_t>(std::min(scan_->differing_buckets.size(), kMaxTagBuckets));
   const std::vector<uint64_t> buckets(first, first + count);
   comparison_.start(
-      table, buckets, true,
+      table, buckets, DigestKind::kTags,
       [this, buckets, id = table.spec.id, bucket_stripes = table.placement.get_bucket_stripes(),
        stripe_count = table.placement.get_stripe_count()](const std::vector<uint64_t>& differences) {
         if (differences.empty()) return retry_later();
@@ -124,7 +134,7 @@ void CatchUp::compare_stripes(const TableEntry& table) {
           if (differences[index] != 0 && stripe < stripe_count) repairer_.request_repair({id, stripe});
         }
         for (size_t index = 0; index < buckets.size(); ++index) scan_->differing_buckets.pop_front();
-        advance();
+        advance_scan();
       });
 }
 
@@ -148,7 +158,7 @@ void CatchUp::finish_scan() {
 
 uint64_t CatchUp::count_unscanned_buckets() const {
   if (!scan_) return 0;
-  uint64_t count = scan_->differing_buckets.size();
+  uint64_t count = scan_->listed_buckets.size() + scan_->differing_buckets.size();
   for (size_t index = scan_->table_index; index < scan_->tables.size(); ++index) {
     if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[index])) {
       count += table->placement.get_bucket_count() - (index == scan_->table_index ? scan_->next_bucket : 0);

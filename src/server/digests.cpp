@@ -5,6 +5,10 @@
 namespace batchstore {
 namespace {
 
+constexpr size_t kMaxExaminedBuckets = 65536;  // Per list, including those that the requester does not hold.
+
+using ValuesCallback = absl::AnyInvocable<void(std::vector<uint64_t>)>;
+
 // XORs the retained deltas of a bucket into `digests`, which has one element or one per stripe.
 void add_retained_deltas(const ServerContext& context, TableId table, uint64_t bucket,
                          uint32_t bucket_stripes, CommitIndex snapshot, std::span<uint64_t> digests) {
@@ -26,50 +30,102 @@ bool can_answer(const ServerContext& context, const DigestRequest& request) {
          context.state.is_table_complete(*table) && context.state.get_applied_index() >= request.snapshot;
 }
 
-}  // namespace
-
-void compute_digests(const ServerContext& context, const DigestRequest& request,
-                     absl::AnyInvocable<void(std::vector<uint64_t>)> on_digests) {
-  SymbolStore& store = context.replica.get_store();
-  const TableId table = request.table;
-  const uint32_t bucket_stripes =
-      context.state.get_tables().find_table(table)->placement.get_bucket_stripes();
-  if (!request.per_stripe || request.buckets.empty()) {
-    std::vector<uint64_t> digests;
-    for (const uint64_t bucket : request.buckets) {
-      uint64_t& digest = digests.emplace_back(store.get_bucket_digest(table, bucket));
-      // Without a damaged tag, the digest could equal that of a server that has lost the symbol.
-      if (store.has_damaged_tags(table, bucket)) digest = context.environment.runtime.generate_random();
-      add_retained_deltas(context, table, bucket, bucket_stripes, request.snapshot, {&digest, 1});
+std::vector<uint64_t> list_used_buckets(const ServerContext& context, const TableEntry& table,
+                                        const DigestRequest& request) {
+  const Placement& placement = table.placement;
+  const uint32_t bucket_stripes = placement.get_bucket_stripes();
+  absl::btree_set<uint64_t> buckets;
+  const auto add_bucket = [&](StripeId stripe) {
+    if (!context.environment.layout->get_symbol_slots(placement.get_pattern(stripe), request.requester)
+             .empty()) {
+      buckets.insert(stripe / bucket_stripes);
     }
-    return on_digests(std::move(digests));
-  }
-  struct Collection {
-    std::vector<uint64_t> digests;
-    size_t remaining_count = 0;
-    absl::AnyInvocable<void(std::vector<uint64_t>)> on_digests;
   };
+  uint64_t end_bucket = request.buckets[0];
+  for (size_t count = 0; count < kMaxExaminedBuckets && buckets.size() < kMaxDigestBuckets &&
+                         end_bucket < placement.get_bucket_count();
+       ++count) {
+    const std::optional<StripeId> stripe =
+        context.replica.get_store().find_next_symbol(request.table, end_bucket * bucket_stripes);
+    end_bucket = stripe ? *stripe / bucket_stripes + 1 : placement.get_bucket_count();
+    if (stripe) add_bucket(*stripe);
+  }
+  context.state.get_ledger().visit_deltas({request.table, request.buckets[0] * bucket_stripes},
+                                          {request.table, end_bucket * bucket_stripes - 1},
+                                          [&](const RowKey& row, const Delta&) { add_bucket(row.stripe); });
+  buckets.insert(end_bucket);
+  return {buckets.begin(), buckets.end()};
+}
+
+std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const TableEntry& table,
+                                             const DigestRequest& request) {
+  const SymbolStore& store = context.replica.get_store();
+  std::vector<uint64_t> digests;
+  for (const uint64_t bucket : request.buckets) {
+    uint64_t& digest = digests.emplace_back(store.get_bucket_digest(request.table, bucket));
+    // Without a lost tag, the digest could equal that of a server that lacks the symbol.
+    if (!store.list_lost_tags(request.table, bucket).empty())
+      digest = context.environment.runtime.generate_random();
+    add_retained_deltas(context, request.table, bucket, table.placement.get_bucket_stripes(),
+                        request.snapshot, {&digest, 1});
+  }
+  return digests;
+}
+
+void read_tags(const ServerContext& context, const TableEntry& table, const DigestRequest& request,
+               ValuesCallback on_tags) {
+  struct Collection {
+    std::vector<uint64_t> tags;
+    size_t remaining_count = 0;
+    ValuesCallback on_tags;
+  };
+  SymbolStore& store = context.replica.get_store();
+  const uint32_t bucket_stripes = table.placement.get_bucket_stripes();
   const auto collection =
       std::make_shared<Collection>(Collection{std::vector<uint64_t>(request.buckets.size() * bucket_stripes),
-                                              request.buckets.size(), std::move(on_digests)});
+                                              request.buckets.size(), std::move(on_tags)});
   for (size_t index = 0; index < request.buckets.size(); ++index) {
-    const std::span<uint64_t> digests =
-        std::span(collection->digests).subspan(index * bucket_stripes, bucket_stripes);
+    const std::span<uint64_t> output =
+        std::span(collection->tags).subspan(index * bucket_stripes, bucket_stripes);
     const uint64_t bucket = request.buckets[index];
-    store.read_bucket_tags(
-        table, bucket, [=, &context, snapshot = request.snapshot](std::span<const uint64_t> tags) {
-          for (size_t stripe = 0; stripe < digests.size(); ++stripe) {
-            digests[stripe] = tags.empty() ? context.environment.runtime.generate_random() : tags[stripe];
-          }
-          add_retained_deltas(context, table, bucket, bucket_stripes, snapshot, digests);
-          if (--collection->remaining_count == 0) collection->on_digests(std::move(collection->digests));
-        });
+    auto on_read = [=, &context, &store, id = request.table,
+                    snapshot = request.snapshot](std::span<const uint64_t> tags) {
+      std::ranges::copy(tags, output.begin());
+      for (size_t offset = tags.size(); offset < output.size(); ++offset) {
+        const StripeId stripe = bucket * bucket_stripes + offset;
+        if (store.find_next_symbol(id, stripe) == stripe)
+          output[offset] = context.environment.runtime.generate_random();
+      }
+      add_retained_deltas(context, id, bucket, bucket_stripes, snapshot, output);
+      if (--collection->remaining_count == 0) collection->on_tags(std::move(collection->tags));
+    };
+    store.read_bucket_tags(request.table, bucket, std::move(on_read));
+  }
+}
+
+bool is_well_formed(const ServerContext& context, const DigestRequest& request) {
+  return request.kind <= DigestKind::kUsedBuckets && !request.buckets.empty() &&
+         request.buckets.size() <= (request.kind == DigestKind::kTags ? kMaxTagBuckets : kMaxDigestBuckets) &&
+         request.requester < context.environment.layout->get_parameters().position_count;
+}
+
+}  // namespace
+
+void compute_digests(const ServerContext& context, const DigestRequest& request, ValuesCallback on_values) {
+  const TableEntry& table = *context.state.get_tables().find_table(request.table);
+  switch (request.kind) {
+    case DigestKind::kBucketDigests:
+      return on_values(compute_bucket_digests(context, table, request));
+    case DigestKind::kTags:
+      return read_tags(context, table, request, std::move(on_values));
+    case DigestKind::kUsedBuckets:
+      return on_values(list_used_buckets(context, table, request));
   }
 }
 
 bool handle_digest_request(const ServerContext& context, ConnectionId connection,
                            const DigestRequest& request) {
-  if (request.buckets.size() > (request.per_stripe ? kMaxTagBuckets : kMaxDigestBuckets)) return false;
+  if (!is_well_formed(context, request)) return false;
   const DigestReply refusal{request.request_id, ReplyCode::kUnavailable};
   if (!can_answer(context, request)) {
     context.send(connection, refusal);
@@ -81,8 +137,8 @@ bool handle_digest_request(const ServerContext& context, ConnectionId connection
                   [&](uint64_t bucket) { return bucket >= bucket_count; })) {
     return false;
   }
-  compute_digests(context, request, [&context, connection, request, refusal](std::vector<uint64_t> digests) {
-    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(digests)};
+  compute_digests(context, request, [&context, connection, request, refusal](std::vector<uint64_t> values) {
+    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(values)};
     context.send(connection, can_answer(context, request) ? reply : refusal);
   });
   return true;

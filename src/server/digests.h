@@ -2,14 +2,15 @@
 // is up to date has the XOR of the digests of any of its recovery sets.
 #pragma once
 
+#include "protocol/digest_messages.h"
 #include "server/server_context.h"
 
 namespace batchstore {
 
 // Computes this server's answer to `request`, whose table must be visible and whose buckets must exist.
-// Calls `on_digests`, possibly inline. Reads no symbols, so it needs no tokens.
+// Calls `on_values`, possibly inline. Reads no symbols, so it needs no tokens.
 void compute_digests(const ServerContext& context, const DigestRequest& request,
-                     absl::AnyInvocable<void(std::vector<uint64_t>)> on_digests);
+                     absl::AnyInvocable<void(std::vector<uint64_t>)> on_values);
 
 // Answers a peer. Returns false if the request is malformed.
 bool handle_digest_request(const ServerContext& context, ConnectionId connection,

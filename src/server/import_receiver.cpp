@@ -17,6 +17,10 @@ ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
   const TableEntry* table = tables.find_table(request.table);
   if (table == nullptr) return tables.explain_missing_table(request.table);
   if (table->spec.state != TableState::kImporting) return ReplyCode::kAlreadyExists;
+  if (!has_space(*table, request)) {
+    BATCHSTORE_PROBE("server.import_refused_for_space");
+    return ReplyCode::kDiskFull;
+  }
   if (context_.replica.get_store().get_buffered_bytes() > kMaxBufferedBytes) return ReplyCode::kBusy;
   const uint32_t bucket_stripes = table->placement.get_bucket_stripes();
   uint64_t stripe_count = 0;
@@ -31,6 +35,33 @@ ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
   const bool is_intact = request.symbols.size() == stripe_count * table->record_bytes &&
                          (stripe_count == 0 || request.symbols_hash == hash_bytes(request.symbols));
   return is_intact ? ReplyCode::kOk : ReplyCode::kInvalidArgument;
+}
+
+// A stream's first request is empty. It is refused unless the whole table fits, so that the import fails
+// early.
+bool ImportReceiver::has_space(const TableEntry& table, const ImportRequest& request) const {
+  SymbolStore& store = context_.replica.get_store();
+  uint64_t stripe_count = request.symbols.size() / table.record_bytes;
+  if (request.runs.empty() && !request.is_last) {
+    stripe_count = estimate_own_stripe_count(table);
+    stripe_count -= std::min(stripe_count, store.get_table_symbol_count(request.table));
+  }
+  return !truncated_tables_.contains(request.table) &&
+         stripe_count * (table.symbol_bytes + kDenseSymbolOverheadBytes) <= store.get_space().writable_bytes;
+}
+
+// Shards, and the patterns within a shard, have equally many stripes, except in a very small table.
+uint64_t ImportReceiver::estimate_own_stripe_count(const TableEntry& table) const {
+  const Layout& layout = *context_.environment.layout;
+  const uint64_t pattern_count = layout.get_parameters().pattern_count;
+  uint64_t own_pattern_count = 0;
+  for (Pattern pattern = 0; pattern < pattern_count; ++pattern) {
+    own_pattern_count += layout.get_symbol_slots(pattern, context_.state.get_position()).empty() ? 0 : 1;
+  }
+  const std::vector<GroupId>& shard_groups = table.spec.shard_groups;
+  const auto own_shard_count = static_cast<uint64_t>(std::ranges::count(shard_groups, context_.get_group()));
+  return table.placement.get_stripe_count() * own_shard_count / shard_groups.size() * own_pattern_count /
+         pattern_count;
 }
 
 void ImportReceiver::handle_request(ConnectionId connection, const ImportRequest& request) {
@@ -79,8 +110,13 @@ void ImportReceiver::write_runs(const std::shared_ptr<Stream>& stream, const Imp
     }
     ++response.unfinished_write_count;
     ++unfinished_write_count_;
+    const uint64_t bucket = run.first_stripe / table.placement.get_bucket_stripes();
     context_.replica.get_store().import_symbols(
-        request.table, run.first_stripe, tags_, symbols_, [this, stream, &response] {
+        request.table, run.first_stripe, tags_, symbols_, [this, stream, bucket, &response] {
+          if (!context_.replica.get_store().list_lost_tags(stream->table, bucket).empty()) {
+            truncated_tables_.insert(stream->table);
+            response.code = ReplyCode::kDiskFull;
+          }
           --unfinished_write_count_;
           if (--response.unfinished_write_count == 0 && &response == &stream->responses.front()) {
             send_responses(stream);
@@ -106,6 +142,7 @@ void ImportReceiver::complete_table(const std::shared_ptr<Stream>& stream) {
            context_.state.get_position() == stream->position;
   };
   if (!is_current()) return reply(ReplyCode::kUnknownTable);
+  if (truncated_tables_.contains(stream->table)) return reply(ReplyCode::kDiskFull);
   context_.replica.get_store().sync_imports(stream->table, [this, stream, reply, is_current] {
     if (!is_current()) return reply(ReplyCode::kUnknownTable);
     context_.log_table_completion(stream->table);

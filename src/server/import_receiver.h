@@ -1,6 +1,8 @@
 // Stores the encoded symbols that an importing client streams to this server.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <map>
 
@@ -33,6 +35,8 @@ class ImportReceiver {
   };
 
   ReplyCode check_request(const ImportRequest& request) const;
+  bool has_space(const TableEntry& table, const ImportRequest& request) const;
+  uint64_t estimate_own_stripe_count(const TableEntry& table) const;
   void write_runs(const std::shared_ptr<Stream>& stream, const ImportRequest& request);
   void send_responses(const std::shared_ptr<Stream>& stream);
   void complete_table(const std::shared_ptr<Stream>& stream);
@@ -40,6 +44,7 @@ class ImportReceiver {
   const ServerContext& context_;
   std::map<std::pair<ConnectionId, TableId>, std::shared_ptr<Stream>> streams_;
   size_t unfinished_write_count_ = 0;
+  absl::btree_set<TableId> truncated_tables_;  // The disk had no space for some of their symbols.
   Buffer symbols_;
   std::vector<uint64_t> tags_;
 };

@@ -23,6 +23,7 @@ void Repairer::start_batches() {
     if (context_.replica.is_write_buffer_full()) {
       return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
     }
+    if (context_.replica.get_store().get_space().needs_pause) return;  // Each heartbeat calls start_batches.
     const auto next = waiting_.lower_bound(cursor_);
     cursor_ = next == waiting_.end() ? *waiting_.begin() : *next;
     if (const TableEntry* table = context_.state.get_tables().find_visible_table(cursor_.table)) {
@@ -66,11 +67,25 @@ void Repairer::start_batch(const TableEntry& table) {
       [this, batch](const Status&) { finish_batch(batch); });
 }
 
+// Installing a symbol whose index page is damaged loses the tags of the bucket's other symbols.
+void Repairer::request_lost_tags(const Batch& batch) {
+  const TableEntry* table = context_.state.get_tables().find_table(batch.table);
+  if (table == nullptr) return;
+  absl::btree_set<uint64_t> buckets;
+  for (const StripeId stripe : batch.stripes) buckets.insert(stripe / table->placement.get_bucket_stripes());
+  for (const uint64_t bucket : buckets) {
+    for (const StripeId stripe : context_.replica.get_store().list_lost_tags(batch.table, bucket)) {
+      if (!is_repairing({batch.table, stripe})) waiting_.insert({batch.table, stripe});
+    }
+  }
+}
+
 void Repairer::finish_batch(std::list<Batch>::iterator batch) {
   for (const StripeId stripe : batch->stripes) active_.erase({batch->table, stripe});
   for (const StripeId stripe : batch->remaining) waiting_.insert({batch->table, stripe});
   if (!batch->remaining.empty())
     resume_time_ = context_.get_time() + context_.get_timing().heartbeat_interval;
+  request_lost_tags(*batch);
   batches_.erase(batch);
   timer_->set_deadline(resume_time_);
   if (on_progress) on_progress();

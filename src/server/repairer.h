@@ -11,6 +11,9 @@ namespace batchstore {
 
 class Repairer {
  public:
+  // Scans for damage pause while more repairs than this are pending.
+  static constexpr size_t kMaxBacklog = 4096;
+
   explicit Repairer(const ServerContext& context);
 
   // The stripe stays pending until a symbol from a later plan is installed, or its table is dropped.
@@ -36,6 +39,7 @@ class Repairer {
   };
 
   void start_batch(const TableEntry& table);
+  void request_lost_tags(const Batch& batch);
   void finish_batch(std::list<Batch>::iterator batch);
 
   const ServerContext& context_;

@@ -1,7 +1,6 @@
 #include "server/replica.h"
 
-#include <spdlog/spdlog.h>
-
+#include "common/errors.h"
 #include "server/stored_symbol.h"
 
 namespace batchstore {
@@ -13,16 +12,13 @@ Replica::Replica(const ServerEnvironment& environment,
       progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })) {}
 
 absl::Status Replica::open() {
-  absl::Status status = open_store();
-  // Another server's directory is refused rather than erased, if enough of it is readable to tell.
-  if (absl::IsDataLoss(status) && check_identity().ok()) {
-    BATCHSTORE_PROBE("server.damaged_store_erased");
-    spdlog::error("the store is damaged and will be rebuilt from peers: {}", std::string(status.message()));
-    status = SymbolStore::erase(environment_.files);
-    if (status.ok()) status = open_store();
-  }
-  status.Update(check_identity());
-  if (!status.ok()) return status;
+  const Limits& limits = environment_.config.limits;
+  const StoreOptions options{.checkpoint_log_bytes = limits.checkpoint_log_bytes,
+                             .cache_bytes = limits.symbol_cache_bytes,
+                             .index_cache_bytes = limits.symbol_cache_bytes / 2,
+                             .replaces_damaged_store = true};
+  BATCHSTORE_ASSIGN_OR_RETURN(store_,
+                              SymbolStore::open(environment_.files, environment_.runtime, *this, options));
   if (!state_->get_identity()) {
     log_record(IdentityRecord{.cluster_id = environment_.config.cluster_id,
                               .code = environment_.config.code,
@@ -33,17 +29,9 @@ absl::Status Replica::open() {
   return absl::OkStatus();
 }
 
-absl::Status Replica::open_store() {
-  state_ = std::make_unique<ReplicaState>(environment_);
-  auto store = SymbolStore::open(environment_.files, environment_.runtime, *this,
-                                 {.checkpoint_log_bytes = environment_.config.limits.checkpoint_log_bytes,
-                                  .cache_bytes = environment_.config.limits.symbol_cache_bytes});
-  if (!store.ok()) return store.status();
-  store_ = *std::move(store);
-  return absl::OkStatus();
-}
+void Replica::begin_replay() { state_ = std::make_unique<ReplicaState>(environment_); }
 
-absl::Status Replica::check_identity() {
+absl::Status Replica::check_replayed_records() {
   const ClusterConfig& config = environment_.config;
   if (const auto& stored = state_->get_identity()) {
     if (stored->cluster_id != config.cluster_id || stored->server != environment_.id) {
@@ -65,7 +53,7 @@ absl::Status Replica::check_identity() {
 
 void Replica::replay_record(Bytes record) {
   if (has_unknown_record_) return;
-  has_unknown_record_ = !state_->replay_record(record) || !check_identity().ok();
+  has_unknown_record_ = !state_->replay_record(record) || !check_replayed_records().ok();
 }
 
 void Replica::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
@@ -88,7 +76,7 @@ void Replica::reconcile_tables() {
   }
   for (const auto& [id, table] : tables.get_entries()) {
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
-                          table.placement.get_stripe_count()});
+                          table.placement.get_stripe_count(), table.spec.state != TableState::kCreated});
   }
 }
 
@@ -115,6 +103,18 @@ void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes sym
   }
   store_->write_symbol(table.spec.id, stripe, get_symbol_tag(table, symbol), symbol, encode_record(record));
   state_->apply_record(record);
+}
+
+// A damaged store is erased when its replacement needs the space, so the disk is not full while it has one.
+DiskState Replica::get_disk_state() {
+  const StoreSpace space = store_->get_space();
+  if (space.writable_bytes == 0 && !store_->has_other_stores()) return DiskState::kFull;
+  return space.is_low ? DiskState::kLow : DiskState::kNormal;
+}
+
+bool Replica::needs_write_pause() {
+  const StoreSpace space = store_->get_space();
+  return space.needs_pause && space.writable_bytes > 0;
 }
 
 void Replica::sync(Callback on_durable) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/disk_state.h"
 #include "server/replica_state.h"
 #include "storage/symbol_store.h"
 
@@ -14,8 +15,8 @@ class Replica : private StoreObserver {
   // `on_failure` runs when the disk fails.
   Replica(const ServerEnvironment& environment, absl::AnyInvocable<void(const absl::Status&)> on_failure);
 
-  // Recovers the state. A store that is damaged beyond repair is erased, and the leader then has the server
-  // rebuild it like any empty disk.
+  // Recovers the state. If the store is damaged, it starts an empty one beside it, and the leader then has
+  // the server rebuild that like any empty disk.
   absl::Status open();
 
   ReplicaState& get_state() { return *state_; }
@@ -36,6 +37,10 @@ class Replica : private StoreObserver {
   // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
   bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
 
+  DiskState get_disk_state();
+  // Returns whether the group's writes must wait while folds and a checkpoint free disk space.
+  bool needs_write_pause();
+
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
   CommitIndex get_durable_stable_index() const { return durable_stable_index_; }
@@ -47,12 +52,14 @@ class Replica : private StoreObserver {
  private:
   static constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
 
+  void begin_replay() override;
   void replay_record(Bytes record) override;
+  // Refuses another server's directory, if enough of it is readable to tell, and unknown records.
+  absl::Status check_replayed_records() override;
+  uint64_t get_pending_bytes() const override { return state_->get_ledger().get_retained_bytes(); }
   void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override;
   void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }
 
-  absl::Status open_store();
-  absl::Status check_identity();
   void reconcile_tables();
 
   const ServerEnvironment& environment_;

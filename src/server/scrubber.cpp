@@ -1,6 +1,5 @@
 #include "server/scrubber.h"
 
-#include "server/stored_symbol.h"
 #include "server/symbol_loader.h"
 
 namespace batchstore {
@@ -8,6 +7,7 @@ namespace {
 
 // Late timers and slow reads are made up for, up to this much.
 constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
+constexpr uint64_t kUrgentSymbolsPerCorruption = 4096;
 
 }  // namespace
 
@@ -39,6 +39,7 @@ void Scrubber::scrub_next_symbol() {
     return schedule_next_symbol();
   }
   last_scrub_time_ = std::max(get_due_time(), context_.get_time() - kMaxScrubLag);
+  if (urgent_symbol_count_ > 0) --urgent_symbol_count_;
   if (!cursor_) {  // A random start, so that frequent restarts do not keep the scrubber on the first symbols.
     Runtime& runtime = context_.environment.runtime;
     const auto table =
@@ -49,33 +50,26 @@ void Scrubber::scrub_next_symbol() {
   cursor_ = next ? StripeKey{next->table, next->stripe + 1} : StripeKey{};
   if (!next) return schedule_next_symbol();
   context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
-    load_symbol<ReadMode::kFromDevice>(context_, repairer_, stripe,
-                                       [this, stripe](const TableEntry* table, Bytes stored) {
-                                         ++context_.status.symbols_scrubbed;
-                                         if (table != nullptr && !stored.empty())
-                                           compare_tag(*table, stripe, get_symbol_tag(*table, stored));
-                                         schedule_next_symbol();
-                                       });
+    load_symbol<ReadMode::kFromDevice>(context_, repairer_, stripe, [this](const TableEntry*, Bytes) {
+      ++context_.status.symbols_scrubbed;
+      schedule_next_symbol();
+    });
   });
 }
 
-// A write that the disk lost leaves an older symbol with a valid checksum. A fold during the comparison
-// causes a repair that is unnecessary but harmless.
-void Scrubber::compare_tag(const TableEntry& table, StripeKey stripe, uint64_t tag) {
-  const uint32_t bucket_stripes = table.placement.get_bucket_stripes();
-  context_.replica.get_store().read_bucket_tags(
-      stripe.table, stripe.stripe / bucket_stripes,
-      [this, stripe, tag, index = stripe.stripe % bucket_stripes](std::span<const uint64_t> tags) {
-        if (tags.empty() || tags[index] != tag) repairer_.request_repair(stripe);
-      });
-}
-
 Duration Scrubber::get_due_time() const {
+  if (urgent_symbol_count_ > 0 && repairer_.get_pending_count() < Repairer::kMaxBacklog)
+    return context_.get_time();
   const uint64_t symbol_count = context_.replica.get_store().get_symbol_count();
   return last_scrub_time_ + context_.get_timing().scrub_period / static_cast<int64_t>(symbol_count + 1);
 }
 
 void Scrubber::schedule_next_symbol() {
+  if (const uint64_t new_count = context_.status.corrupt_symbols - known_corrupt_count_; new_count > 0) {
+    known_corrupt_count_ += new_count;
+    urgent_symbol_count_ = std::min(urgent_symbol_count_ + new_count * kUrgentSymbolsPerCorruption,
+                                    context_.replica.get_store().get_symbol_count() + 1);
+  }
   // The due time moves when the store grows, so it is computed again at least once a second.
   const Duration recheck_time = context_.get_time() + std::chrono::seconds(1);
   const bool can_scrub = context_.session.is_serving && !context_.state.get_tables().get_entries().empty();

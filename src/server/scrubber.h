@@ -1,4 +1,5 @@
-// Reads every stored symbol once per scrub period, on spare tokens, so that corrupt ones get repaired.
+// Reads every stored symbol once per scrub period, on spare tokens, so that corrupt ones get repaired. Damage
+// is rarely isolated, so each corrupt symbol that any read finds makes it read further ones without delay.
 #pragma once
 
 #include "server/repairer.h"
@@ -12,7 +13,6 @@ class Scrubber {
  private:
   std::optional<StripeKey> find_next_symbol() const;
   void scrub_next_symbol();
-  void compare_tag(const TableEntry& table, StripeKey stripe, uint64_t tag);
   Duration get_due_time() const;
   void schedule_next_symbol();
 
@@ -21,6 +21,8 @@ class Scrubber {
   std::unique_ptr<Timer> timer_;
   std::optional<StripeKey> cursor_;
   Duration last_scrub_time_;  // When the last symbol was due.
+  uint64_t known_corrupt_count_ = 0;
+  uint64_t urgent_symbol_count_ = 0;  // So many further symbols are due at once.
 };
 
 }  // namespace batchstore

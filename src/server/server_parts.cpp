@@ -119,7 +119,8 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .is_serving = session_.is_serving && session_.is_resolved,
                     .is_stopping = session_.is_stopping,
                     .needs_new_epoch = primary_.needs_new_epoch() || replicator_.needs_new_epoch(),
-                    .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit,
+                    .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
+                               context_.replica.needs_write_pause(),
                     .durable_index = context_.replica.get_durable_index(),
                     .caught_up_epoch = catch_up_.get_durable_epoch(),
                     .sync_delay_nanoseconds = context_.replica.get_sync_delay().count(),
@@ -131,6 +132,7 @@ void ServerParts::handle_heartbeat(const Heartbeat& heartbeat) {
                     .lacks_table = context_.lacks_durable_table(),
                     .unreachable_peers = prober_.list_unreachable_peers(),
                     .durable_stable_index = context_.replica.get_durable_stable_index(),
+                    .disk_state = context_.replica.get_disk_state(),
                 });
 }
 
@@ -151,7 +153,7 @@ void ServerParts::follow_leader(const Heartbeat& heartbeat) {
   folds_.confirm_stable_index(heartbeat.durable_stable_index);
   folds_.start_folds();
   repairer_.start_batches();
-  catch_up_.advance();
+  catch_up_.advance_scan();
 }
 
 ServerStatus ServerParts::get_status() const {

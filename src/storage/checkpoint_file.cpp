@@ -14,76 +14,96 @@ struct CheckpointHeader {
   uint64_t checksum = 0;
   uint32_t magic = kMagic;
   uint32_t format_version = kStoreFormatVersion;
-  LogPosition log_start;
+  LogPosition log_position;
   uint64_t batch_count = 0;
+};
+
+// Follows the header, from format version 2 on.
+struct AlignmentField {
+  uint64_t checksum = 0;
+  uint64_t batch_alignment = 0;
 };
 
 uint64_t compute_checksum(const CheckpointHeader& header) {
   return hash_bytes(std::as_bytes(std::span(&header, 1)).subspan(sizeof header.checksum));
 }
 
+AlignmentField make_alignment_field(const LogStart& log_start) {
+  return {hash_bytes(wire::encode(log_start)), log_start.batch_alignment};
+}
+
 // Differs between checkpoints and from the log's, so that no batch is valid in another file.
-BatchCursor get_first_cursor(const LogPosition& log_start) {
-  return {.salt = mix_bits(log_start.cursor.salt + log_start.generation + 1)};
+BatchCursor get_first_cursor(const LogPosition& log_position) {
+  return {.salt = mix_bits(log_position.cursor.salt + log_position.generation + 1)};
 }
 
 }  // namespace
 
-absl::StatusOr<CheckpointWriter> CheckpointWriter::create(FileSystem& files,
-                                                          const std::string& temporary_name,
-                                                          const LogPosition& log_start) {
-  absl::StatusOr<std::shared_ptr<File>> file = files.open_file(temporary_name, OpenMode::kCreate);
-  BATCHSTORE_RETURN_IF_ERROR(file.status());
-  BATCHSTORE_RETURN_IF_ERROR((*file)->truncate(0));
-  return CheckpointWriter(files, temporary_name, *std::move(file), log_start);
-}
-
-CheckpointWriter::CheckpointWriter(FileSystem& files, std::string name, std::shared_ptr<File> file,
-                                   const LogPosition& log_start)
-    : files_(files),
-      name_(std::move(name)),
-      file_(std::move(file)),
-      log_start_(log_start),
-      cursor_(get_first_cursor(log_start)) {}
-
-absl::Status CheckpointWriter::write_batch(Batch batch) {
-  if (batch.get_payload_bytes() == 0) return absl::OkStatus();
-  const Buffer encoded = std::move(batch).encode(cursor_, 0);
-  ++cursor_.sequence;
-  return file_->write(std::exchange(file_bytes_, file_bytes_ + encoded.size()), encoded);
-}
-
-absl::Status CheckpointWriter::commit() {
-  CheckpointHeader header{.log_start = log_start_, .batch_count = cursor_.sequence};
+absl::Status write_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
+                              std::vector<Batch> batches, const LogStart& log_start) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                              directory.open_file(temporary_name, OpenMode::kCreate));
+  BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
+  BatchCursor cursor = get_first_cursor(log_start.position);
+  uint64_t file_bytes = kBlockBytes;
+  for (Batch& batch : batches) {
+    if (batch.get_payload_bytes() == 0) continue;
+    const Buffer encoded = std::move(batch).encode(cursor, 0, kBlockBytes);
+    BATCHSTORE_RETURN_IF_ERROR(directory.write_file(*file, file_bytes, encoded));
+    file_bytes += encoded.size();
+    ++cursor.sequence;
+  }
+  CheckpointHeader header{.log_position = log_start.position, .batch_count = cursor.sequence};
   header.checksum = compute_checksum(header);
-  BATCHSTORE_RETURN_IF_ERROR(file_->write(0, wire::encode(header)));
-  BATCHSTORE_RETURN_IF_ERROR(file_->sync());
-  BATCHSTORE_RETURN_IF_ERROR(files_.sync_directory());
-  BATCHSTORE_RETURN_IF_ERROR(files_.rename_file(name_, kCheckpointName));
-  return files_.sync_directory();
+  BATCHSTORE_RETURN_IF_ERROR(
+      directory.write_file(*file, 0, wire::encode(header, make_alignment_field(log_start))));
+  BATCHSTORE_RETURN_IF_ERROR(file->sync());
+  BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
+  BATCHSTORE_RETURN_IF_ERROR(directory.rename_file(temporary_name, kCheckpointName));
+  return directory.sync_directory();
 }
 
-absl::StatusOr<LogPosition> read_checkpoint(File& file, BatchVisitor visit_batch) {
+absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                              directory.open_file(kCheckpointName, OpenMode::kExisting));
+  BATCHSTORE_RETURN_IF_ERROR(
+      directory.write_file(*file, sizeof(CheckpointHeader), wire::encode(make_alignment_field(log_start))));
+  return file->sync();
+}
+
+absl::StatusOr<CheckpointInfo> read_checkpoint(const StoreDirectory& directory, BatchVisitor visit_batch) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                              directory.open_file(kCheckpointName, OpenMode::kExisting));
   CheckpointHeader header;
-  BATCHSTORE_RETURN_IF_ERROR(file.read(0, std::as_writable_bytes(std::span(&header, 1))));
+  AlignmentField alignment;
+  Buffer encoded(sizeof header + sizeof alignment);
+  BATCHSTORE_RETURN_IF_ERROR(file->read(0, encoded));
+  BATCHSTORE_CHECK(wire::decode(encoded, header, alignment));
   if (header.magic != kMagic || header.checksum != compute_checksum(header)) {
-    return absl::DataLossError("the header is damaged");
+    return absl::DataLossError(
+        fmt::format("the header has the magic {:#x} and the checksum {:#x}, not {:#x} and {:#x}",
+                    header.magic, header.checksum, kMagic, compute_checksum(header)));
   }
-  if (header.format_version != kStoreFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("the store has format version {}, and this build reads version {}", header.format_version,
-                    kStoreFormatVersion));
+  if (header.format_version < 1 || header.format_version > kStoreFormatVersion) {
+    return make_failed_precondition("the store has format version {}, and this build reads versions 1 to {}",
+                                    header.format_version, kStoreFormatVersion);
   }
-  const absl::StatusOr<uint64_t> file_bytes = file.get_size();
-  BATCHSTORE_RETURN_IF_ERROR(file_bytes.status());
-  BatchCursor cursor = get_first_cursor(header.log_start);
-  const auto read_file = [&](uint64_t offset, MutableBytes output) { return file.read(offset, output); };
-  BATCHSTORE_RETURN_IF_ERROR(parse_batches(read_file, *file_bytes, kBlockBytes, cursor, visit_batch));
+  const LogStart log_start{header.log_position,
+                           header.format_version == 1 ? kBlockBytes : alignment.batch_alignment};
+  if (header.format_version > 1 && alignment.checksum != make_alignment_field(log_start).checksum) {
+    return absl::DataLossError(
+        fmt::format("the batch alignment {} fails its checksum", alignment.batch_alignment));
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+  BatchCursor cursor = get_first_cursor(header.log_position);
+  const auto read_file = [&](uint64_t offset, MutableBytes output) { return file->read(offset, output); };
+  BATCHSTORE_RETURN_IF_ERROR(
+      parse_batches(read_file, {kBlockBytes, file_bytes, kBlockBytes}, cursor, visit_batch));
   if (cursor.sequence != header.batch_count) {
     return absl::DataLossError(
         fmt::format("only {} of {} batches are intact", cursor.sequence, header.batch_count));
   }
-  return header.log_start;
+  return CheckpointInfo{header.format_version, log_start};
 }
 
 }  // namespace batchstore::storage

@@ -2,37 +2,29 @@
 // See docs/formats/checkpoint.md.
 #pragma once
 
-#include "storage/write_ahead_log.h"
+#include "storage/log_format.h"
+#include "storage/store_directory.h"
 
 namespace batchstore::storage {
 
 // Covers the checkpoint, the log and the symbol files.
-inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
-class CheckpointWriter {
- public:
-  // Creates or empties the file `temporary_name`.
-  static absl::StatusOr<CheckpointWriter> create(FileSystem& files, const std::string& temporary_name,
-                                                 const LogPosition& log_start);
-
-  absl::Status write_batch(Batch batch);
-  // Makes the directory durable, and then replaces the checkpoint atomically and durably.
-  absl::Status commit();
-
- private:
-  CheckpointWriter(FileSystem& files, std::string name, std::shared_ptr<File> file,
-                   const LogPosition& log_start);
-
-  FileSystem& files_;
-  std::string name_;
-  std::shared_ptr<File> file_;
-  LogPosition log_start_;
-  BatchCursor cursor_;
-  uint64_t file_bytes_ = kBlockBytes;
+struct CheckpointInfo {
+  uint32_t format_version = 0;
+  LogStart log_start;
 };
 
-// Visits all batches of a checkpoint and returns where the log continues. Fails with DataLoss on any
-// damage, and with FailedPrecondition if the format version is unknown.
-absl::StatusOr<LogPosition> read_checkpoint(File& file, BatchVisitor visit_batch);
+// Writes the file `temporary_name`, makes the directory durable, and then replaces the checkpoint atomically
+// and durably.
+absl::Status write_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
+                              std::vector<Batch> batches, const LogStart& log_start);
+
+// Changes the checkpoint's LogStart::batch_alignment from 0, atomically and durably.
+absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start);
+
+// Visits all batches of the checkpoint. Fails with NotFound if there is none, with DataLoss on any damage,
+// and with FailedPrecondition if the format version is unknown.
+absl::StatusOr<CheckpointInfo> read_checkpoint(const StoreDirectory& directory, BatchVisitor visit_batch);
 
 }  // namespace batchstore::storage

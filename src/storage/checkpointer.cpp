@@ -16,29 +16,57 @@ constexpr uint64_t kMaxLogFactor = 16;
 constexpr Duration kMaxInterval = std::chrono::seconds(30);
 // Bounds the imports that a crash can undo.
 constexpr uint64_t kMaxUnsyncedImportBytes = uint64_t{4} << 30U;
+constexpr uint64_t kMinCompactionGainBytes = uint64_t{128} << 10U;
+// An idle store compacts its log if that frees more than this fraction of the space of its symbols.
+constexpr uint64_t kIdleCompactionDivisor = 16;
 
 }  // namespace
 
-Checkpointer::Checkpointer(const Dependencies& store, uint64_t min_log_bytes, uint64_t replayed_bytes)
+CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
+  CapturedState state{.batches = std::vector<Batch>(1)};
+  const auto emit_entry = [&batches = state.batches](const LogEntry& entry) {
+    if (batches.back().is_full()) batches.emplace_back().reserve_full_size();
+    batches.back().append_entry(entry);
+  };
+  observer.write_snapshot([&](Bytes record) { emit_entry(RecordEntry{record}); });
+  for (const auto& [id, table] : index.get_tables()) table.emit_entries(emit_entry);
+  for (const Batch& batch : state.batches) state.size.total_bytes += batch.get_payload_bytes();
+  state.size.pending_bytes = std::min(observer.get_pending_bytes(), state.size.total_bytes);
+  return state;
+}
+
+Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
     : store_(store),
       min_log_bytes_(min_log_bytes),
       stagger_factor_(draw_stagger_factor()),
-      replayed_bytes_(replayed_bytes),
+      last_size_(last_size),
+      stored_pending_bytes_(last_size.pending_bytes),
       last_start_time_(store.runtime.get_time()),
-      start_timer_(store.runtime.create_timer([this] { start_checkpoint(); })) {}
+      start_timer_(store.runtime.create_timer([this] { start_checkpoint(); })),
+      idle_timer_(store.runtime.create_timer([this] { compact_if_idle(); })) {}
 
-void Checkpointer::schedule_if_due() {
-  if (!is_running_ && !start_timer_->is_set() && is_due()) start_timer_->set_deadline(Duration::zero());
+void Checkpointer::record_change() {
+  last_change_time_ = store_.runtime.get_time();
+  if (!idle_timer_->is_set()) idle_timer_->set_deadline(last_change_time_ + kIdleWriteDelay);
+  schedule_if_due();
 }
 
 void Checkpointer::count_imported_bytes(uint64_t byte_count) {
   imported_bytes_ += byte_count;
-  schedule_if_due();
+  record_change();
 }
 
 void Checkpointer::sync_imports(Callback on_durable) {
   if (imported_bytes_ == 0 && !is_running_) return store_.log.sync(std::move(on_durable));
   waiters_.push_back(std::move(on_durable));
+  schedule_if_due();
+}
+
+void Checkpointer::request_compaction() {
+  if (is_running_ ||
+      estimate_compaction_gain() < std::max(kMinCompactionGainBytes, last_size_.total_bytes / 4))
+    return;
+  needs_compaction_ = true;
   schedule_if_due();
 }
 
@@ -49,52 +77,59 @@ double Checkpointer::draw_stagger_factor() const {
 }
 
 bool Checkpointer::is_due() const {
-  if (!waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
-  const uint64_t log_bytes = replayed_bytes_ + store_.log.get_generation_bytes();
-  if (log_bytes < 2 * last_checkpoint_bytes_) return false;
+  if (needs_compaction_ || !waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
+  const uint64_t log_bytes = store_.log.get_generation_bytes();
+  if (log_bytes < 2 * last_size_.total_bytes) return false;
   const Duration interval = store_.runtime.get_time() - last_start_time_;
   if (interval < kMinInterval) return log_bytes / kMaxLogFactor >= min_log_bytes_;
   if (interval >= kMaxInterval * stagger_factor_) return log_bytes > min_log_bytes_ / kMaxLogFactor;
   return static_cast<double>(log_bytes) >= static_cast<double>(min_log_bytes_) * stagger_factor_;
 }
 
-std::vector<Batch> Checkpointer::capture_state() const {
-  std::vector<Batch> batches(1);
-  const auto emit_entry = [&](const LogEntry& entry) {
-    if (batches.back().is_full()) batches.emplace_back().reserve_full_size();
-    batches.back().append_entry(entry);
-  };
-  store_.observer.write_snapshot([&](Bytes record) { emit_entry(RecordEntry{record}); });
-  for (const auto& [id, table] : store_.index.get_tables()) table.emit_entries(emit_entry);
-  return batches;
+void Checkpointer::schedule_if_due() {
+  if (!is_running_ && !start_timer_->is_set() && is_due()) start_timer_->set_deadline(Duration::zero());
+}
+
+uint64_t Checkpointer::estimate_compaction_gain() const {
+  const uint64_t reclaimable_bytes = get_reclaimable_bytes();
+  return reclaimable_bytes - std::min(reclaimable_bytes, store_.observer.get_pending_bytes());
+}
+
+void Checkpointer::compact_if_idle() {
+  const Duration now = store_.runtime.get_time();
+  const Duration idle_time = (is_running_ ? now : last_change_time_) + kIdleWriteDelay;
+  if (now < idle_time) return idle_timer_->set_deadline(idle_time);
+  if (estimate_compaction_gain() > store_.index.count_slot_bytes() / kIdleCompactionDivisor)
+    request_compaction();
 }
 
 void Checkpointer::start_checkpoint() {
   BATCHSTORE_PROBE("storage.checkpoint");
   is_running_ = true;
-  stagger_factor_ = waiters_.empty() ? 1 : draw_stagger_factor();
+  stagger_factor_ = waiters_.empty() && !needs_compaction_ ? 1 : draw_stagger_factor();
   last_start_time_ = store_.runtime.get_time();
-  std::vector<Batch> batches = capture_state();
-  replayed_bytes_ = imported_bytes_ = last_checkpoint_bytes_ = 0;
-  for (const Batch& batch : batches) last_checkpoint_bytes_ += batch.get_payload_bytes();
+  CapturedState state = capture_state(store_.observer, store_.index);
+  imported_bytes_ = 0;
+  last_size_ = state.size;
+  const bool is_compaction = std::exchange(needs_compaction_, false);
+  if (is_compaction) {
+    BATCHSTORE_PROBE("storage.compaction");
+    store_.log.truncate_obsolete_file();
+  }
   store_.buffer.run_after_flush(
-      [this, batches = std::move(batches), log_start = store_.log.start_generation()]() mutable {
-        return write_checkpoint(std::move(batches), log_start);
+      [this, state = std::move(state), log_start = store_.log.start_generation()]() mutable {
+        BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
+        BATCHSTORE_RETURN_IF_ERROR(
+            write_checkpoint(store_.directory, kNextCheckpointName, std::move(state.batches), log_start));
+        stored_pending_bytes_ = state.size.pending_bytes;
+        return absl::OkStatus();
       },
-      [this, waiters = std::exchange(waiters_, {})]() mutable {
+      [this, is_compaction, waiters = std::exchange(waiters_, {})]() mutable {
+        if (is_compaction) store_.log.truncate_obsolete_file();
         is_running_ = false;
         for (Callback& on_durable : waiters) store_.log.sync(std::move(on_durable));
         schedule_if_due();
       });
-}
-
-absl::Status Checkpointer::write_checkpoint(std::vector<Batch> batches, const LogPosition& log_start) const {
-  absl::StatusOr<CheckpointWriter> writer =
-      CheckpointWriter::create(store_.files, kNextCheckpointName, log_start);
-  BATCHSTORE_RETURN_IF_ERROR(writer.status());
-  for (Batch& batch : batches) BATCHSTORE_RETURN_IF_ERROR(writer->write_batch(std::move(batch)));
-  BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
-  return writer->commit();
 }
 
 }  // namespace batchstore::storage

@@ -1,49 +1,74 @@
 // Decides when to take a checkpoint, captures the store's state, and writes it in the background.
 #pragma once
 
-#include "storage/symbol_index.h"
+#include <atomic>
+
+#include "storage/store_index.h"
 #include "storage/write_buffer.h"
 
 namespace batchstore::storage {
 
+struct StoreParts {
+  StoreDirectory directory;
+  Runtime& runtime;
+  StoreObserver& observer;
+  const StoreIndex& index;
+  SymbolFiles& symbol_files;
+  WriteAheadLog& log;
+  WriteBuffer& buffer;
+};
+
+struct CheckpointSize {
+  uint64_t total_bytes = 0;
+  uint64_t pending_bytes = 0;  // The part of them that StoreObserver::get_pending_bytes covers.
+};
+
+struct CapturedState {
+  std::vector<Batch> batches;
+  CheckpointSize size;
+};
+
+// Returns the content of a checkpoint.
+CapturedState capture_state(StoreObserver& observer, const StoreIndex& index);
+
 class Checkpointer {
  public:
-  struct Dependencies {
-    FileSystem& files;
-    Runtime& runtime;
-    StoreObserver& observer;
-    const StoreIndex& index;
-    SymbolFiles& symbol_files;
-    WriteAheadLog& log;
-    WriteBuffer& buffer;
-  };
+  Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size);
 
-  // `replayed_bytes` is the size of the records that recovery copied, which count as log growth.
-  Checkpointer(const Dependencies& store, uint64_t min_log_bytes, uint64_t replayed_bytes);
-
-  // Call after the log has grown. The checkpoint starts in a later turn.
-  void schedule_if_due();
+  // Call after the log has grown. A checkpoint that is due starts in a later turn.
+  void record_change();
   void count_imported_bytes(uint64_t byte_count);
   // Calls `on_durable`, never inline, once all imports and log entries so far are durable.
   void sync_imports(Callback on_durable);
+  // Schedules a checkpoint after which the log files are truncated, unless that would free little space.
+  void request_compaction();
+
+  // Returns the size of the last checkpoint without its pending bytes.
+  uint64_t get_permanent_bytes() const { return last_size_.total_bytes - last_size_.pending_bytes; }
+  // Returns the disk space that a compaction frees once the observer has no pending bytes. Thread-safe.
+  uint64_t get_reclaimable_bytes() const { return store_.log.get_file_bytes() + stored_pending_bytes_; }
 
  private:
   double draw_stagger_factor() const;
   bool is_due() const;
-  std::vector<Batch> capture_state() const;
+  void schedule_if_due();
+  uint64_t estimate_compaction_gain() const;
+  void compact_if_idle();
   void start_checkpoint();
-  absl::Status write_checkpoint(std::vector<Batch> batches, const LogPosition& log_start) const;
 
-  const Dependencies store_;
+  const StoreParts store_;
   const uint64_t min_log_bytes_;
-  double stagger_factor_;  // Scales the log size and the interval at which the next checkpoint is due.
-  uint64_t replayed_bytes_;
+  double stagger_factor_;        // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t imported_bytes_ = 0;  // Since the last capture.
-  uint64_t last_checkpoint_bytes_ = 0;
+  CheckpointSize last_size_;
+  std::atomic<uint64_t> stored_pending_bytes_;  // In the checkpoint that is on the disk.
   Duration last_start_time_;
+  Duration last_change_time_{};
   bool is_running_ = false;
+  bool needs_compaction_ = false;
   std::vector<Callback> waiters_;  // For the next checkpoint.
   std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 }  // namespace batchstore::storage

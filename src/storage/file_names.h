@@ -1,4 +1,4 @@
-// The names of a store's files. A store ignores all other files in its directory.
+// The names of a store's files, without the suffix that StoreDirectory adds. A store ignores all other files.
 #pragma once
 
 #include <fmt/format.h>
@@ -11,8 +11,12 @@ inline constexpr const char* kCheckpointName = "checkpoint";
 inline constexpr const char* kNextCheckpointName = "next-checkpoint";
 // While this file exists, the store is being created or erased, and counts as empty.
 inline constexpr const char* kIncompleteName = "incomplete";
+inline constexpr const char* kReserveName = "reserve";
 inline constexpr const char* kLogPrefix = "log-";
 inline constexpr const char* kSymbolsPrefix = "symbols-";
+
+// Set in the numbers of the segments that hold a table's packed space.
+inline constexpr uint64_t kPackedSegmentFlag = uint64_t{1} << 63U;
 
 inline std::string get_log_name(uint64_t generation) {
   return fmt::format("{}{}", kLogPrefix, generation % 2);
@@ -23,7 +27,8 @@ inline std::string get_table_prefix(uint64_t instance) {
 }
 
 inline std::string get_segment_name(uint64_t instance, uint64_t segment) {
-  return fmt::format("{}{}", get_table_prefix(instance), segment);
+  return fmt::format("{}{}{}", get_table_prefix(instance),
+                     (segment & kPackedSegmentFlag) != 0 ? "packed" : "", segment & ~kPackedSegmentFlag);
 }
 
 }  // namespace batchstore::storage

@@ -12,8 +12,13 @@
 
 namespace batchstore {
 
-// The alignment of the offset and size in File::write_durably.
+// A multiple of every device's sector size.
 inline constexpr size_t kBlockBytes = 4096;
+
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
 
 // The bytes are valid during the call. They are empty if the read failed, or would have had to block.
 using DirectReadCallback = absl::AnyInvocable<void(Bytes)>;
@@ -31,9 +36,11 @@ class File {
   // Fills `output` from the page cache, or returns false and possibly starts the device read.
   virtual bool try_read(uint64_t offset, MutableBytes output) = 0;
   virtual absl::StatusOr<uint64_t> get_size() = 0;
+  // Returns the alignment that write_durably requires: a power of two from 512 to kBlockBytes.
+  virtual size_t get_sector_bytes() = 0;
 
   virtual absl::Status write(uint64_t offset, Bytes data) = 0;
-  // Makes `data` and the file size durable. `offset` and the size are multiples of kBlockBytes. Only one
+  // Makes `data` and the file size durable. `offset` and the size are multiples of the sector size. Only one
   // thread at a time may call this.
   virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
   // Reserves disk space for a range without writing it, and extends the file to cover it.
@@ -72,6 +79,7 @@ class FileSystem {
   virtual absl::Status remove_file(const std::string& name) = 0;
   // Makes all earlier creations, renames and removals durable.
   virtual absl::Status sync_directory() = 0;
+  virtual absl::StatusOr<DiskSpace> get_disk_space() = 0;
 
   // Runs `job` off the runtime's thread, and then `on_done` on it, never inline. The caller bounds the
   // number of jobs.

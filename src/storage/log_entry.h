@@ -13,6 +13,14 @@ inline constexpr uint32_t kMaxBucketSymbols = 256;
 // Stripes of one bucket, by their index in it.
 using StripeSet = BitSet<kMaxBucketSymbols>;
 
+// What a bucket's index page says about one symbol.
+struct IndexEntry {
+  uint64_t tag = 0;
+  uint64_t slot_offset = 0;  // In the table's packed space, or 0 in a dense bucket.
+  uint8_t page_index = 0;    // Of this entry in the page.
+  BATCHSTORE_FIELDS(tag, slot_offset, page_index)
+};
+
 struct RecordEntry {
   Bytes record;
   BATCHSTORE_FIELDS(record)
@@ -32,36 +40,73 @@ struct WriteSymbolEntry {
   TableId table = 0;
   StripeId stripe = 0;
   uint64_t old_tag = 0;  // Ignored if the symbol was absent or its tag was lost.
-  uint64_t tag = 0;
+  IndexEntry index_entry;
+  bool is_original = false;  // See BucketSummary::originals.
   Bytes symbol;
   Bytes record;
-  BATCHSTORE_FIELDS(table, stripe, old_tag, tag, symbol, record)
+  BATCHSTORE_FIELDS(table, stripe, old_tag, index_entry, is_original, symbol, record)
 };
 
-// Declares the tags of all symbols that are now in the bucket lost.
+// Declares the index entries of all symbols that are now in the bucket lost.
 struct LoseTagsEntry {
   TableId table = 0;
   uint64_t bucket = 0;
   BATCHSTORE_FIELDS(table, bucket)
 };
 
-struct BucketSummary {
-  StripeSet present;
-  uint64_t digest = 0;        // The XOR of the tags that are not lost.
-  uint64_t tag_checksum = 0;  // Covers the same tags, but is non-linear and depends on their stripes.
+// Gives a packed bucket its first or a larger index page.
+struct MovePageEntry {
+  TableId table = 0;
+  uint64_t bucket = 0;
+  uint64_t page_offset = 0;
+  Bytes page;
+  BATCHSTORE_FIELDS(table, bucket, page_offset, page)
 };
 
-// Only in checkpoints.
+// Only in checkpoints: a BucketSummary. The sets are from encode_stripe_set.
 struct BucketEntry {
   TableId table = 0;
   uint64_t bucket = 0;
-  BucketSummary summary;
+  uint64_t digest = 0;
+  uint64_t page_checksum = 0;
+  uint64_t page_offset = 0;
+  uint16_t page_capacity = 0;
+  std::vector<uint8_t> stripe_sets;  // The present stripes, the originals, and those whose tag is lost.
+  BATCHSTORE_FIELDS(table, bucket, digest, page_checksum, page_offset, page_capacity, stripe_sets)
+};
+
+// Only in checkpoints.
+struct PackedSizeEntry {
+  TableId table = 0;
+  uint64_t packed_bytes = 0;
+  BATCHSTORE_FIELDS(table, packed_bytes)
+};
+
+// A WriteSymbolEntry of format version 1.
+struct WriteSymbolEntryV1 {
+  TableId table = 0;
+  StripeId stripe = 0;
+  uint64_t old_tag = 0;
+  uint64_t tag = 0;
+  Bytes symbol;
+  Bytes record;
+  BATCHSTORE_FIELDS(table, stripe, old_tag, tag, symbol, record)
+};
+
+// A BucketEntry of format version 1.
+struct BucketEntryV1 {
+  TableId table = 0;
+  uint64_t bucket = 0;
+  StripeSet present;
+  uint64_t digest = 0;
+  uint64_t page_checksum = 0;
   std::vector<uint8_t> lost_tags;  // Indices in the bucket.
-  BATCHSTORE_FIELDS(table, bucket, summary, lost_tags)
+  BATCHSTORE_FIELDS(table, bucket, present, digest, page_checksum, lost_tags)
 };
 
 // The index of an alternative is its type byte on disk.
 using LogEntry =
-    std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntry, LoseTagsEntry, BucketEntry>;
+    std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1, LoseTagsEntry,
+                 BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry, PackedSizeEntry>;
 
 }  // namespace batchstore::storage

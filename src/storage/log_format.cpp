@@ -58,8 +58,33 @@ bool consume_entry(uint8_t type, Bytes& input, LogEntry& entry) {
 
 }  // namespace
 
-size_t get_batch_bytes(size_t payload_bytes) {
-  return round_up_to_block(sizeof(BatchHeader) + payload_bytes);
+size_t get_batch_bytes(size_t payload_bytes, size_t alignment) {
+  return round_up(sizeof(BatchHeader) + payload_bytes, alignment);
+}
+
+Buffer encode_empty_log(const LogHeader& header) {
+  Buffer encoded = wire::encode(hash_bytes(wire::encode(header)), header);
+  encoded.resize(kEmptyLogBytes);
+  return encoded;
+}
+
+absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start) {
+  uint64_t checksum = 0;
+  LogHeader header;
+  if (!wire::consume_value(encoded, checksum) || !wire::consume_value(encoded, header) ||
+      checksum != hash_bytes(wire::encode(header))) {
+    return absl::DataLossError(fmt::format("the file header does not match its checksum {:#x}", checksum));
+  }
+  if (header.salt == start.cursor.salt && header.file_index == file_index &&
+      header.min_generation <= start.generation) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(
+      fmt::format("the file does not belong to the checkpoint: it is file {} of log {:#x} from generation {} "
+                  "on, and the checkpoint "
+                  "needs file {} of log {:#x} from generation {} on",
+                  header.file_index, header.salt, header.min_generation, file_index, start.cursor.salt,
+                  start.generation));
 }
 
 void Batch::append_entry(const LogEntry& entry) {
@@ -68,7 +93,7 @@ void Batch::append_entry(const LogEntry& entry) {
   std::visit(
       [&](const auto& fields) {
         const size_t size = offset + wire::get_encoded_size(type, fields);
-        if (size > bytes_.capacity()) bytes_.reserve(round_up_to_block(size + offset / 2));
+        if (size > bytes_.capacity()) bytes_.reserve(round_up(size + offset / 2, kBlockBytes));
         bytes_.resize(size);
         wire::encode_into(&bytes_[offset], type, fields);
       },
@@ -77,21 +102,22 @@ void Batch::append_entry(const LogEntry& entry) {
 
 size_t Batch::get_payload_bytes() const { return bytes_.empty() ? 0 : bytes_.size() - sizeof(BatchHeader); }
 
-Buffer Batch::encode(BatchCursor cursor, uint64_t min_file_bytes) && {
+Buffer Batch::encode(BatchCursor cursor, uint64_t min_file_bytes, size_t alignment) && {
   BatchHeader header{
       .sequence = cursor.sequence, .payload_bytes = get_payload_bytes(), .min_file_bytes = min_file_bytes};
-  bytes_.resize(get_encoded_bytes());
+  bytes_.resize(get_encoded_bytes(alignment));
   header.payload_checksum = hash_bytes(Bytes(bytes_).subspan(sizeof header, header.payload_bytes));
   header.header_checksum = compute_header_checksum(header, cursor.salt);
   wire::encode_into(bytes_.data(), header);
   return std::move(bytes_);
 }
 
-absl::Status parse_batches(FileReader read_file, uint64_t file_bytes, uint64_t offset, BatchCursor& cursor,
+absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchCursor& cursor,
                            BatchVisitor visit_batch) {
+  auto [offset, file_bytes, alignment] = range;
   ReadWindow window(read_file, file_bytes);
   bool is_past_end = false;  // From the first gap on, headers are only searched for proof of damage.
-  while (offset + kBlockBytes <= file_bytes) {
+  while (offset + alignment <= file_bytes) {
     const absl::StatusOr<Bytes> block = window.read_range(offset, sizeof(BatchHeader));
     BATCHSTORE_RETURN_IF_ERROR(block.status());
     BatchHeader header;
@@ -111,13 +137,13 @@ absl::Status parse_batches(FileReader read_file, uint64_t file_bytes, uint64_t o
       if (hash_bytes(*payload) == header.payload_checksum) {
         BATCHSTORE_RETURN_IF_ERROR(visit_batch(offset, *payload));
         ++cursor.sequence;
-        offset += get_batch_bytes(header.payload_bytes);
+        offset += get_batch_bytes(header.payload_bytes, alignment);
         continue;
       }
       BATCHSTORE_PROBE("storage.torn_log_batch");
     }
     is_past_end = true;
-    offset += kBlockBytes;
+    offset += alignment;
   }
   return absl::OkStatus();
 }
@@ -127,20 +153,20 @@ absl::Status parse_entries(Bytes payload, absl::FunctionRef<absl::Status(const L
   uint8_t type = 0;
   while (wire::consume_value(payload, type)) {
     if (!consume_entry(type, payload, entry)) {
-      return absl::DataLossError(fmt::format("an entry of type {} is malformed", type));
+      return make_failed_precondition("this build cannot parse an intact entry of type {}", type);
     }
     BATCHSTORE_RETURN_IF_ERROR(visit_entry(entry));
   }
   return absl::OkStatus();
 }
 
-absl::Status parse_log(Bytes content, BatchCursor cursor,
+absl::Status parse_log(Bytes content, BatchCursor cursor, size_t alignment,
                        absl::FunctionRef<absl::Status(const LogEntry&)> visit_entry) {
   const auto read_content = [&](uint64_t offset, MutableBytes output) {
     std::ranges::copy(content.subspan(offset, output.size()), output.begin());
     return absl::OkStatus();
   };
-  return parse_batches(read_content, content.size(), 0, cursor,
+  return parse_batches(read_content, {0, content.size(), alignment}, cursor,
                        [&](uint64_t, Bytes payload) { return parse_entries(payload, visit_entry); });
 }
 

@@ -10,18 +10,46 @@ namespace batchstore::storage {
 // A writer starts a new batch once it has this many bytes.
 inline constexpr size_t kFullBatchBytes = size_t{1} << 20U;
 
-constexpr uint64_t round_up_to_block(uint64_t size) {
-  return (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+// A log file starts with a LogHeader of this size, from format version 2 on.
+inline constexpr size_t kLogHeaderBytes = kBlockBytes;
+// Covers the header of the first batch, so that no truncation looks like an empty log.
+inline constexpr size_t kEmptyLogBytes = kLogHeaderBytes + kBlockBytes;
+
+constexpr uint64_t round_up(uint64_t size, uint64_t alignment) {
+  return (size + alignment - 1) / alignment * alignment;
 }
 
 // Returns the space that a batch takes in its file.
-size_t get_batch_bytes(size_t payload_bytes);
+size_t get_batch_bytes(size_t payload_bytes, size_t alignment);
 
 // Identifies the next batch of a sequence. `salt` invalidates the batches of every other sequence.
 struct BatchCursor {
   uint64_t salt = 0;
   uint64_t sequence = 0;
 };
+
+struct LogPosition {
+  BatchCursor cursor;
+  uint64_t generation = 0;  // The batch is in the file generation % 2.
+};
+
+// Where the log continues after a checkpoint.
+struct LogStart {
+  LogPosition position;          // Of the first batch of a generation.
+  uint64_t batch_alignment = 0;  // 0 if no log follows the checkpoint yet.
+};
+
+// Ties a log file to its checkpoint. Without it, a file that holds anything else would be an empty log.
+struct LogHeader {
+  uint64_t salt = 0;
+  uint64_t file_index = 0;
+  uint64_t min_generation = 0;  // The batches of earlier generations have been discarded.
+};
+
+// Returns the kEmptyLogBytes of a log file without batches.
+Buffer encode_empty_log(const LogHeader& header);
+// Fails with DataLoss unless `encoded` is the header of the file `file_index` of a log that includes `start`.
+absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start);
 
 class Batch {
  public:
@@ -30,9 +58,9 @@ class Batch {
   void reserve_full_size() { bytes_.reserve(kFullBatchBytes + kFullBatchBytes / 8); }
   size_t get_payload_bytes() const;
   bool is_full() const { return get_payload_bytes() >= kFullBatchBytes; }
-  size_t get_encoded_bytes() const { return get_batch_bytes(get_payload_bytes()); }
+  size_t get_encoded_bytes(size_t alignment) const { return get_batch_bytes(get_payload_bytes(), alignment); }
   // Returns the checksummed and padded encoding. `min_file_bytes` is a size that the file has durably.
-  Buffer encode(BatchCursor cursor, uint64_t min_file_bytes) &&;
+  Buffer encode(BatchCursor cursor, uint64_t min_file_bytes, size_t alignment) &&;
 
  private:
   Buffer bytes_;  // Empty, or space for the header followed by the payload.
@@ -43,16 +71,24 @@ using BatchVisitor = absl::FunctionRef<absl::Status(uint64_t, Bytes)>;
 // Fills the buffer from the given file offset.
 using FileReader = absl::FunctionRef<absl::Status(uint64_t, MutableBytes)>;
 
-// Visits the consecutive intact batches from `offset` on, and advances `cursor` past them. Ignores a torn
+// The part of a file that holds batches.
+struct BatchRange {
+  uint64_t first_offset = 0;
+  uint64_t file_bytes = 0;
+  uint64_t alignment = 0;
+};
+
+// Visits the consecutive intact batches of `range`, and advances `cursor` past them. Ignores a torn
 // last batch. Fails with DataLoss if a later batch follows the damage, or if the file was truncated.
-absl::Status parse_batches(FileReader read_file, uint64_t file_bytes, uint64_t offset, BatchCursor& cursor,
+absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchCursor& cursor,
                            BatchVisitor visit_batch);
 
-// Visits the entries of a batch's payload. Fails with DataLoss if one is malformed.
+// Visits the entries of a batch's payload. Fails with FailedPrecondition if one is malformed: the payload's
+// checksum is valid, so another build wrote it.
 absl::Status parse_entries(Bytes payload, absl::FunctionRef<absl::Status(const LogEntry&)> visit_entry);
 
-// Visits the entries of a log file that is held in memory. `content` may be arbitrary bytes.
-absl::Status parse_log(Bytes content, BatchCursor cursor,
+// Visits the entries of batches that are held in memory. `content` may be arbitrary bytes.
+absl::Status parse_log(Bytes content, BatchCursor cursor, size_t alignment,
                        absl::FunctionRef<absl::Status(const LogEntry&)> visit_entry);
 
 }  // namespace batchstore::storage

@@ -11,13 +11,14 @@
 #include <cstring>
 #include <mutex>
 
-#include "common/check.h"
 #include "common/errors.h"
 #include "io/file_descriptor.h"
 #include "storage/aligned_buffer.h"
 
 namespace batchstore::storage {
 namespace {
+
+constexpr size_t kMinSectorBytes = 512;
 
 class PosixFile final : public File {
  public:
@@ -67,14 +68,20 @@ class PosixFile final : public File {
     return attributes.st_size;
   }
 
+  // Linux reports no alignment before version 6.1, or for a file system without direct I/O.
+  size_t get_sector_bytes() override {
+    struct statx attributes {};
+    ::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes);
+    return attributes.stx_dio_offset_align == kMinSectorBytes ? kMinSectorBytes : kBlockBytes;
+  }
+
   absl::Status write(uint64_t offset, Bytes data) override { return write_fully(descriptor_, offset, data); }
 
   // Bypasses the page cache, which saves a third of the CPU time; see journal/symbol-store.md.
   absl::Status write_durably(uint64_t offset, Bytes data) override {
     if (!durable_descriptor_.is_open()) BATCHSTORE_RETURN_IF_ERROR(open_durable_descriptor());
     const AlignedBuffer blocks(data.size());
-    const MutableBytes aligned_data = blocks.get_bytes();
-    BATCHSTORE_CHECK(aligned_data.size() == data.size());
+    const MutableBytes aligned_data = blocks.get_bytes().first(data.size());
     std::ranges::copy(data, aligned_data.begin());
     return write_fully(durable_descriptor_, offset, aligned_data);
   }

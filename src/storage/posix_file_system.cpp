@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,9 @@ namespace batchstore {
 namespace {
 
 using storage::make_errno_status;
+
+// The size of a file system that reports none, such as ramfs.
+constexpr uint64_t kUnlimitedDiskBytes = uint64_t{1} << 60U;
 
 absl::Status convert_error(const std::error_code& error, const char* operation,
                            const std::filesystem::path& path) {
@@ -76,6 +80,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   absl::Status sync_directory() override { return sync_directory_at(directory_); }
+
+  absl::StatusOr<DiskSpace> get_disk_space() override {
+    struct statvfs attributes {};
+    if (::fstatvfs(descriptor_.get(), &attributes) != 0)
+      return make_errno_status("get the free space of", directory_);
+    if (attributes.f_blocks == 0) return DiskSpace{kUnlimitedDiskBytes, kUnlimitedDiskBytes};
+    return DiskSpace{attributes.f_blocks * attributes.f_frsize, attributes.f_bavail * attributes.f_frsize};
+  }
 
   void submit_job(JobQueue queue, Job job, JobCallback on_done) override {
     const auto index = static_cast<size_t>(queue);

@@ -1,26 +1,25 @@
-// Creates, recovers and erases a store's directory. Every call blocks.
+// Finds, recovers or creates the store of a data directory. Every call blocks.
 #pragma once
 
-#include "storage/symbol_files.h"
-#include "storage/symbol_index.h"
-#include "storage/write_ahead_log.h"
+#include "storage/checkpointer.h"
 
 namespace batchstore::storage {
 
 struct RecoveredStore {
+  StoreDirectory directory;
+  std::unique_ptr<SymbolFiles> symbol_files;
   StoreIndex index;
   LogFiles log_files;
-  uint64_t log_salt = 0;
-  uint64_t record_bytes = 0;              // Of all replayed records.
+  LogStart log_start;
+  CheckpointSize checkpoint_size;
   std::vector<std::string> orphan_files;  // Symbol files of no table.
+  bool has_other_stores = false;
 };
 
-// Replays the checkpoint and the log, or creates them. Writes all that it replayed to a new checkpoint, so
-// that the result is durable and the log starts empty, with `new_salt`, which must be random.
-absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SymbolFiles& symbol_files,
-                                             StoreObserver& observer, uint64_t new_salt);
-
-// Atomically empties the store: after a crash it is intact or empty.
-absl::Status erase_store(FileSystem& files);
+// Implements SymbolStore::open. Writes the state that it replayed to a new checkpoint, so that the result is
+// durable and the log starts empty, with `new_salt`, which must be random.
+absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SpaceReserve& reserve,
+                                             StoreObserver& observer, const StoreOptions& options,
+                                             uint64_t new_salt);
 
 }  // namespace batchstore::storage

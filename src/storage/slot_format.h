@@ -9,48 +9,70 @@ namespace batchstore::storage {
 inline constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 40U;
 
 struct SlotHeader {
-  uint64_t checksum = 0;  // Of the table instance, the stripe, the tag and the symbol.
+  uint64_t checksum = 0;  // Of the SlotIdentity, the tag and the symbol.
   uint64_t tag = 0;
+};
+
+static_assert(kDenseSymbolOverheadBytes == sizeof(SlotHeader) + sizeof(uint64_t));
+
+struct SlotIdentity {
+  uint64_t instance = 0;
+  StripeId stripe = 0;
+  bool is_original = false;  // See BucketSummary::originals.
 };
 
 // A table instance and a stripe, bucket or segment of it.
 using InstanceKey = std::pair<uint64_t, uint64_t>;
 
 struct FileLocation {
+  FileLocation operator+(uint64_t byte_count) const { return {segment, offset + byte_count}; }
+  auto operator<=>(const FileLocation&) const = default;
+
   InstanceKey segment;
   uint64_t offset = 0;
 };
 
 inline size_t get_slot_bytes(const TableShape& shape) { return sizeof(SlotHeader) + shape.symbol_bytes; }
-inline uint64_t get_bucket_bytes(const TableShape& shape) {
-  return shape.bucket_stripes * (sizeof(uint64_t) + get_slot_bytes(shape));
+inline uint64_t get_dense_bucket_bytes(const TableShape& shape) {
+  return shape.bucket_stripes * (kDenseSymbolOverheadBytes + shape.symbol_bytes);
 }
 
-// The tags of one bucket are contiguous, and so are its slots.
-FileLocation locate_tag(const CreateTableEntry& table, StripeId stripe);
-FileLocation locate_slot(const CreateTableEntry& table, StripeId stripe);
+// A dense bucket is its index page followed by its slots.
+FileLocation locate_dense_page(const CreateTableEntry& table, uint64_t bucket);
+FileLocation locate_dense_slot(const CreateTableEntry& table, StripeId stripe);
+FileLocation locate_packed_offset(uint64_t instance, uint64_t offset);
 
-// Returns the slot's tag, or nullopt if `slot` is not an intact image of that stripe.
-std::optional<uint64_t> verify_slot(uint64_t instance, StripeId stripe, Bytes slot);
+void append_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, Buffer& slots);
+// Returns the slot's tag, or nullopt unless append_slot made `slot` with `identity`.
+std::optional<uint64_t> verify_slot(const SlotIdentity& identity, Bytes slot);
 
-// The tags and slots of consecutive stripes of one bucket, as they are written to the file.
+// The index entries and slots of consecutive stripes of one bucket, as they are written to the file.
 struct SlotRun {
-  // Appends one slot for each of `new_tags`.
-  void append_symbols(std::span<const uint64_t> new_tags, Bytes symbols);
   InstanceKey get_key() const { return {table.instance, first_stripe}; }
-  StripeId get_end_stripe() const { return first_stripe + tags.size(); }
+  InstanceKey get_bucket_key() const { return {table.instance, first_stripe / table.shape.bucket_stripes}; }
+  StripeId get_end_stripe() const { return first_stripe + slots.size() / get_slot_bytes(table.shape); }
   Bytes get_slot(StripeId stripe) const;
 
   CreateTableEntry table;
   StripeId first_stripe = 0;
-  bool is_imported = false;
-  std::vector<uint64_t> tags;
+  FileLocation page_location;
+  size_t offset_in_page = 0;  // Of `entries`.
+  Buffer entries;
+  FileLocation slot_location;
   Buffer slots;
 };
 
-using SlotRuns = std::vector<std::shared_ptr<const SlotRun>>;
+// The initial content of a packed bucket's index page.
+struct MovedPage {
+  InstanceKey bucket_key;
+  FileLocation location;
+  Buffer page;
+};
 
-std::shared_ptr<SlotRun> make_slot_run(const CreateTableEntry& table, StripeId stripe, uint64_t tag,
-                                       Bytes symbol);
+// Writes to the symbol files. The pages are written first, since the runs change their entries.
+struct WriteBatch {
+  std::vector<std::shared_ptr<const MovedPage>> pages;
+  std::vector<std::shared_ptr<const SlotRun>> runs;
+};
 
 }  // namespace batchstore::storage

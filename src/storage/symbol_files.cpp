@@ -37,42 +37,66 @@ absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output
   return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
 }
 
-absl::Status SymbolFiles::write_runs(const SlotRuns& runs) {
-  for (const auto& run : runs) BATCHSTORE_RETURN_IF_ERROR(write_run(*run));
+absl::Status SymbolFiles::write_logged_batch(const WriteBatch& batch) {
+  std::vector<Extent> extents;
+  std::vector<Extent> entries;
+  for (const auto& moved : batch.pages) extents.push_back({moved->location, moved->page});
+  for (const auto& run : batch.runs) {
+    extents.push_back({run->slot_location, run->slots});
+    entries.push_back({run->page_location + run->offset_in_page, run->entries});
+    logged_bytes_since_writeback_ += run->slots.size();
+  }
+  BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(extents)));
+  BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(entries)));
+  if (logged_bytes_since_writeback_ < kLoggedWritebackBytes) return absl::OkStatus();
+  logged_bytes_since_writeback_ = 0;
+  for (const InstanceKey& segment : unsynced_segments_) {
+    if (const std::shared_ptr<File> file = find_open_file(segment)) file->start_writeback(0, 0);
+  }
   return absl::OkStatus();
 }
 
-absl::Status SymbolFiles::write_run(const SlotRun& run) {
-  const FileLocation tags = locate_tag(run.table, run.first_stripe);
-  const absl::StatusOr<std::shared_ptr<File>> file = open_file(tags.segment, OpenMode::kCreate);
-  BATCHSTORE_RETURN_IF_ERROR(file.status());
-  unsynced_segments_.insert(tags.segment);
-  BATCHSTORE_RETURN_IF_ERROR((*file)->write(tags.offset, std::as_bytes(std::span(run.tags))));
-  BATCHSTORE_RETURN_IF_ERROR((*file)->write(locate_slot(run.table, run.first_stripe).offset, run.slots));
-  if (run.is_imported) {
-    schedule_import_writeback(run);
-    return absl::OkStatus();
+absl::Status SymbolFiles::write_imported_batch(const WriteBatch& batch) {
+  for (const auto& run : batch.runs) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(run->slot_location.segment));
+    BATCHSTORE_RETURN_IF_ERROR(file->write(run->page_location.offset + run->offset_in_page, run->entries));
+    BATCHSTORE_RETURN_IF_ERROR(file->write(run->slot_location.offset, run->slots));
+    schedule_import_writeback(*run);
   }
-  logged_bytes_since_writeback_ += run.slots.size();
-  if (logged_bytes_since_writeback_ >= kLoggedWritebackBytes) {
-    logged_bytes_since_writeback_ = 0;
-    (*file)->start_writeback(0, 0);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_for_write(const InstanceKey& segment) {
+  unsynced_segments_.insert(segment);
+  return open_file(segment, OpenMode::kCreate);
+}
+
+absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
+  std::ranges::stable_sort(extents, {}, &Extent::location);
+  Buffer merged;
+  for (auto extent = extents.begin(); extent != extents.end();) {
+    const FileLocation start = extent->location;
+    for (merged.clear(); extent != extents.end() && extent->location == start + merged.size(); ++extent) {
+      merged.insert(merged.end(), extent->data.begin(), extent->data.end());
+    }
+    BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(start.segment));
+    BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*file, start.offset, merged));
   }
   return absl::OkStatus();
 }
 
 // Covers only finished buckets. Each part of an import has an unfinished one, whose writeback would be a
-// small write, and would be repeated for the tags and the last page.
+// small write, and would be repeated for the index page and the last block.
 void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
   const uint32_t bucket_stripes = run.table.shape.bucket_stripes;
   if (run.get_end_stripe() % bucket_stripes != 0) return;
-  const FileLocation start = locate_tag(run.table, run.get_end_stripe() - bucket_stripes);
+  const FileLocation start = run.page_location;
   if (imported_ranges_.empty() || imported_ranges_.back().first.segment != start.segment ||
       imported_ranges_.back().first.offset + imported_ranges_.back().second != start.offset) {
     imported_ranges_.emplace_back(start, 0);
   }
-  imported_ranges_.back().second += get_bucket_bytes(run.table.shape);
-  imported_range_bytes_ += get_bucket_bytes(run.table.shape);
+  imported_ranges_.back().second += get_dense_bucket_bytes(run.table.shape);
+  imported_range_bytes_ += get_dense_bucket_bytes(run.table.shape);
   if (imported_range_bytes_ < kImportWritebackBytes) return;
   imported_range_bytes_ = 0;
   for (const auto& [location, size] : std::exchange(imported_ranges_, {})) {
@@ -92,15 +116,15 @@ absl::Status SymbolFiles::sync_files() {
 }
 
 absl::Status SymbolFiles::remove_files(const std::string& name_prefix) {
-  const absl::StatusOr<std::vector<std::string>> names = files_.list_files();
+  const absl::StatusOr<std::vector<std::string>> names = directory_.list_files();
   BATCHSTORE_RETURN_IF_ERROR(names.status());
   for (const std::string& name : *names) {
     if (!name.starts_with(name_prefix)) continue;
-    const absl::StatusOr<std::shared_ptr<File>> file = files_.open_file(name, OpenMode::kExisting);
+    const absl::StatusOr<std::shared_ptr<File>> file = directory_.open_file(name, OpenMode::kExisting);
     BATCHSTORE_RETURN_IF_ERROR(file.status());
     // Otherwise the last close would free the blocks, at any time and on any thread.
     BATCHSTORE_RETURN_IF_ERROR((*file)->truncate(0));
-    BATCHSTORE_RETURN_IF_ERROR(files_.remove_file(name));
+    BATCHSTORE_RETURN_IF_ERROR(directory_.remove_file(name));
   }
   const std::scoped_lock lock(mutex_);
   absl::erase_if(open_files_, [&](const auto& entry) {
@@ -118,7 +142,7 @@ std::shared_ptr<File> SymbolFiles::find_open_file(const InstanceKey& segment) {
 absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_file(const InstanceKey& segment, OpenMode mode) {
   if (std::shared_ptr<File> file = find_open_file(segment)) return file;
   const absl::StatusOr<std::shared_ptr<File>> file =
-      files_.open_file(get_segment_name(segment.first, segment.second), mode);
+      directory_.open_file(get_segment_name(segment.first, segment.second), mode);
   BATCHSTORE_RETURN_IF_ERROR(file.status());
   std::shared_ptr<File> evicted_file;  // Closed after the mutex is released.
   const std::scoped_lock lock(mutex_);

@@ -6,8 +6,8 @@
 
 #include <mutex>
 
-#include "storage/file_system.h"
 #include "storage/slot_format.h"
+#include "storage/store_directory.h"
 
 namespace batchstore::storage {
 
@@ -15,7 +15,8 @@ enum class PageCache : uint8_t { kUse, kBypass };
 
 class SymbolFiles {
  public:
-  SymbolFiles(FileSystem& files, size_t max_open_files) : files_(files), max_open_files_(max_open_files) {}
+  SymbolFiles(const StoreDirectory& directory, size_t max_open_files)
+      : directory_(directory), max_open_files_(max_open_files) {}
 
   // Thread-safe. Returns false unless the file is open and the range is in the page cache.
   bool try_read(const FileLocation& location, MutableBytes output);
@@ -27,18 +28,27 @@ class SymbolFiles {
   absl::Status read(const FileLocation& location, MutableBytes output, PageCache page_cache);
 
   // These block, and only one of them may run at a time.
-  absl::Status write_runs(const SlotRuns& runs);
+  absl::Status write_logged_batch(const WriteBatch& batch);
+  // Fails with ResourceExhausted if the disk is full, and leaves the reserve to other writes.
+  absl::Status write_imported_batch(const WriteBatch& batch);
   // Makes the content of all files durable.
   absl::Status sync_files();
   // Removes the files whose names start with `name_prefix`.
   absl::Status remove_files(const std::string& name_prefix);
 
  private:
+  struct Extent {
+    FileLocation location;
+    Bytes data;
+  };
+
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
-  absl::Status write_run(const SlotRun& run);
+  absl::StatusOr<std::shared_ptr<File>> open_for_write(const InstanceKey& segment);
+  // Writes adjacent extents with one call. Of two extents at one location, the later one wins.
+  absl::Status write_extents(std::vector<Extent> extents);
   void schedule_import_writeback(const SlotRun& run);
 
-  FileSystem& files_;
+  const StoreDirectory directory_;
   const size_t max_open_files_;
 
   std::mutex mutex_;

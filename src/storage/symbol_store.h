@@ -21,17 +21,24 @@ struct TableShape {
   uint32_t symbol_bytes = 0;
   uint32_t bucket_stripes = 0;  // At most 256.
   uint64_t stripe_count = 0;    // Up to 2^36; a server may store only a small part of them.
+  // Whether the store will hold all symbols of a bucket or none. New buckets then get a slot for each stripe,
+  // at a computed offset. Otherwise slots are allocated as symbols are written. It is a hint, and is not
+  // stored.
+  bool is_dense = false;
 };
+
+// The disk space that a symbol of a dense bucket takes beyond its content.
+inline constexpr size_t kDenseSymbolOverheadBytes = 24;
 
 enum class SymbolState : uint8_t {
   kPresent,
   kAbsent,   // Certainly never written. A symbol that was written and then lost is kCorrupt.
-  kCorrupt,  // Until write_symbol replaces it.
+  kCorrupt,  // Damaged, or not the image that was written last. Lasts until write_symbol replaces it.
 };
 
 enum class ReadMode : uint8_t {
   kCached,       // Uses the symbol cache and adds the symbol to it.
-  kBeforeWrite,  // Uses the symbol cache, but does not affect what it evicts.
+  kBeforeWrite,  // Uses the symbol cache, but does not affect what it evicts. Loads what the write needs.
   kFromDevice,   // Bypasses the symbol cache and the page cache, unless the symbol is not yet written out.
 };
 
@@ -39,13 +46,30 @@ enum class ReadMode : uint8_t {
 class StoreObserver {
  public:
   virtual ~StoreObserver() = default;
+  // During open, for each store that it tries: discards the records that were replayed so far.
+  virtual void begin_replay() {}
   // During open: the records of the last snapshot, then the later records, in order.
   virtual void replay_record(Bytes record) = 0;
+  // During open, after the last readable record. An error ends the open, and no record is changed.
+  virtual absl::Status check_replayed_records() { return absl::OkStatus(); }
   // Emits records that replace all records so far, so that the log can be truncated. Never called inside
-  // a call to the store.
+  // a call to the store, except open.
   virtual void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) = 0;
-  // A write or sync failed, or the disk is full. The store accepts calls but completes no further sync.
+  // Returns the size of the records that the caller will turn into symbols. The store reserves space for
+  // that.
+  virtual uint64_t get_pending_bytes() const { return 0; }
+  // A write or sync failed, or found both the disk and the store's reserve exhausted. The store accepts calls
+  // but completes no further sync.
   virtual void on_store_failure(const absl::Status& cause) = 0;
+};
+
+struct StoreSpace {
+  uint64_t capacity_bytes = 0;
+  // What is left for new symbols, after the pending ones and a headroom. The disk is full if this is 0.
+  uint64_t writable_bytes = 0;
+  bool is_low = false;  // writable_bytes is at most a tenth of the capacity.
+  // The log and the pending bytes occupy the space that further writes need. The store is freeing it.
+  bool needs_pause = false;
 };
 
 struct StoreOptions {
@@ -54,9 +78,12 @@ struct StoreOptions {
   // open and sync_imports, the first threshold and those 30 s are scaled by a random factor from 0.5 to 1.5.
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
-  uint64_t cache_bytes = uint64_t{32} << 20U;  // For verified symbols; allocated as it is used.
+  uint64_t cache_bytes = uint64_t{32} << 20U;        // For verified symbols; allocated as it is used.
+  uint64_t index_cache_bytes = uint64_t{16} << 20U;  // Likewise, for verified index pages.
   // The number of reads over which the page cache hit rate is averaged; see storage/read_router.h.
   uint32_t hit_rate_window_reads = 512;
+  // Whether open creates an empty store beside a damaged one, instead of failing with DataLoss.
+  bool replaces_damaged_store = false;
 };
 
 // Single-threaded. Changes are visible at once. After a crash the store holds a prefix of the changes that
@@ -64,18 +91,22 @@ struct StoreOptions {
 // stripes in calls must be valid; a read of a table that is dropped meanwhile yields kCorrupt or an error.
 class SymbolStore {
  public:
-  // Creates the store if the directory is empty. Fails with DataLoss if the content is damaged beyond what
-  // kCorrupt can express, and with FailedPrecondition if the format version is unknown. Blocks. After a
-  // failure, discard the records that were replayed. The references must outlive the store.
+  // Opens the oldest intact store in the directory, or creates one if there is none. Fails with DataLoss if a
+  // file is missing or damaged beyond what kCorrupt can express, and with FailedPrecondition if the format is
+  // unknown. Neither prevents a later open, for example after that file is restored. Blocks. The references
+  // must outlive the store.
   static absl::StatusOr<std::unique_ptr<SymbolStore>> open(FileSystem& files, Runtime& runtime,
                                                            StoreObserver& observer,
                                                            const StoreOptions& options);
-  // Deletes the content of a store that is not open.
-  static absl::Status erase(FileSystem& files);
 
   virtual ~SymbolStore() = default;
 
-  // Takes constant time and space. Does nothing if the table exists.
+  // Returns whether the directory also holds a damaged store, or an unfinished replacement of this one.
+  virtual bool has_other_stores() const = 0;
+  // Deletes those, once all changes so far are durable.
+  virtual void erase_other_stores() = 0;
+
+  // Takes constant time and space. If the table exists, it only updates is_dense.
   virtual void create_table(const TableShape& shape) = 0;
   virtual void drop_table(TableId table) = 0;
   virtual std::vector<TableId> list_tables() const = 0;
@@ -98,27 +129,27 @@ class SymbolStore {
   virtual void prefetch_cached_symbol(TableId table, StripeId stripe) const = 0;
 
   // Replaces a symbol and appends `record` unless it is empty, atomically. `tag` is a 64-bit digest of the
-  // symbol. This needs the old tag: unless the symbol is absent, call it soon after reading the symbol or
-  // its bucket's tags, or it may block for one device read.
+  // symbol, which tells it from the stripe's other images. Call it soon after a kBeforeWrite read of the
+  // symbol or after reading its bucket's tags, or it may block for one device read.
   virtual void write_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) = 0;
 
   // Stores consecutive symbols of one bucket without logging their content, and calls `on_written`, never
   // inline, when their memory is released. They are durable after a later sync_imports.
   // After a crash before that, each is absent, present or corrupt. The arguments are copied. A symbol that
-  // is not absent is replaced as by write_symbol.
+  // is not absent, or whose bucket is not dense, is stored as by write_symbol. If the disk has no space for
+  // them, the tags of their bucket are lost when `on_written` runs, and the store does not fail.
   virtual void import_symbols(TableId table, StripeId first_stripe, std::span<const uint64_t> tags,
                               Bytes symbols, Callback on_written) = 0;
   // Takes a checkpoint, which concurrent calls share, so call it once for many imports.
   virtual void sync_imports(TableId table, Callback on_durable) = 0;
 
   // Returns the XOR of the tags of a bucket's symbols, from memory. An absent symbol has tag 0, and so has
-  // one whose tag the store has found damaged.
+  // one whose tag is lost: a write found its bucket's index page damaged.
   virtual uint64_t get_bucket_digest(TableId table, uint64_t bucket) const = 0;
-  // Returns whether the digest leaves out a damaged tag.
-  virtual bool has_damaged_tags(TableId table, uint64_t bucket) const = 0;
+  // Returns the stripes of a bucket whose tags are lost. Writing their symbols restores them.
+  virtual std::vector<StripeId> list_lost_tags(TableId table, uint64_t bucket) const = 0;
   // Yields bucket_stripes tags as they are when `on_tags` runs, possibly inline, without reading symbols.
   // Yields an empty span if they are damaged; writing each symbol of the bucket restores them.
-  // They are stored apart from the symbols, so a symbol that differs from its tag is an older image.
   virtual void read_bucket_tags(TableId table, uint64_t bucket,
                                 absl::AnyInvocable<void(std::span<const uint64_t>)> on_tags) = 0;
 
@@ -128,6 +159,8 @@ class SymbolStore {
   virtual uint64_t get_table_symbol_count(TableId table) const = 0;
   // Returns the bytes accepted and not yet written out, for backpressure.
   virtual uint64_t get_buffered_bytes() const = 0;
+  // Returns an estimate, and refreshes it and the reserve in the background. Call it many times per second.
+  virtual StoreSpace get_space() = 0;
 };
 
 }  // namespace batchstore

@@ -15,17 +15,23 @@ constexpr uint64_t kMaxAllocationBytes = uint64_t{2} << 20U;
 // less than writing zeros in advance.
 constexpr uint64_t kLargeBatchBytes = uint64_t{32} << 10U;
 
-absl::Status allocate_space(LogFile& log, uint64_t required_bytes) {
-  const uint64_t size = required_bytes + std::clamp(required_bytes, kMinGrowthBytes, kMaxAllocationBytes);
-  BATCHSTORE_RETURN_IF_ERROR(log.file->allocate(log.durable_bytes, size - log.durable_bytes));
-  BATCHSTORE_RETURN_IF_ERROR(log.file->sync());
+absl::Status allocate_space(LogFile& log, uint64_t required_bytes, SpaceReserve& reserve) {
+  uint64_t size = round_up(required_bytes + std::clamp(required_bytes, kMinGrowthBytes, kMaxAllocationBytes),
+                           kBlockBytes);
+  const auto allocate_size = [&] { return log.file->allocate(log.durable_bytes, size - log.durable_bytes); };
+  absl::Status status = allocate_size();
+  if (absl::IsResourceExhausted(status)) {  // The reserve pays only for the space that is required.
+    size = round_up(required_bytes + 1, kBlockBytes);
+    status = reserve.run_with_reserve(allocate_size);
+  }
+  BATCHSTORE_RETURN_IF_ERROR(status.ok() ? log.file->sync() : status);
   log.durable_bytes = size;
   return absl::OkStatus();
 }
 
 // Frees the space that a burst left behind. `expected_bytes` is the size of the previous generation.
 absl::Status shrink_file(LogFile& log, uint64_t expected_bytes) {
-  const uint64_t size = expected_bytes + kMaxGrowthBytes;
+  const uint64_t size = round_up(expected_bytes + kMaxGrowthBytes, kBlockBytes);
   if (log.durable_bytes <= 4 * size) return absl::OkStatus();
   log.durable_bytes = size;
   return log.file->truncate(size);
@@ -33,12 +39,20 @@ absl::Status shrink_file(LogFile& log, uint64_t expected_bytes) {
 
 }  // namespace
 
-WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, LogFiles log_files, uint64_t salt,
-                             FailureHandler on_failure)
+absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve& reserve) {
+  BATCHSTORE_RETURN_IF_ERROR(log.file->truncate(kEmptyLogBytes));
+  log.durable_bytes = kEmptyLogBytes;
+  return reserve.run_with_reserve([&] { return log.file->write_durably(0, encode_empty_log(header)); });
+}
+
+WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& reserve, LogFiles log_files,
+                             const LogStart& start, FailureHandler on_failure)
     : files_(files),
       runtime_(runtime),
+      reserve_(reserve),
+      alignment_(start.batch_alignment),
       on_failure_(std::move(on_failure)),
-      open_position_{.cursor = {.salt = salt}},
+      open_position_(start.position),
       commit_timer_(runtime.create_timer([this] {
         write_next_batch();
         run_durable_callbacks();
@@ -63,12 +77,20 @@ void WriteAheadLog::sync(Callback on_durable) {
   if (!is_writing_ && !commit_timer_->is_set()) commit_timer_->set_deadline(Duration::zero());
 }
 
-LogPosition WriteAheadLog::start_generation() {
+LogStart WriteAheadLog::start_generation() {
   if (open_batch_.get_payload_bytes() != 0) close_batch();
   ++open_position_.generation;
   generation_bytes_ = 0;
   write_next_batch();
-  return open_position_;
+  return {open_position_, alignment_};
+}
+
+void WriteAheadLog::truncate_obsolete_file() {
+  if (is_stopped_) return;
+  const LogHeader header{open_position_.cursor.salt, (open_position_.generation + 1) % 2,
+                         open_position_.generation};
+  submit_job([this, header] { return reset_log_file(log_files_[header.file_index], header, reserve_); },
+             [] {});
 }
 
 void WriteAheadLog::stop() {
@@ -81,8 +103,8 @@ void WriteAheadLog::stop() {
 
 void WriteAheadLog::close_batch() {
   last_batch_has_entries_ = open_batch_.get_payload_bytes() != 0;
-  generation_bytes_ += open_batch_.get_encoded_bytes();
-  closed_bytes_ += open_batch_.get_encoded_bytes();
+  generation_bytes_ += open_batch_.get_encoded_bytes(alignment_);
+  closed_bytes_ += open_batch_.get_encoded_bytes(alignment_);
   closed_batches_.push_back({std::exchange(open_batch_, {}), open_position_});
   ++open_position_.cursor.sequence;
 }
@@ -94,18 +116,27 @@ void WriteAheadLog::write_next_batch() {
     close_batch();
   }
   is_writing_ = true;
-  const size_t encoded_bytes = closed_batches_.front().batch.get_encoded_bytes();
-  files_.submit_job(
-      JobQueue::kLog,
-      [this, closed = std::move(closed_batches_.front())]() mutable {
-        return write_batch(std::move(closed));
-      },
-      [this, encoded_bytes](const absl::Status& status) { finish_batch(status, encoded_bytes); });
+  const size_t encoded_bytes = closed_batches_.front().batch.get_encoded_bytes(alignment_);
+  submit_job([this, closed = std::move(
+                        closed_batches_.front())]() mutable { return write_batch(std::move(closed)); },
+             [this, encoded_bytes] { finish_batch(encoded_bytes); });
   closed_batches_.pop_front();
 }
 
-void WriteAheadLog::finish_batch(const absl::Status& status, size_t encoded_bytes) {
-  if (!status.ok()) return on_failure_(status);
+void WriteAheadLog::submit_job(Job job, Callback on_success) {
+  files_.submit_job(
+      JobQueue::kLog,
+      [this, job = std::move(job)]() mutable {
+        if (job_status_.ok()) job_status_ = job();
+        file_bytes_ = log_files_[0].durable_bytes + log_files_[1].durable_bytes - 2 * kEmptyLogBytes;
+        return job_status_;
+      },
+      [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
+        status.ok() ? on_success() : on_failure_(status);
+      });
+}
+
+void WriteAheadLog::finish_batch(size_t encoded_bytes) {
   is_writing_ = false;
   closed_bytes_ -= encoded_bytes;
   ++durable_sequence_;
@@ -143,17 +174,28 @@ void WriteAheadLog::write_if_idle() {
 absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
   LogFile& log = log_files_[closed.position.generation % 2];
   if (std::exchange(write_generation_, closed.position.generation) != closed.position.generation) {
-    BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, 0)));
+    BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, kLogHeaderBytes)));
   }
-  const uint64_t end_offset = write_offset_ + closed.batch.get_encoded_bytes();
+  const uint64_t offset =
+      std::exchange(write_offset_, write_offset_ + closed.batch.get_encoded_bytes(alignment_));
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
-  if (end_offset >= log.durable_bytes) BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, end_offset));
-  Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes);
+  if (write_offset_ >= log.durable_bytes)
+    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, write_offset_, reserve_));
+  Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes, alignment_);
   // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
-  if (encoded.size() < kLargeBatchBytes && log.durable_bytes - end_offset <= kLargeBatchBytes)
-    encoded.resize(encoded.size() + std::clamp(end_offset, kMinGrowthBytes, kMaxGrowthBytes));
-  log.durable_bytes = std::max<uint64_t>(log.durable_bytes, write_offset_ + encoded.size());
-  return log.file->write_durably(std::exchange(write_offset_, end_offset), encoded);
+  if (encoded.size() < kLargeBatchBytes && log.durable_bytes - write_offset_ <= kLargeBatchBytes) {
+    encoded.resize(
+        round_up(write_offset_ + std::clamp(write_offset_, kMinGrowthBytes, kMaxGrowthBytes), kBlockBytes) -
+        offset);
+  }
+  const auto write_encoded = [&] { return log.file->write_durably(offset, encoded); };
+  absl::Status status = write_encoded();
+  if (absl::IsResourceExhausted(status)) {
+    encoded.resize(write_offset_ - offset);  // Drops the zeros.
+    status = reserve_.run_with_reserve(write_encoded);
+  }
+  log.durable_bytes = std::max<uint64_t>(log.durable_bytes, offset + encoded.size());
+  return status;
 }
 
 }  // namespace batchstore::storage

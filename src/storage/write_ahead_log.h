@@ -2,10 +2,12 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <functional>
 
 #include "storage/log_format.h"
+#include "storage/space_reserve.h"
 
 namespace batchstore::storage {
 
@@ -18,31 +20,32 @@ struct LogFile {
 };
 using LogFiles = std::array<LogFile, 2>;
 
-// Where replay starts.
-struct LogPosition {
-  BatchCursor cursor;
-  uint64_t generation = 0;  // The batch is at offset 0 of the file generation % 2.
-};
+// Durably replaces the content of `log` by `header`. Blocks.
+absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve& reserve);
 
 using FailureHandler = std::function<void(const absl::Status&)>;
 
 class WriteAheadLog {
  public:
-  // Starts at sequence 0 of generation 0.
-  WriteAheadLog(FileSystem& files, Runtime& runtime, LogFiles log_files, uint64_t salt,
-                FailureHandler on_failure);
+  // The files hold no batches, and `start` is sequence 0 of generation 0.
+  WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& reserve, LogFiles log_files,
+                const LogStart& start, FailureHandler on_failure);
 
   void append_entry(const LogEntry& entry);
   // Calls `on_durable`, never inline and in call order, once all entries so far are durable.
   void sync(Callback on_durable);
   // Directs later entries to the start of the other file, whose entries a checkpoint must have replaced.
-  LogPosition start_generation();
+  LogStart start_generation();
+  // Frees the space of the other file, whose entries a checkpoint must have replaced.
+  void truncate_obsolete_file();
   // Discards all unwritten and later entries, and completes no further sync.
   void stop();
 
   // Returns the space that the current generation takes in its file.
   uint64_t get_generation_bytes() const { return generation_bytes_ + open_batch_.get_payload_bytes(); }
   uint64_t get_buffered_bytes() const { return closed_bytes_ + open_batch_.get_payload_bytes(); }
+  // Returns by how much the files are larger than empty ones. Thread-safe.
+  uint64_t get_file_bytes() const { return file_bytes_; }
 
  private:
   struct ClosedBatch {
@@ -56,15 +59,19 @@ class WriteAheadLog {
 
   void close_batch();
   void write_next_batch();
-  void finish_batch(const absl::Status& status, size_t encoded_bytes);
+  void finish_batch(size_t encoded_bytes);
   void run_durable_callbacks();
   void write_if_idle();
   void schedule_idle_write();
   absl::Status write_batch(ClosedBatch closed);
+  void submit_job(Job job, Callback on_success);
 
   FileSystem& files_;
   Runtime& runtime_;
+  SpaceReserve& reserve_;
+  const size_t alignment_;
   FailureHandler on_failure_;
+  std::atomic<uint64_t> file_bytes_ = 0;
 
   Batch open_batch_;
   LogPosition open_position_;
@@ -82,9 +89,10 @@ class WriteAheadLog {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the log.
 
   // Only jobs use these.
+  absl::Status job_status_;  // After a failure, no queued job runs.
   LogFiles log_files_;
   uint64_t write_generation_ = 0;
-  uint64_t write_offset_ = 0;
+  uint64_t write_offset_ = kLogHeaderBytes;
 };
 
 }  // namespace batchstore::storage

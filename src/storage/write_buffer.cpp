@@ -1,5 +1,7 @@
 #include "storage/write_buffer.h"
 
+#include "storage/bucket_summary.h"
+
 namespace batchstore::storage {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr size_t kMaxImportJobs = 2;
 constexpr uint64_t kRunOverheadBytes = 256;
 
 uint64_t get_memory_bytes(const SlotRun& run) { return kRunOverheadBytes + run.slots.size(); }
+uint64_t get_memory_bytes(const MovedPage& moved) { return kRunOverheadBytes + moved.page.size(); }
 
 }  // namespace
 
@@ -34,18 +37,34 @@ void WriteBuffer::add_logged_slot(std::shared_ptr<const SlotRun> run) {
   if (!flush_timer_->is_set()) flush_timer_->set_deadline(runtime_.get_time() + kIdleWriteDelay);
 }
 
-void WriteBuffer::add_imported_slots(const CreateTableEntry& table, StripeId first_stripe,
-                                     std::span<const uint64_t> tags, Bytes symbols) {
-  const SlotRun* last_run = unsubmitted_imports_.empty() ? nullptr : unsubmitted_imports_.back().get();
-  if (last_run == nullptr || last_run->table.instance != table.instance ||
-      last_run->get_end_stripe() != first_stripe || first_stripe % table.shape.bucket_stripes == 0) {
-    unsubmitted_imports_.push_back(std::make_shared<SlotRun>(
-        SlotRun{.table = table, .first_stripe = first_stripe, .is_imported = true}));
-    imported_runs_[{table.instance, first_stripe}] = unsubmitted_imports_.back();
+void WriteBuffer::add_moved_page(std::shared_ptr<const MovedPage> moved) {
+  unflushed_bytes_ += get_memory_bytes(*moved);
+  buffered_bytes_ += get_memory_bytes(*moved);
+  moved_pages_[moved->bucket_key] = moved;
+  unflushed_pages_.push_back(std::move(moved));
+}
+
+const SlotRun& WriteBuffer::add_imported_slots(SlotRun start, bool are_originals,
+                                               std::span<const uint64_t> tags, Bytes symbols) {
+  const size_t slot_bytes = get_slot_bytes(start.table.shape);
+  if (unsubmitted_imports_.empty() ||
+      unsubmitted_imports_.back()->get_bucket_key() != start.get_bucket_key() ||
+      unsubmitted_imports_.back()->get_end_stripe() != start.first_stripe) {
+    const auto& run = unsubmitted_imports_.emplace_back(std::make_shared<SlotRun>(std::move(start)));
+    run->slots.reserve(tags.size() * slot_bytes);
+    imported_runs_[run->get_key()] = run;
     buffered_bytes_ += kRunOverheadBytes;
   }
-  unsubmitted_imports_.back()->append_symbols(tags, symbols);
-  buffered_bytes_ += tags.size() * get_slot_bytes(table.shape);
+  SlotRun& run = *unsubmitted_imports_.back();
+  SlotIdentity identity{run.table.instance, run.get_end_stripe(), are_originals};
+  for (const uint64_t tag : tags) {
+    append_dense_entry(tag, run.entries);
+    append_slot(identity, tag, symbols.first(run.table.shape.symbol_bytes), run.slots);
+    symbols = symbols.subspan(run.table.shape.symbol_bytes);
+    ++identity.stripe;
+  }
+  buffered_bytes_ += tags.size() * slot_bytes;
+  return run;
 }
 
 void WriteBuffer::wait_for_imports(Callback on_written) {
@@ -71,12 +90,18 @@ const SlotRun* WriteBuffer::find_run(uint64_t instance, StripeId stripe) const {
   return run.table.instance == instance && stripe < run.get_end_stripe() ? &run : nullptr;
 }
 
-void WriteBuffer::overlay_tags(uint64_t instance, StripeId first_stripe, std::span<uint64_t> tags) const {
+void WriteBuffer::overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,
+                               MutableBytes page) const {
+  if (const auto moved = moved_pages_.find({table.instance, bucket}); moved != moved_pages_.end()) {
+    std::ranges::copy(moved->second->page, page.begin());
+  }
+  const StripeId first_stripe = bucket * table.shape.bucket_stripes;
   for (const RunMap* runs : {&imported_runs_, &logged_runs_}) {
-    const auto end = runs->lower_bound({instance, first_stripe + tags.size()});
-    for (auto entry = runs->lower_bound({instance, first_stripe}); entry != end; ++entry) {
+    const auto end = runs->lower_bound({table.instance, first_stripe + table.shape.bucket_stripes});
+    for (auto entry = runs->lower_bound({table.instance, first_stripe}); entry != end; ++entry) {
       const SlotRun& run = *entry->second;
-      std::ranges::copy(run.tags, tags.subspan(run.first_stripe - first_stripe).begin());
+      if (run.page_location == location)
+        std::ranges::copy(run.entries, page.subspan(run.offset_in_page).begin());
     }
   }
 }
@@ -96,27 +121,41 @@ bool WriteBuffer::end_read(const InstanceKey& bucket, uint64_t begin_version) {
 
 void WriteBuffer::flush_logged_slots() {
   if (unflushed_runs_.empty() || is_stopped_) return;
-  SlotRuns runs;
-  for (auto& [key, run] : std::exchange(unflushed_runs_, {})) runs.push_back(std::move(run));
+  const auto batch = std::make_shared<WriteBatch>(WriteBatch{.pages = std::exchange(unflushed_pages_, {})});
+  for (auto& [key, run] : std::exchange(unflushed_runs_, {})) batch->runs.push_back(std::move(run));
   unflushed_bytes_ = 0;
   flush_timer_->cancel();
   submit_imports();  // An imported slot must reach the file before the logged slot that replaces it.
-  log_.sync([this, runs = std::move(runs)]() mutable { submit_runs(std::move(runs), logged_runs_, [] {}); });
+  log_.sync([this, batch] {
+    submit_job([this, batch] { return symbol_files_.write_logged_batch(*batch); },
+               [this, batch] { release_batch(*batch, logged_runs_); });
+  });
 }
 
 void WriteBuffer::submit_imports() {
   if (unsubmitted_imports_.empty() && import_waiters_.empty()) return;
-  SlotRuns runs(unsubmitted_imports_.begin(), unsubmitted_imports_.end());
+  const auto batch = std::make_shared<WriteBatch>();
+  batch->runs.assign(unsubmitted_imports_.begin(), unsubmitted_imports_.end());
   unsubmitted_imports_.clear();
   ++import_job_count_;
-  submit_runs(std::move(runs), imported_runs_,
-              [this, waiters = std::exchange(import_waiters_, {})]() mutable {
-                if (--import_job_count_ < kMaxImportJobs) submit_imports();
-                const std::weak_ptr<bool> lifetime = lifetime_;
-                for (Callback& on_written : waiters) {
-                  if (!lifetime.expired()) on_written();
-                }
-              });
+  const auto is_disk_full = std::make_shared<bool>(false);
+  Job write_batch = [this, batch, is_disk_full] {
+    const absl::Status status = symbol_files_.write_imported_batch(*batch);
+    *is_disk_full = absl::IsResourceExhausted(status);
+    return *is_disk_full ? absl::OkStatus() : status;
+  };
+  submit_job(std::move(write_batch),
+             [this, batch, is_disk_full, waiters = std::exchange(import_waiters_, {})]() mutable {
+               release_batch(*batch, imported_runs_);
+               for (const auto& run : batch->runs) {
+                 if (*is_disk_full) on_import_discarded(*run);
+               }
+               if (--import_job_count_ < kMaxImportJobs) submit_imports();
+               const std::weak_ptr<bool> lifetime = lifetime_;
+               for (Callback& on_written : waiters) {
+                 if (!lifetime.expired()) on_written();
+               }
+             });
 }
 
 void WriteBuffer::submit_job(Job job, Callback on_success) {
@@ -133,22 +172,24 @@ void WriteBuffer::submit_job(Job job, Callback on_success) {
       });
 }
 
-void WriteBuffer::submit_runs(SlotRuns runs, RunMap& owner, Callback on_written) {
-  const auto shared_runs = std::make_shared<const SlotRuns>(std::move(runs));
-  submit_job([this, shared_runs] { return symbol_files_.write_runs(*shared_runs); },
-             [this, shared_runs, &owner, on_written = std::move(on_written)]() mutable {
-               for (const auto& run : *shared_runs) release_run(*run, owner);
-               on_written();
-             });
+void WriteBuffer::release_batch(const WriteBatch& batch, RunMap& owner) {
+  for (const auto& moved : batch.pages) {
+    buffered_bytes_ -= get_memory_bytes(*moved);
+    if (moved_pages_.at(moved->bucket_key) != moved) continue;  // A newer page is buffered.
+    moved_pages_.erase(moved->bucket_key);
+    invalidate_reads(moved->bucket_key);
+  }
+  for (const auto& run : batch.runs) {
+    buffered_bytes_ -= get_memory_bytes(*run);
+    const auto entry = owner.find(run->get_key());
+    if (entry->second != run) continue;  // A newer slot is buffered.
+    owner.erase(entry);
+    invalidate_reads(run->get_bucket_key());
+  }
 }
 
-void WriteBuffer::release_run(const SlotRun& run, RunMap& owner) {
-  buffered_bytes_ -= get_memory_bytes(run);
-  const auto entry = owner.find(run.get_key());
-  if (entry->second.get() != &run) return;  // A newer slot is buffered.
-  owner.erase(entry);
-  const auto readers = readers_.find({run.table.instance, run.first_stripe / run.table.shape.bucket_stripes});
-  if (readers != readers_.end()) ++readers->second.version;
+void WriteBuffer::invalidate_reads(const InstanceKey& bucket) {
+  if (const auto readers = readers_.find(bucket); readers != readers_.end()) ++readers->second.version;
 }
 
 }  // namespace batchstore::storage

@@ -16,27 +16,37 @@ class WriteBuffer {
 
   // Adds one slot, which is written in place only after all log entries so far are durable.
   void add_logged_slot(std::shared_ptr<const SlotRun> run);
-  // Adds the slots of absent symbols, which need no log entry because no image can be torn.
-  void add_imported_slots(const CreateTableEntry& table, StripeId first_stripe,
-                          std::span<const uint64_t> tags, Bytes symbols);
+  // Adds a packed bucket's new index page, which is written like a logged slot.
+  void add_moved_page(std::shared_ptr<const MovedPage> moved);
+  // Adds the slots of absent symbols of a dense bucket, which need no log entry because no image can be torn.
+  // `start` is the empty run that they begin. Returns the run that holds them.
+  const SlotRun& add_imported_slots(SlotRun start, bool are_originals, std::span<const uint64_t> tags,
+                                    Bytes symbols);
   // Calls `on_written`, never inline, once all imported slots so far are in their files.
   void wait_for_imports(Callback on_written);
   // Runs `job` once all log entries so far are durable and all slots so far are in their files. Then calls
   // `on_success`, unless the store has failed.
   void run_after_flush(Job job, Callback on_success);
+  // Like run_after_flush, but follows only the jobs that were submitted so far.
+  void submit_job(Job job, Callback on_success);
   // Writes nothing more. The buffered slots stay readable.
   void stop() { is_stopped_ = true; }
 
   // Returns the run with the newest slot of a stripe, or nullptr if that slot is in its file.
   const SlotRun* find_run(uint64_t instance, StripeId stripe) const;
-  // Replaces those of a bucket's `tags` that are newer than the file's.
-  void overlay_tags(uint64_t instance, StripeId first_stripe, std::span<uint64_t> tags) const;
+  bool has_moved_page(const InstanceKey& bucket) const { return moved_pages_.contains(bucket); }
+  // Replaces the parts of a bucket's index page, which is at `location`, that are newer than the file's.
+  void overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,
+                    MutableBytes page) const;
   uint64_t get_buffered_bytes() const { return buffered_bytes_; }
 
   // These bracket a background read from `bucket`. end_read takes the result of begin_read, and returns
   // false if slots of the bucket left the buffer meanwhile, so that the bytes read may be stale or torn.
   uint64_t begin_read(const InstanceKey& bucket);
   bool end_read(const InstanceKey& bucket, uint64_t begin_version);
+
+  // Receives the imported runs that may be missing from their files because the disk is full.
+  std::function<void(const SlotRun&)> on_import_discarded;
 
  private:
   using RunMap = absl::btree_map<InstanceKey, std::shared_ptr<const SlotRun>>;
@@ -47,9 +57,8 @@ class WriteBuffer {
 
   void flush_logged_slots();
   void submit_imports();
-  void submit_job(Job job, Callback on_success);
-  void submit_runs(SlotRuns runs, RunMap& owner, Callback on_written);
-  void release_run(const SlotRun& run, RunMap& owner);
+  void release_batch(const WriteBatch& batch, RunMap& owner);
+  void invalidate_reads(const InstanceKey& bucket);
 
   FileSystem& files_;
   Runtime& runtime_;
@@ -61,6 +70,9 @@ class WriteBuffer {
   RunMap logged_runs_;     // The newest slot of each stripe. Takes precedence over imported_runs_.
   RunMap unflushed_runs_;  // The subset of logged_runs_ that no flush has taken yet.
   RunMap imported_runs_;
+  absl::flat_hash_map<InstanceKey, std::shared_ptr<const MovedPage>>
+      moved_pages_;  // The newest of each bucket.
+  std::vector<std::shared_ptr<const MovedPage>> unflushed_pages_;
   std::vector<std::shared_ptr<SlotRun>> unsubmitted_imports_;
   std::vector<Callback> import_waiters_;
   absl::flat_hash_map<InstanceKey, BucketReaders> readers_;

@@ -9,17 +9,18 @@ namespace batchstore {
 namespace {
 
 constexpr uint64_t kSalt = 1;
+constexpr size_t kAlignment = 512;
 constexpr size_t kMaxBatchCount = 4;
 
 // Appends a batch that holds only `entry`.
 void append_batch(std::vector<Buffer>& batches, const storage::LogEntry& entry) {
   storage::Batch batch;
   batch.append_entry(entry);
-  batches.push_back(std::move(batch).encode({kSalt, batches.size()}, 0));
+  batches.push_back(std::move(batch).encode({kSalt, batches.size()}, 0, kAlignment));
 }
 
 absl::Status parse_into_batches(Bytes log, std::vector<Buffer>& batches) {
-  return storage::parse_log(log, {.salt = kSalt}, [&](const storage::LogEntry& entry) {
+  return storage::parse_log(log, {.salt = kSalt}, kAlignment, [&](const storage::LogEntry& entry) {
     append_batch(batches, entry);
     return absl::OkStatus();
   });
@@ -42,7 +43,7 @@ void check_input(Bytes input) {
   for (const Buffer& batch : expected) log.insert(log.end(), batch.begin(), batch.end());
   log[damage_offset % log.size()] ^= damage_mask;
   log.insert(log.end(), input.begin(), input.end());  // Stale content after the end of the log.
-  log.resize(storage::round_up_to_block(log.size()));
+  log.resize(storage::round_up(log.size(), kAlignment));
 
   std::vector<Buffer> actual;
   const absl::Status status = parse_into_batches(log, actual);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "protocol/digest_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"

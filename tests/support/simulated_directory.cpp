@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "common/bytes.h"
 
@@ -53,6 +54,36 @@ void SimulatedInode::truncate(uint64_t size) {
   while (!sectors_.empty() && sectors_.rbegin()->first * kSectorBytes >= size)
     replace_sector(sectors_.rbegin()->first, nullptr);
   size_ = size;
+  preallocated_bytes_ = std::min(preallocated_bytes_, size);
+}
+
+void SimulatedInode::preallocate(uint64_t size) {
+  size_ = std::max(size_, size);
+  preallocated_bytes_ = std::max(preallocated_bytes_, size);
+}
+
+uint64_t SimulatedInode::count_unallocated_bytes(uint64_t offset, uint64_t size) const {
+  if (offset + size <= preallocated_bytes_) return 0;
+  uint64_t byte_count = 0;
+  for (uint64_t index = std::max(offset, preallocated_bytes_) / kSectorBytes;
+       index * kSectorBytes < offset + size; ++index) {
+    byte_count += sectors_.contains(index) ? 0 : kSectorBytes;
+  }
+  return byte_count;
+}
+
+void SimulatedInode::mix_sectors(const SimulatedInode& other, simulation::Random& random,
+                                 uint64_t run_sectors, double probability) {
+  std::set<uint64_t> runs;
+  for (const auto* sectors : {&std::as_const(sectors_), &other.sectors_}) {
+    for (const auto& [index, sector] : *sectors) runs.insert(index / run_sectors);
+  }
+  for (const uint64_t run : runs) {
+    if (!random.draw_boolean(probability)) continue;
+    Buffer content(run_sectors * kSectorBytes);
+    other.read(run * content.size(), content);
+    if (run * content.size() < size_) corrupt_range(run * content.size(), content);
+  }
 }
 
 void SimulatedInode::corrupt_range(uint64_t offset, Bytes data) {
@@ -141,6 +172,12 @@ SimulatedDirectory SimulatedDirectory::copy_durably() const {
   }
   copy.sync();
   return copy;
+}
+
+uint64_t SimulatedDirectory::count_allocated_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [name, inode] : entries) byte_count += inode->get_allocated_bytes();
+  return byte_count;
 }
 
 }  // namespace batchstore

@@ -18,15 +18,22 @@ class SimulatedInode {
 
   uint64_t get_size() const { return size_; }
   uint64_t get_used_bytes() const { return sectors_.size() * kSectorBytes; }
+  uint64_t get_allocated_bytes() const { return std::max(preallocated_bytes_, get_used_bytes()); }
+  // Returns by how much writing a range may increase the allocated bytes.
+  uint64_t count_unallocated_bytes(uint64_t offset, uint64_t size) const;
   // Returns the offset of a random byte of a sector that is not all zero. There must be such a sector.
   uint64_t draw_used_offset(simulation::Random& random) const;
 
   void read(uint64_t offset, MutableBytes output) const;
   void write(uint64_t offset, Bytes data);
   void truncate(uint64_t size);
+  void preallocate(uint64_t size);
   // Changes the page cache and the device at once, and leaves the size unchanged.
   void corrupt_range(uint64_t offset, Bytes data);
   void corrupt_size(uint64_t size);
+  // Replaces each run of `run_sectors` sectors by that of `other` with `probability`, like corrupt_range.
+  void mix_sectors(const SimulatedInode& other, simulation::Random& random, uint64_t run_sectors,
+                   double probability);
 
   void sync();
   // Leaves the unsynced sectors unsynced until they are written again.
@@ -49,6 +56,7 @@ class SimulatedInode {
   absl::btree_map<uint64_t, SectorHistory> unsynced_sectors_;
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
+  uint64_t preallocated_bytes_ = 0;  // From offset 0.
 };
 
 struct SimulatedDirectory {
@@ -65,6 +73,7 @@ struct SimulatedDirectory {
   void lose_power(simulation::Random& random);
   // Returns a deep copy in which everything is durable.
   SimulatedDirectory copy_durably() const;
+  uint64_t count_allocated_bytes() const;
 
   Entries entries;
   Entries durable_entries;

@@ -57,6 +57,35 @@ void SimulatedDisk::restore_snapshot(const DiskSnapshot& snapshot) {
   state_->directory = snapshot->copy_durably();
 }
 
+void SimulatedDisk::restore_mixed_snapshot(const DiskSnapshot& snapshot) {
+  crash_process();
+  SimulatedDirectory& directory = state_->directory;
+  if (state_->random.draw_boolean(0.5))
+    lose_writes(snapshot, state_->random.draw_element({"", "symbols-", "symbols-"}));
+  // Most mixes of single files damage the log, so files of one kind are also taken together.
+  const size_t prefix_length = state_->random.draw_element<size_t>({0, 0, 1, std::string::npos});
+  std::map<std::string, bool> is_old_by_prefix;
+  SimulatedDirectory::Entries all_entries = directory.entries;
+  all_entries.insert(snapshot->entries.begin(), snapshot->entries.end());
+  for (const auto& [name, inode] : all_entries) {
+    const std::string prefix = name.starts_with("symbols-") ? name : name.substr(0, prefix_length);
+    if (!is_old_by_prefix.try_emplace(prefix, state_->random.draw_boolean(0.5)).first->second) continue;
+    directory.entries.erase(name);
+    if (snapshot->entries.contains(name)) directory.entries[name] = snapshot->entries.at(name);
+  }
+  directory = directory.copy_durably();
+}
+
+void SimulatedDisk::lose_writes(const DiskSnapshot& snapshot, const std::string& name_prefix) {
+  simulation::Random& random = state_->random;
+  for (const auto& [name, inode] : state_->directory.entries) {
+    if (!name.starts_with(name_prefix) || !snapshot->entries.contains(name)) continue;
+    const auto run_sectors = random.draw_element<uint64_t>({1, 8, 64});
+    inode->mix_sectors(*snapshot->entries.at(name), random, run_sectors,
+                       random.draw_element({0.1, 0.5, 0.9}));
+  }
+}
+
 void SimulatedDisk::wipe() {
   crash_process();
   state_->directory = {};
@@ -108,6 +137,10 @@ uint64_t SimulatedDisk::get_used_bytes() const {
   for (const auto& [name, inode] : state_->directory.entries) used_bytes += inode->get_used_bytes();
   return used_bytes;
 }
+
+uint64_t SimulatedDisk::get_allocated_bytes() const { return state_->directory.count_allocated_bytes(); }
+
+uint64_t SimulatedDisk::get_device_read_count() const { return state_->device_read_count; }
 
 uint64_t SimulatedDisk::get_sync_count() const { return state_->sync_count; }
 

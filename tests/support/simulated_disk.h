@@ -20,7 +20,10 @@ struct DiskBehavior {
   double read_error_probability = 0;
   // Also applies to syncs. As on Linux, a later sync does not write the data of a failed one.
   double write_error_probability = 0;
-  bool is_full = false;       // Creations and writes fail with ResourceExhausted.
+  // Writes that would allocate more fail with ResourceExhausted. Lowering it stands for another program's
+  // files.
+  uint64_t capacity_bytes = uint64_t{1} << 40U;
+  size_t sector_bytes = kBlockBytes;  // The alignment of durable writes.
   bool ignores_sync = false;  // File syncs succeed without effect: a planted bug that tests must detect.
 };
 
@@ -44,7 +47,7 @@ class SimulatedDisk {
   // Makes the open FileSystem fail after `operation_count` operations, as if its process crashed there.
   void limit_operations(uint64_t operation_count);
 
-  // Each of these four calls ends the open FileSystem, if any: its running jobs stop at a random operation,
+  // Each of these five calls ends the open FileSystem, if any: its running jobs stop at a random operation,
   // none completes, and its later operations fail. The store may be destroyed before or after the call.
   //
   // Keeps the page cache, so that unsynced changes stay visible and unsynced.
@@ -54,21 +57,31 @@ class SimulatedDisk {
   // Replaces the content by a snapshot, all of it durable.
   void restore_snapshot(const DiskSnapshot& snapshot);
   void wipe();
+  // Takes each file, or each of its pages, from either the disk or `snapshot`, as a copy of a running server
+  // does.
+  void restore_mixed_snapshot(const DiskSnapshot& snapshot);
 
   // Copies the content as a process sees it, unsynced changes included.
   DiskSnapshot take_snapshot() const;
 
   // Each of these damages a random file at once and durably, also under a running process. It considers
   // only names that start with `name_prefix`, and returns false if there is nothing to damage. A store's
-  // prefixes are "symbols-" (damage yields kCorrupt), and "log-" and "checkpoint" (damage yields DataLoss).
+  // prefixes are "symbols-" (damage other than removal yields kCorrupt), and "log-" and "checkpoint" (damage
+  // yields DataLoss).
   bool flip_random_bit(const std::string& name_prefix = "");
   bool zero_random_range(const std::string& name_prefix = "");
   bool truncate_random_file(const std::string& name_prefix = "");
   bool remove_random_file(const std::string& name_prefix = "");
+  // Reverts random pages to their content in `snapshot`, as if the device had lost the writes since.
+  void lose_writes(const DiskSnapshot& snapshot, const std::string& name_prefix = "");
 
   std::vector<std::string> list_files(const std::string& name_prefix = "") const;
   // Returns the total size of the sectors that are not all zero.
   uint64_t get_used_bytes() const;
+  // Returns the part of DiskBehavior::capacity_bytes that is taken.
+  uint64_t get_allocated_bytes() const;
+  // Returns the number of reads so far that were not from the page cache.
+  uint64_t get_device_read_count() const;
   // Returns the number of file syncs and durable writes so far.
   uint64_t get_sync_count() const;
 

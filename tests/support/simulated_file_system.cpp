@@ -12,35 +12,38 @@ class SimulatedFile final : public File {
       : files_(files), disk_(files.get_disk()), inode_(std::move(inode)) {}
 
   absl::Status read(uint64_t offset, MutableBytes output) override {
-    BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(disk_.behavior.read_error_probability));
-    inode_->read(offset, output);
-    return absl::OkStatus();
+    ++disk_.device_read_count;
+    return read_inode(offset, output);
   }
 
   absl::Status read_directly(uint64_t offset, MutableBytes output) override { return read(offset, output); }
 
   bool try_read(uint64_t offset, MutableBytes output) override {
     return offset + output.size() <= inode_->get_size() &&
-           !disk_.random.draw_boolean(disk_.behavior.cache_miss_probability) && read(offset, output).ok();
+           !disk_.random.draw_boolean(disk_.behavior.cache_miss_probability) &&
+           read_inode(offset, output).ok();
   }
 
   absl::StatusOr<uint64_t> get_size() override { return inode_->get_size(); }
+  size_t get_sector_bytes() override { return disk_.behavior.sector_bytes; }
 
   absl::Status write(uint64_t offset, Bytes data) override {
-    BATCHSTORE_RETURN_IF_ERROR(files_.begin_write());
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_write(inode_->count_unallocated_bytes(offset, data.size())));
     inode_->write(offset, data);
     return absl::OkStatus();
   }
 
   absl::Status write_durably(uint64_t offset, Bytes data) override {
-    BATCHSTORE_CHECK(offset % kBlockBytes == 0 && data.size() % kBlockBytes == 0);
+    BATCHSTORE_CHECK(offset % get_sector_bytes() == 0 && data.size() % get_sector_bytes() == 0);
     BATCHSTORE_RETURN_IF_ERROR(write(offset, data));
+    inode_->preallocate(offset + data.size());  // The inode does not store the zeros that extend a log.
     return sync();
   }
 
   absl::Status allocate(uint64_t offset, uint64_t size) override {
-    BATCHSTORE_RETURN_IF_ERROR(files_.begin_write());
-    inode_->truncate(std::max(inode_->get_size(), offset + size));
+    BATCHSTORE_RETURN_IF_ERROR(
+        files_.begin_write(offset + size - std::min(offset + size, inode_->get_allocated_bytes())));
+    inode_->preallocate(offset + size);
     return absl::OkStatus();
   }
 
@@ -64,6 +67,12 @@ class SimulatedFile final : public File {
   }
 
  private:
+  absl::Status read_inode(uint64_t offset, MutableBytes output) {
+    BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(disk_.behavior.read_error_probability));
+    inode_->read(offset, output);
+    return absl::OkStatus();
+  }
+
   SimulatedFileSystem& files_;
   SimulatedDiskState& disk_;
   std::shared_ptr<SimulatedInode> inode_;
@@ -80,7 +89,7 @@ absl::StatusOr<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::
   BATCHSTORE_RETURN_IF_ERROR(begin_operation(0));
   if (!disk_->directory.entries.contains(name)) {
     if (mode == OpenMode::kExisting) return absl::NotFoundError(name);
-    BATCHSTORE_RETURN_IF_ERROR(begin_write());
+    BATCHSTORE_RETURN_IF_ERROR(begin_write(0));
     disk_->directory.apply_change({.new_name = name, .inode = std::make_shared<SimulatedInode>()});
   }
   return std::make_shared<SimulatedFile>(*this, disk_->directory.entries.at(name));
@@ -107,6 +116,12 @@ absl::Status SimulatedFileSystem::sync_directory() {
   BATCHSTORE_RETURN_IF_ERROR(begin_operation(disk_->behavior.write_error_probability));
   disk_->directory.sync();
   return absl::OkStatus();
+}
+
+absl::StatusOr<DiskSpace> SimulatedFileSystem::get_disk_space() {
+  const uint64_t capacity_bytes = disk_->behavior.capacity_bytes;
+  return DiskSpace{capacity_bytes,
+                   capacity_bytes - std::min(capacity_bytes, disk_->directory.count_allocated_bytes())};
 }
 
 void SimulatedFileSystem::submit_job(JobQueue queue, Job job, JobCallback on_done) {
@@ -161,10 +176,11 @@ absl::Status SimulatedFileSystem::begin_operation(double error_probability) {
                                                        : absl::OkStatus();
 }
 
-absl::Status SimulatedFileSystem::begin_write() {
+absl::Status SimulatedFileSystem::begin_write(uint64_t allocated_bytes) {
   BATCHSTORE_RETURN_IF_ERROR(begin_operation(disk_->behavior.write_error_probability));
-  return disk_->behavior.is_full ? absl::ResourceExhaustedError("the simulated disk is full")
-                                 : absl::OkStatus();
+  return allocated_bytes > get_disk_space()->available_bytes
+             ? absl::ResourceExhaustedError("the simulated disk is full")
+             : absl::OkStatus();
 }
 
 void SimulatedFileSystem::schedule_task(Task task, Duration delay) {

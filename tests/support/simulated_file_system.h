@@ -16,6 +16,7 @@ struct SimulatedDiskState {
   SimulatedDirectory directory;
   SimulatedFileSystem* open_files = nullptr;
   uint64_t sync_count = 0;
+  uint64_t device_read_count = 0;
 };
 
 class SimulatedFileSystem final : public FileSystem {
@@ -28,6 +29,7 @@ class SimulatedFileSystem final : public FileSystem {
   absl::Status rename_file(const std::string& old_name, const std::string& new_name) override;
   absl::Status remove_file(const std::string& name) override;
   absl::Status sync_directory() override;
+  absl::StatusOr<DiskSpace> get_disk_space() override;
   void submit_job(JobQueue queue, Job job, JobCallback on_done) override;
   bool supports_direct_reads(File& /*file*/) override { return true; }
   void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
@@ -43,7 +45,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   // Every operation calls one of these first, and has no effect if it fails.
   absl::Status begin_operation(double error_probability);
-  absl::Status begin_write();
+  absl::Status begin_write(uint64_t allocated_bytes);
   SimulatedDiskState& get_disk() { return *disk_; }
 
  private:

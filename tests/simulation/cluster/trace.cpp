@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/bit_set.h"
+#include "protocol/digest_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"

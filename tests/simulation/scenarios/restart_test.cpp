@@ -137,7 +137,8 @@ TEST_F(LostSymbolLooksUnwritten, MissingSymbolFileIsRepaired) {
   ASSERT_EQ(server.get_disk().list_files("symbols-").size(), 0);
   server.start();
   for (int count = 0; count < 200; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
-  EXPECT_GT(get_probe_count("server.corrupt_symbol_read"), 0);
+  EXPECT_EQ(get_probe_count("catch_up.replaced_store_erased"), 1);
+  EXPECT_EQ(server.get_status().symbols_repaired, 1);
 }
 
 TEST_F(LostSymbolLooksUnwritten, EmptyDiskIsRebuiltBeforeItServes) {

@@ -20,9 +20,12 @@ void damage_file(SimulatedDisk& disk, Random& random, const std::string& name_pr
 
 void FaultInjector::fill_disk() {
   ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
-  server.get_disk().get_behavior().is_full = true;
+  // With a capacity of 0, the reserve does not help either, and the server stops.
+  const uint64_t allocated_bytes = server.get_disk().get_allocated_bytes();
+  server.get_disk().get_behavior().capacity_bytes =
+      random_.draw_element<uint64_t>({0, allocated_bytes, allocated_bytes});
   schedule_undo("fill the disk of " + server.get_name(), [&server] {
-    server.get_disk().get_behavior().is_full = false;
+    server.get_disk().get_behavior().capacity_bytes = DiskBehavior().capacity_bytes;
     server.start();
   });
 }
@@ -94,8 +97,24 @@ void FaultInjector::restore_old_disk() {
     ServerNode& server = cluster_.servers[id];
     schedule_undo("restore the copied disk of " + server.get_name(), [&server] { server.start(); });
     server.crash();
-    server.get_disk().restore_snapshot(archive_[id]);
+    restore_archived_disk(id);
   }
+}
+
+void FaultInjector::restore_archived_disk(ServerId id) {
+  SimulatedDisk& disk = cluster_.servers[id].get_disk();
+  if (random_.draw_boolean(0.6)) return disk.restore_snapshot(archive_.at(id));
+  spdlog::info("the copy of server{} mixes old and new content", id);
+  corrupted_servers_.insert(id);
+  disk.restore_mixed_snapshot(archive_.at(id));
+}
+
+void FaultInjector::lose_symbol_writes() {
+  const ServerId id = draw_server(damaged_servers_);
+  SimulatedDisk& disk = cluster_.servers[id].get_disk();
+  corrupted_servers_.insert(id);
+  schedule_undo(fmt::format("lose symbol writes of server{}", id),
+                [&disk, snapshot = disk.take_snapshot()] { disk.lose_writes(snapshot, "symbols-"); });
 }
 
 }  // namespace batchstore::simulation

@@ -69,7 +69,8 @@ void FaultInjector::choose_faults() {
                  &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::fill_disk,
                  &Self::stall_disk});
   permit_faults(!damaged_servers_.empty(),
-                {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk});
+                {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk,
+                 &Self::lose_symbol_writes});
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
   permit_faults(cluster_.world.links.get_options().datagram_capacity != 0, {&Self::disturb_datagrams});

@@ -81,6 +81,9 @@ class FaultInjector {
   void wipe_disk();
   void archive_disk();
   void restore_old_disk();
+  // Replaces the disk of a stopped server by its archived copy, or by a mix of both.
+  void restore_archived_disk(ServerId id);
+  void lose_symbol_writes();
   bool may_lose_data(ServerId id) const { return std::ranges::count(damaged_servers_, id) != 0; }
   // In outage_faults.cpp.
   void schedule_outage();

@@ -68,8 +68,7 @@ void FaultInjector::replace_disk(ServerId id) {
   if (!is_erased && !archive_.contains(id)) return;
   spdlog::info("{} disk of server{}", is_erased ? "wipe the" : "restore the copied", id);
   cluster_.servers[id].crash();
-  SimulatedDisk& disk = cluster_.servers[id].get_disk();
-  is_erased ? disk.wipe() : disk.restore_snapshot(archive_.at(id));
+  is_erased ? cluster_.servers[id].get_disk().wipe() : restore_archived_disk(id);
 }
 
 }  // namespace batchstore::simulation

@@ -100,6 +100,7 @@ void draw_environment(SimulatedCluster& cluster) {
   for (ServerNode& server : cluster.servers) {
     server.get_disk().get_behavior().max_delay = max_disk_delay;
     server.get_disk().get_behavior().cache_miss_probability = cache_miss_probability;
+    server.get_disk().get_behavior().sector_bytes = random.draw_element<size_t>({512, kBlockBytes});
   }
 }
 

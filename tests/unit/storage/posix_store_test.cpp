@@ -28,9 +28,11 @@ class PosixStoreTest : public LoopTest, public StoreDriver {
     ASSERT_EQ(open_store_on(*loop_), absl::OkStatus());
   }
 
+  // Leaves out the reserve.
   uint64_t measure_disk_bytes() const {
     uint64_t disk_bytes = 0;
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      if (entry.path().filename() == "reserve") continue;
       struct stat attributes {};
       if (::stat(entry.path().c_str(), &attributes) == 0) disk_bytes += attributes.st_blocks * 512;
     }
@@ -54,7 +56,7 @@ TEST_F(PosixStoreTest, RefusesAPathThatIsAFile) {
 }
 
 TEST_F(PosixStoreTest, TheLargestTableIsSparseAndUsesABoundedNumberOfFiles) {
-  constexpr TableShape kLargeShape{2, 67'000, 256, uint64_t{1} << 36U};
+  constexpr TableShape kLargeShape{2, 67'000, 256, uint64_t{1} << 36U, /*is_dense=*/true};
   options.max_open_files = 2;
   reopen_store();
   EXPECT_LT(measure_disk_bytes(), 64U << 10U);
@@ -136,12 +138,12 @@ TEST_F(PosixStoreTest, DirectReadsSeeTheNewestSymbolWhileItsPagesAreDirty) {
   }
 }
 
-TEST_F(PosixStoreTest, ADeletedSymbolFileIsCorruptUntilRewritten) {
+TEST_F(PosixStoreTest, AnEmptiedSymbolFileIsCorruptUntilRewritten) {
   store->create_table(kShape);
   ASSERT_TRUE(import_symbols(kShape, 0, {1, 2}) && sync_imports(kShape));
   const std::vector<std::string> names = files->list_files().value();
   for (const std::string& name : names) {
-    if (name.starts_with("symbols-")) std::filesystem::remove(directory_ / name);
+    if (name.starts_with("symbols-")) std::filesystem::resize_file(directory_ / name, 0);
   }
   reopen_store();
   EXPECT_EQ(read_symbol(kShape, 0), kCorruptTag);

@@ -11,7 +11,7 @@ using enum StoreChange::Kind;
 
 // Indexed by id - 1. The last table's stripes are spread over several files.
 const std::vector<TableShape> kShapes = {
-    {1, 28, 16, 60}, {2, 1300, 4, 1000}, {3, 4240, 256, uint64_t{1} << 36U}};
+    {1, 28, 16, 60}, {2, 1300, 4, 1000}, {3, 4240, 256, uint64_t{1} << 36U, /*is_dense=*/true}};
 
 enum class Faults : uint8_t { kCrashes, kCrashesAndDamage, kIgnoredSyncs };
 
@@ -21,7 +21,9 @@ class CrashScenario : public StoreHarness {
     options = {.checkpoint_log_bytes = random_.draw_element<uint64_t>({1, 8192, 1 << 20}),
                .max_open_files = random_.draw_element<size_t>({1, 512}),
                .cache_bytes = random_.draw_element<uint64_t>({0, 1024, 6000, 20'000, 1 << 20}),
+               .index_cache_bytes = random_.draw_element<uint64_t>({0, 1024, 1 << 20}),
                .hit_rate_window_reads = random_.draw_element<uint32_t>({1, 4, 512})};
+    disk.get_behavior().sector_bytes = random_.draw_element<size_t>({512, 4096});
     observer.max_record_bytes = random_.draw_element({8, 700});
     disk.get_behavior().cache_miss_probability = random_.draw_element({0.0, 0.3, 1.0});
   }
@@ -30,6 +32,7 @@ class CrashScenario : public StoreHarness {
   bool run() {
     for (int crash_count = 0; crash_count < 5; ++crash_count) {
       if (!recover_store()) return false;
+      snapshots_.push_back(disk.take_snapshot());
       verify_metadata();
       if (is_damaged_ && random_.draw_boolean(0.5)) repair_store();
       disk.get_behavior().ignores_sync = faults_ == Faults::kIgnoredSyncs;
@@ -152,10 +155,14 @@ class CrashScenario : public StoreHarness {
   }
 
   void damage_symbol_file() {
+    const DiskSnapshot snapshot = snapshots_[random_.draw_index(snapshots_.size())];
+    snapshots_.push_back(disk.take_snapshot());
+    is_damaged_ = true;
+    if (random_.draw_boolean(0.5)) return disk.lose_writes(snapshot, "symbols-");
     const auto damage_file =
         random_.draw_element({&SimulatedDisk::flip_random_bit, &SimulatedDisk::zero_random_range,
-                              &SimulatedDisk::truncate_random_file, &SimulatedDisk::remove_random_file});
-    is_damaged_ |= (disk.*damage_file)("symbols-");
+                              &SimulatedDisk::truncate_random_file});
+    (disk.*damage_file)("symbols-");
   }
 
   void verify_bucket(const TableShape& shape, uint64_t bucket, std::span<const uint64_t> tags) {
@@ -185,6 +192,11 @@ class CrashScenario : public StoreHarness {
   void repair_store() {
     for (const auto& [id, symbols] : StoreContent(model_.get_content())) {
       for (const auto& [stripe, tag] : symbols) write_and_model(kShapes[id - 1], stripe);
+      // A damaged page that was still cached loses its tags in the middle of that pass.
+      for (const auto& [stripe, tag] : symbols) {
+        for (const StripeId lost : store->list_lost_tags(id, stripe / kShapes[id - 1].bucket_stripes))
+          write_and_model(kShapes[id - 1], lost);
+      }
     }
     ASSERT_TRUE(sync_store());
     model_.synced_count = model_.get_change_count();
@@ -195,6 +207,7 @@ class CrashScenario : public StoreHarness {
   Faults faults_;
   simulation::Random random_;
   StoreModel model_{{}, {}};
+  std::vector<DiskSnapshot> snapshots_;
   uint64_t last_tag_ = 0;  // Consecutive tags often cancel in an XOR, which a weak tag checksum would miss.
   uint64_t last_import_tag_ = 0;
   uint64_t last_written_import_tag_ = 0;
@@ -213,12 +226,12 @@ void run_seeds(Faults faults, std::initializer_list<const char*> required_probes
 
 TEST(RandomCrashTest, RecoversAPrefixWithAllSyncedChanges) {
   run_seeds(Faults::kCrashes, {"storage.torn_log_batch", "storage.checkpoint", "storage.replayed_symbol",
-                               "storage.read_raced_with_write", "storage.blocking_tag_read",
+                               "storage.read_raced_with_write", "storage.blocking_page_read",
                                "storage.store_failure", "storage.direct_read"});
 }
 
 TEST(RandomCrashTest, DamageNeverYieldsWrongBytesOrAbsence) {
-  run_seeds(Faults::kCrashesAndDamage, {"storage.corrupt_symbol", "storage.lost_tags"});
+  run_seeds(Faults::kCrashesAndDamage, {"storage.corrupt_symbol", "storage.lost_tags", "storage.stale_slot"});
 }
 
 TEST(RandomCrashTest, DetectsADiskThatIgnoresSyncs) {

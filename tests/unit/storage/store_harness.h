@@ -43,6 +43,7 @@ struct RecordList : StoreObserver {
     return make_symbol(id, sizeof id + mix_bits(id) % max_record_bytes);
   }
 
+  void begin_replay() override { record_ids.clear(); }
   void replay_record(Bytes record) override {
     record_ids.push_back(decode_symbol(SymbolState::kPresent, record));
   }
@@ -118,12 +119,12 @@ class StoreDriver {
 
   // Opens the store on `files` with an empty observer.
   absl::Status open_store_on(Runtime& runtime) {
-    observer.record_ids.clear();
     observer.failure = absl::OkStatus();
     absl::StatusOr<std::unique_ptr<SymbolStore>> opened =
         SymbolStore::open(*files, runtime, observer, options);
     if (!opened.ok()) return opened.status();
     store = *std::move(opened);
+    observer.snapshot_count = 0;
     return absl::OkStatus();
   }
 

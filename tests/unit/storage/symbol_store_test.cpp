@@ -4,8 +4,7 @@
 #include <set>
 
 #include "common/bytes.h"
-#include "storage/write_ahead_log.h"
-#include "unit/storage/store_harness.h"
+#include "unit/storage/store_fixture.h"
 
 namespace batchstore {
 namespace {
@@ -13,36 +12,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr TableShape kShape{1, 100, 4, 1000};
-
-class SymbolStoreTest : public testing::Test, public StoreHarness {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(reopen_store().ok());
-    store->create_table(kShape);
-  }
-
-  // Writes one log batch per tag.
-  void write_synced_symbols(uint64_t first_tag, uint64_t last_tag) {
-    for (uint64_t tag = first_tag; tag <= last_tag; ++tag) {
-      write_symbol(kShape, tag % 4, tag);
-      ASSERT_TRUE(sync_store());
-    }
-  }
-
-  void wait_until_idle() { events.run_for(4 * storage::kIdleWriteDelay); }
-
-  Buffer read_file(const std::string& name, uint64_t offset, size_t size) {
-    Buffer bytes(size);
-    EXPECT_TRUE(files->open_file(name, OpenMode::kExisting).value()->read(offset, bytes).ok());
-    return bytes;
-  }
-
-  void write_file(const std::string& name, uint64_t offset, Bytes bytes) {
-    EXPECT_TRUE(files->open_file(name, OpenMode::kCreate).value()->write(offset, bytes).ok());
-  }
-};
 
 TEST_F(SymbolStoreTest, SyncsOfOneTurnShareOneDeviceSync) {
   write_synced_symbols(1, 1);
@@ -139,17 +108,6 @@ TEST(CheckpointerTest, StoresWithEqualLogsTakeTheirFirstCheckpointsAtDifferentSi
   EXPECT_GE(batch_counts.size(), 4U);
 }
 
-TEST_F(SymbolStoreTest, AFullDiskIsReportedAndNoSyncCompletesEvenAfterSpaceReturns) {
-  write_synced_symbols(1, 1);
-  disk.get_behavior().is_full = true;
-  write_symbol(kShape, 1, 2);
-  EXPECT_FALSE(sync_store());
-  EXPECT_TRUE(absl::IsResourceExhausted(observer.failure));
-  disk.get_behavior().is_full = false;
-  EXPECT_FALSE(sync_store());
-  EXPECT_EQ(read_symbol(kShape, 1), 2U);
-}
-
 TEST_F(SymbolStoreTest, AStalledDiskShowsInTheBufferedBytes) {
   disk.stall_jobs(std::chrono::seconds(3));
   for (uint64_t tag = 1; tag <= 100; ++tag) write_symbol(kShape, tag, tag);
@@ -190,7 +148,7 @@ TEST_F(SymbolStoreTest, ADeviceReadFindsDamageBehindTheSymbolCache) {
   EXPECT_EQ(read_symbol(kShape, 1), kCorruptTag);
 }
 
-TEST_F(SymbolStoreTest, TheTagsExposeALostSlotWriteAndSurviveItsRepair) {
+TEST_F(SymbolStoreTest, ALostSlotWriteIsCorruptAndTheTagsSurviveItsRepair) {
   constexpr uint64_t kSlotsOffset = kShape.bucket_stripes * sizeof(uint64_t);
   disk.get_behavior().cache_miss_probability = 0;
   write_synced_symbols(1, 4);
@@ -200,7 +158,7 @@ TEST_F(SymbolStoreTest, TheTagsExposeALostSlotWriteAndSurviveItsRepair) {
   write_synced_symbols(5, 5);
   wait_until_idle();
   write_file(name, kSlotsOffset, old_slots);
-  EXPECT_EQ(read_symbol(kShape, 1), 1U);
+  EXPECT_EQ(read_symbol(kShape, 1), kCorruptTag);
   EXPECT_THAT(read_bucket_tags(kShape, 0), ElementsAre(4, 5, 2, 3));
   write_symbol(kShape, 1, 9);
   EXPECT_THAT(read_bucket_tags(kShape, 0), ElementsAre(4, 9, 2, 3));
@@ -218,7 +176,7 @@ TEST_F(SymbolStoreTest, AMisdirectedWriteIsCorrupt) {
 
 TEST_F(SymbolStoreTest, DamageBeforeALaterBatchIsDataLoss) {
   write_synced_symbols(1, 3);
-  write_file("log-0", kBlockBytes + 50, Buffer(8, std::byte{0xff}));
+  write_file("log-0", 2 * kBlockBytes + 50, Buffer(8, std::byte{0xff}));
   const absl::Status status = reopen_store();
   EXPECT_TRUE(absl::IsDataLoss(status));
   EXPECT_THAT(std::string(status.message()), HasSubstr("log-0: batch 1 is damaged"));
@@ -226,7 +184,7 @@ TEST_F(SymbolStoreTest, DamageBeforeALaterBatchIsDataLoss) {
 
 TEST_F(SymbolStoreTest, ATornLastBatchIsDropped) {
   write_synced_symbols(1, 3);
-  write_file("log-0", 2 * kBlockBytes + 50, Buffer(8, std::byte{0xff}));
+  write_file("log-0", 3 * kBlockBytes + 50, Buffer(8, std::byte{0xff}));
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_THAT(observer.record_ids, ElementsAre(1, 2));
 }
@@ -234,14 +192,14 @@ TEST_F(SymbolStoreTest, ATornLastBatchIsDropped) {
 TEST_F(SymbolStoreTest, DamageToTheLastEntriesOfAnIdleLogIsDataLoss) {
   write_synced_symbols(1, 3);
   wait_until_idle();
-  write_file("log-0", 2 * kBlockBytes, Buffer(kBlockBytes));
+  write_file("log-0", 3 * kBlockBytes, Buffer(kBlockBytes));
   EXPECT_TRUE(absl::IsDataLoss(reopen_store()));
 }
 
 TEST_F(SymbolStoreTest, ALogTruncatedAtAnyBatchBoundaryIsDataLoss) {
   write_synced_symbols(1, 40);
   const DiskSnapshot snapshot = disk.take_snapshot();
-  for (uint64_t batch_count = 0; batch_count < 40; ++batch_count) {
+  for (uint64_t batch_count = 0; batch_count <= 40; ++batch_count) {
     disk.restore_snapshot(snapshot);
     restart_process();
     ASSERT_TRUE(
@@ -275,32 +233,13 @@ TEST_F(SymbolStoreTest, NoDamageToTheCheckpointOrLogFilesDropsChangesSilently) {
 
 TEST_F(SymbolStoreTest, AnUnknownFormatVersionIsRefusedAndKept) {
   Buffer header = read_file("checkpoint", 0, 48);
-  header[12] = std::byte{2};
+  header[12] = std::byte{3};
   wire::encode_into(header.data(), hash_bytes(Bytes(header).subspan(8)));
   write_file("checkpoint", 0, header);
   const absl::Status status = reopen_store();
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
-  EXPECT_THAT(std::string(status.message()), HasSubstr("format version 2"));
+  EXPECT_THAT(std::string(status.message()), HasSubstr("format version 3"));
   EXPECT_EQ(read_file("checkpoint", 0, 48), header);
-}
-
-TEST_F(SymbolStoreTest, AnInterruptedEraseLeavesTheStoreIntactOrEmpty) {
-  write_synced_symbols(1, 2);
-  wait_until_idle();
-  write_file("unrelated", 0, Buffer(1));
-  const DiskSnapshot snapshot = disk.take_snapshot();
-  for (uint64_t round = 0; round < 200; ++round) {
-    disk.restore_snapshot(snapshot);
-    restart_process();
-    disk.limit_operations(round % 20);
-    const bool is_erased = SymbolStore::erase(*files).ok();
-    disk.lose_power();
-    ASSERT_TRUE(reopen_store().ok());
-    const size_t symbol_count = store->get_symbol_count();
-    EXPECT_EQ(observer.record_ids.size(), symbol_count);
-    EXPECT_TRUE(symbol_count == 0 || (!is_erased && symbol_count == 2 && read_symbol(kShape, 2) == 2));
-    EXPECT_THAT(disk.list_files("unrelated"), ElementsAre("unrelated"));
-  }
 }
 
 TEST_F(SymbolStoreTest, TheFilesOfADroppedTableAreRemovedEvenAfterACrash) {

@@ -1,42 +1,36 @@
-// A bounded cache of verified symbols. A hit touches one hash map slot and nothing else.
+// A bounded cache of verified symbols or index pages. A hit touches one hash map slot and nothing else.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include <memory>
-#include <optional>
 
 #include "common/types.h"
 
 namespace batchstore::storage {
 
-struct CachedSymbol {
-  uint64_t tag = 0;
-  Bytes symbol;  // Valid until the next insert_symbol.
-};
-
 // Entries of any size are contiguous in one arena, which a CLOCK hand sweeps to evict them. The arena's
 // pages are allocated when the hand first reaches them.
-class SymbolCache {
+class ClockCache {
  public:
   // Fails if `capacity_bytes` of address space cannot be reserved.
-  static absl::StatusOr<SymbolCache> create(uint64_t capacity_bytes);
+  static absl::StatusOr<ClockCache> create(uint64_t capacity_bytes);
 
-  // Starts to load what find_symbol needs into the CPU's cache.
-  void prefetch_symbol(TableId table, StripeId stripe) const { entries_.prefetch({table, stripe}); }
-  // `is_use` protects the symbol from eviction for one more sweep.
-  std::optional<CachedSymbol> find_symbol(TableId table, StripeId stripe, bool is_use);
-  // Does nothing if the symbol is cached or too large, or if all eviction candidates are in use.
-  void insert_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol);
-  // Does nothing unless the symbol is cached. `symbol` has the cached size, and may alias the cache.
-  void update_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol);
-  void erase_symbol(TableId table, StripeId stripe);
+  // `number` is a stripe or a bucket.
+  // Starts to load what find_value needs into the CPU's cache.
+  void prefetch_value(TableId table, uint64_t number) const { entries_.prefetch({table, number}); }
+  // Returns no bytes on a miss. The caller may modify the value until the next insert_value. `is_use`
+  // protects it from eviction for one more sweep.
+  MutableBytes find_value(TableId table, uint64_t number, bool is_use);
+  // Does nothing if the key is cached, `value` is too large, or all eviction candidates are in use.
+  void insert_value(TableId table, uint64_t number, Bytes value);
+  void erase_value(TableId table, uint64_t number);
   void erase_table(TableId table);
 
  private:
-  using Key = std::pair<TableId, StripeId>;
-  // Precedes each symbol and each free range.
+  using Key = std::pair<TableId, uint64_t>;
+  // Precedes each value and each free range.
   struct Header {
     Key key;
     uint64_t range_bytes = 0;  // The distance to the next header.
@@ -44,18 +38,17 @@ class SymbolCache {
   };
   struct Entry {
     Header* header = nullptr;
-    uint64_t tag = 0;
-    uint32_t symbol_bytes = 0;
+    uint32_t value_bytes = 0;
     uint32_t use_count = 0;
 
-    MutableBytes get_symbol() const { return {reinterpret_cast<std::byte*>(header + 1), symbol_bytes}; }
+    MutableBytes get_value() const { return {reinterpret_cast<std::byte*>(header + 1), value_bytes}; }
   };
   struct Unmapper {
     void operator()(std::byte* address) const;
     size_t size;
   };
 
-  SymbolCache(std::byte* arena, uint64_t capacity_bytes);
+  ClockCache(std::byte* arena, uint64_t capacity_bytes);
   uint64_t get_capacity_bytes() const { return arena_.get_deleter().size; }
   Header& get_header(uint64_t offset) {
     return *std::launder(reinterpret_cast<Header*>(arena_.get() + offset));

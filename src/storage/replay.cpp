@@ -1,0 +1,145 @@
+#include "storage/replay.h"
+
+#include "common/check.h"
+#include "common/errors.h"
+#include "storage/checkpoint_file.h"
+#include "storage/file_names.h"
+
+namespace batchstore::storage {
+namespace {
+
+class Replayer {
+ public:
+  Replayer(const StoreDirectory& directory, SymbolFiles& symbol_files, StoreIndex& index,
+           absl::FunctionRef<void(Bytes)> replay_record)
+      : directory_(directory), symbol_files_(symbol_files), index_(index), replay_record_(replay_record) {}
+
+  absl::Status replay_files() {
+    const absl::StatusOr<CheckpointInfo> checkpoint =
+        read_checkpoint(directory_, [&](uint64_t, Bytes payload) { return replay_batch(payload); });
+    BATCHSTORE_RETURN_IF_ERROR(add_file_name(checkpoint.status(), kCheckpointName));
+    BATCHSTORE_RETURN_IF_ERROR(find_missing_files());
+    LogPosition position = checkpoint->log_start.position;
+    for (int count = 0; count < 2 && checkpoint->log_start.batch_alignment != 0;
+         ++count, ++position.generation) {
+      BATCHSTORE_RETURN_IF_ERROR(
+          add_file_name(replay_log(*checkpoint, position), get_log_name(position.generation)));
+    }
+    for (const auto& [id, table] :
+         index_.get_tables()) {  // The log may have dropped a table whose files are missing.
+      const auto missing = missing_files_.find(table.get_instance());
+      if (missing != missing_files_.end()) return add_file_name(absl::NotFoundError(""), missing->second);
+    }
+    BATCHSTORE_RETURN_IF_ERROR(rewrite_last_batch());
+    BATCHSTORE_RETURN_IF_ERROR(symbol_files_.write_logged_batch(last_batch_writes_));
+    return symbol_files_.sync_files();
+  }
+
+ private:
+  struct BatchLocation {
+    std::shared_ptr<File> file;
+    uint64_t offset = 0;
+    size_t size = 0;
+  };
+
+  absl::Status add_file_name(const absl::Status& status, const std::string& name) const {
+    const std::string full_name = directory_.get_full_name(name);
+    if (absl::IsNotFound(status))
+      return absl::DataLossError(fmt::format("the file {} is missing", full_name));
+    return absl::IsDataLoss(status) || absl::IsFailedPrecondition(status)
+               ? add_error_context(full_name, status)
+               : status;
+  }
+
+  // A checkpoint is written after the files of its symbols are durable.
+  absl::Status find_missing_files() {
+    BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.list_files());
+    const absl::btree_set<std::string> existing_names(names.begin(), names.end());
+    for (const auto& [id, table] : index_.get_tables()) {
+      for (const auto& [instance, segment] : table.list_segments()) {
+        const std::string name = get_segment_name(instance, segment);
+        if (!existing_names.contains(name)) missing_files_.emplace(instance, name);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status replay_log(const CheckpointInfo& checkpoint, LogPosition& position) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                                directory_.open_file(get_log_name(position.generation), OpenMode::kExisting));
+    BATCHSTORE_RETURN_IF_ERROR(file->sync());
+    BatchRange range{.alignment = checkpoint.log_start.batch_alignment};
+    BATCHSTORE_ASSIGN_OR_RETURN(range.file_bytes, file->get_size());
+    if (range.file_bytes < (checkpoint.format_version == 1 ? kBlockBytes : kEmptyLogBytes))
+      return absl::DataLossError(fmt::format("the file was truncated to {} bytes", range.file_bytes));
+    if (checkpoint.format_version > 1) {
+      Buffer header(kLogHeaderBytes);
+      BATCHSTORE_RETURN_IF_ERROR(file->read(0, header));
+      BATCHSTORE_RETURN_IF_ERROR(
+          check_log_header(header, position.generation % 2, checkpoint.log_start.position));
+      range.first_offset = kLogHeaderBytes;
+    }
+    const auto read_file = [&](uint64_t offset, MutableBytes output) { return file->read(offset, output); };
+    return parse_batches(read_file, range, position.cursor, [&](uint64_t offset, Bytes payload) {
+      // This batch proves that its predecessor is durable, so the predecessor's slots may be overwritten.
+      BATCHSTORE_RETURN_IF_ERROR(symbol_files_.write_logged_batch(std::exchange(last_batch_writes_, {})));
+      last_batch_ = {file, offset, get_batch_bytes(payload.size(), range.alignment)};
+      return replay_batch(payload);
+    });
+  }
+
+  absl::Status replay_batch(Bytes payload) {
+    return parse_entries(payload, [&](const LogEntry& entry) {
+      const std::optional<LogEntry> upgraded = index_.upgrade_entry(entry);
+      return replay_entry(upgraded ? *upgraded : entry);
+    });
+  }
+
+  absl::Status replay_entry(const LogEntry& entry) {
+    BATCHSTORE_RETURN_IF_ERROR(index_.apply_entry(entry));
+    if (const auto* plain = std::get_if<RecordEntry>(&entry)) {
+      replay_record_(plain->record);
+    } else if (const auto* move = std::get_if<MovePageEntry>(&entry)) {
+      if (const TableIndex* table = find_intact_table(move->table))
+        last_batch_writes_.pages.push_back(table->make_moved_page(*move));
+    } else if (const auto* write = std::get_if<WriteSymbolEntry>(&entry)) {
+      BATCHSTORE_PROBE("storage.replayed_symbol");
+      if (const TableIndex* table = find_intact_table(write->table))
+        last_batch_writes_.runs.push_back(table->make_run(*write));
+      if (!write->record.empty()) replay_record_(write->record);
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns nullptr if a file of the table is missing, because a write would create a file of that name.
+  const TableIndex* find_intact_table(TableId table_id) const {
+    const TableIndex* table = index_.find_table(table_id);
+    return missing_files_.contains(table->get_instance()) ? nullptr : table;
+  }
+
+  // If the last batch's sync failed, Linux may have marked its pages clean, so a sync alone would skip them.
+  absl::Status rewrite_last_batch() const {
+    if (last_batch_.file == nullptr) return absl::OkStatus();
+    Buffer batch(last_batch_.size);
+    BATCHSTORE_RETURN_IF_ERROR(last_batch_.file->read(last_batch_.offset, batch));
+    BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*last_batch_.file, last_batch_.offset, batch));
+    return last_batch_.file->sync();
+  }
+
+  const StoreDirectory& directory_;
+  SymbolFiles& symbol_files_;
+  StoreIndex& index_;
+  absl::FunctionRef<void(Bytes)> replay_record_;
+  absl::btree_map<uint64_t, std::string> missing_files_;  // One name for each table instance.
+  BatchLocation last_batch_;
+  WriteBatch last_batch_writes_;
+};
+
+}  // namespace
+
+absl::Status replay_store(const StoreDirectory& directory, SymbolFiles& symbol_files, StoreIndex& index,
+                          absl::FunctionRef<void(Bytes)> replay_record) {
+  return Replayer(directory, symbol_files, index, replay_record).replay_files();
+}
+
+}  // namespace batchstore::storage

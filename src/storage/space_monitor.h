@@ -1,0 +1,34 @@
+// Tracks the disk's free space, keeps the reserve at its size, and has the log compacted when space is short.
+#pragma once
+
+#include "storage/checkpointer.h"
+
+namespace batchstore::storage {
+
+class SpaceMonitor {
+ public:
+  SpaceMonitor(const StoreParts& store, Checkpointer& checkpointer)
+      : store_(store), checkpointer_(checkpointer) {}
+
+  // Takes the first measurement. Blocks.
+  absl::Status initialize();
+  // Counts bytes that the store has accepted against the last measurement.
+  void count_accepted_bytes(uint64_t byte_count) { unmeasured_bytes_ += byte_count; }
+  // Implements SymbolStore::get_space.
+  StoreSpace get_space();
+  // Starts a measurement unless one is running. It follows the write jobs submitted so far.
+  void start_measurement();
+
+ private:
+  uint64_t get_reserve_bytes() const;
+
+  const StoreParts store_;
+  Checkpointer& checkpointer_;
+  DiskSpace measured_space_;  // Counts the reserve and the reclaimable bytes as available.
+  Duration measurement_time_{};
+  uint64_t measured_reserve_bytes_ = 0;  // The result of get_reserve_bytes at measurement_time_.
+  uint64_t unmeasured_bytes_ = 0;        // Accepted, and possibly not on the disk at measurement_time_.
+  bool is_measuring_ = false;
+};
+
+}  // namespace batchstore::storage

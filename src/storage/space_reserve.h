@@ -1,0 +1,33 @@
+// A preallocated file whose space the store takes when the disk is full, so that it can finish the writes
+// that it has accepted, take checkpoints, drop tables and restart.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+
+#include "storage/file_system.h"
+
+namespace batchstore::storage {
+
+// Thread-safe. Every call blocks.
+class SpaceReserve {
+ public:
+  explicit SpaceReserve(FileSystem& files) : files_(files) {}
+
+  // Runs `operation`, which must be idempotent. While it fails with ResourceExhausted, shrinks the reserve
+  // and repeats it. A sync is not idempotent, because a failed one may discard the data.
+  absl::Status run_with_reserve(absl::FunctionRef<absl::Status()> operation);
+  // Resizes the reserve to between `min_bytes` and twice that, as far as the disk has space. Returns the
+  // disk's space, with the reserve counted as available.
+  absl::StatusOr<DiskSpace> resize_reserve(uint64_t min_bytes);
+
+ private:
+  absl::StatusOr<uint64_t> open_and_get_size(OpenMode mode);
+
+  FileSystem& files_;
+  std::mutex mutex_;
+  std::shared_ptr<File> file_;  // Guarded by mutex_.
+};
+
+}  // namespace batchstore::storage

@@ -1,0 +1,39 @@
+// The in-memory metadata of a store, as a pure function of its log entries.
+#pragma once
+
+#include <map>
+
+#include "storage/table_index.h"
+
+namespace batchstore::storage {
+
+class StoreIndex {
+ public:
+  // Fails with FailedPrecondition, and changes nothing, if `entry` is invalid for the tables that exist.
+  absl::Status apply_entry(const LogEntry& entry);
+  // Returns the equivalent of an entry of format version 1, or nullopt if apply_entry takes `entry` as it is.
+  std::optional<LogEntry> upgrade_entry(const LogEntry& entry) const;
+
+  // Returns nullptr if there is no such table. The result is valid until the table is dropped.
+  TableIndex* find_table(TableId table);
+  const TableIndex* find_table(TableId table) const;
+  const std::map<TableId, TableIndex>& get_tables() const { return tables_; }
+  // Returns the size of all symbols' slots.
+  uint64_t count_slot_bytes() const;
+
+ private:
+  static bool apply_change(const RecordEntry&) { return true; }
+  static bool apply_change(const WriteSymbolEntryV1&) { return false; }
+  static bool apply_change(const BucketEntryV1&) { return false; }
+  bool apply_change(const CreateTableEntry& entry);
+  bool apply_change(const DropTableEntry& entry) { return tables_.erase(entry.table) == 1; }
+  template <typename TableEntry>
+  bool apply_change(const TableEntry& entry) {
+    TableIndex* table = find_table(entry.table);
+    return table != nullptr && table->apply_entry(entry);
+  }
+
+  std::map<TableId, TableIndex> tables_;
+};
+
+}  // namespace batchstore::storage

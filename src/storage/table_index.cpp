@@ -1,0 +1,215 @@
+#include "storage/table_index.h"
+
+namespace batchstore::storage {
+
+const BucketSummary& TableIndex::get_summary(uint64_t bucket) const {
+  static constexpr BucketSummary kEmptySummary;
+  const auto found = buckets_.find(bucket);
+  return found == buckets_.end() ? kEmptySummary : found->second;
+}
+
+bool TableIndex::is_present(StripeId stripe) const {
+  return get_summary(get_bucket(stripe)).present.contains(get_index_in_bucket(stripe));
+}
+
+StripeSet TableIndex::get_lost_tags(uint64_t bucket) const {
+  const auto lost = lost_tags_.find(bucket);
+  return lost == lost_tags_.end() ? StripeSet{} : lost->second;
+}
+
+bool TableIndex::has_tag(StripeId stripe) const {
+  return get_tagged_stripes(get_bucket(stripe)).contains(get_index_in_bucket(stripe));
+}
+
+std::optional<StripeId> TableIndex::find_next_symbol(StripeId stripe) const {
+  for (auto bucket = buckets_.lower_bound(get_bucket(stripe)); bucket != buckets_.end(); ++bucket) {
+    const StripeId first_stripe = bucket->first * get_shape().bucket_stripes;
+    const size_t index = bucket->second.present.find_next(std::max(stripe, first_stripe) - first_stripe);
+    if (index < kMaxBucketSymbols) return first_stripe + index;
+  }
+  return std::nullopt;
+}
+
+absl::btree_set<InstanceKey> TableIndex::list_segments() const {
+  absl::btree_set<InstanceKey> segments;
+  for (const auto& [bucket, summary] : buckets_) {
+    if (!summary.is_packed()) segments.insert(locate_dense_page(definition_, bucket).segment);
+  }
+  for (uint64_t offset = 0; offset < packed_bytes_; offset += kMaxSegmentBytes) {
+    segments.insert(locate_packed_offset(get_instance(), offset).segment);
+  }
+  return segments;
+}
+
+FileLocation TableIndex::locate_page(uint64_t bucket) const {
+  const BucketSummary& summary = get_summary(bucket);
+  return summary.is_packed() ? locate_packed_offset(get_instance(), summary.page_offset)
+                             : locate_dense_page(definition_, bucket);
+}
+
+size_t TableIndex::get_page_bytes(uint64_t bucket) const {
+  const BucketSummary& summary = get_summary(bucket);
+  return (summary.is_packed() ? summary.page_capacity : get_shape().bucket_stripes) *
+         summary.get_entry_bytes();
+}
+
+FileLocation TableIndex::locate_slot(StripeId stripe, const IndexEntry& entry) const {
+  return get_summary(get_bucket(stripe)).is_packed() ? locate_packed_offset(get_instance(), entry.slot_offset)
+                                                     : locate_dense_slot(definition_, stripe);
+}
+
+uint64_t TableIndex::find_packed_space(size_t size) const {
+  const uint64_t segment_free_bytes = kMaxSegmentBytes - packed_bytes_ % kMaxSegmentBytes;
+  return size <= segment_free_bytes ? packed_bytes_ : packed_bytes_ + segment_free_bytes;
+}
+
+bool TableIndex::verify_page(uint64_t bucket, Bytes page) const {
+  BucketSummary computed;
+  visit_page(bucket, page, [&](size_t index, const IndexEntry& entry) {
+    computed.toggle_entry(bucket * get_shape().bucket_stripes + index, entry);
+  });
+  return computed.page_checksum == get_summary(bucket).page_checksum;
+}
+
+void TableIndex::visit_page(uint64_t bucket, Bytes page,
+                            absl::FunctionRef<void(size_t, const IndexEntry&)> visit_entry) const {
+  const StripeSet tagged_stripes = get_tagged_stripes(bucket);
+  if (!get_summary(bucket).is_packed()) {
+    return tagged_stripes.visit_members(
+        [&](size_t index) { visit_entry(index, decode_dense_entry(page, index)); });
+  }
+  for (size_t page_index = 0, entry_count = tagged_stripes.size(); page_index < entry_count; ++page_index) {
+    const auto [entry, index] = decode_packed_entry(page, page_index);
+    visit_entry(index, entry);
+  }
+}
+
+IndexEntry TableIndex::find_entry(StripeId stripe, Bytes page) const {
+  const size_t stripe_index = get_index_in_bucket(stripe);
+  if (!get_summary(get_bucket(stripe)).is_packed()) return decode_dense_entry(page, stripe_index);
+  for (size_t page_index = 0;; ++page_index) {
+    const auto [entry, index] = decode_packed_entry(page, page_index);
+    if (index == stripe_index) return entry;
+  }
+}
+
+SlotRun TableIndex::start_run(StripeId stripe, const IndexEntry& entry) const {
+  return {.table = definition_,
+          .first_stripe = stripe,
+          .page_location = locate_page(get_bucket(stripe)),
+          .offset_in_page = entry.page_index * get_summary(get_bucket(stripe)).get_entry_bytes(),
+          .slot_location = locate_slot(stripe, entry)};
+}
+
+std::shared_ptr<SlotRun> TableIndex::make_run(const WriteSymbolEntry& entry) const {
+  auto run = std::make_shared<SlotRun>(start_run(entry.stripe, entry.index_entry));
+  if (get_summary(get_bucket(entry.stripe)).is_packed()) {
+    append_packed_entry(entry.index_entry, get_index_in_bucket(entry.stripe), run->entries);
+  } else {
+    append_dense_entry(entry.index_entry.tag, run->entries);
+  }
+  run->slots.reserve(get_slot_bytes(get_shape()));
+  append_slot({get_instance(), entry.stripe, entry.is_original}, entry.index_entry.tag, entry.symbol,
+              run->slots);
+  return run;
+}
+
+std::shared_ptr<MovedPage> TableIndex::make_moved_page(const MovePageEntry& entry) const {
+  return std::make_shared<MovedPage>(MovedPage{
+      {get_instance(), entry.bucket}, locate_page(entry.bucket), {entry.page.begin(), entry.page.end()}});
+}
+
+bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
+  if (entry.stripe >= get_shape().stripe_count || entry.symbol.size() != get_shape().symbol_bytes)
+    return false;
+  const size_t index = get_index_in_bucket(entry.stripe);
+  BucketSummary& summary = buckets_[get_bucket(entry.stripe)];
+  if (has_tag(entry.stripe)) {
+    summary.toggle_entry(entry.stripe, {entry.old_tag, entry.index_entry.slot_offset});
+  } else if (summary.present.contains(index)) {
+    const auto lost = lost_tags_.find(get_bucket(entry.stripe));
+    lost->second.erase(index);
+    if (lost->second.empty()) lost_tags_.erase(lost);
+  } else {
+    summary.present.insert(index);
+    ++symbol_count_;
+  }
+  summary.toggle_entry(entry.stripe, entry.index_entry);
+  entry.is_original ? summary.originals.insert(index) : summary.originals.erase(index);
+  if (summary.is_packed()) {
+    packed_bytes_ = std::max(packed_bytes_, entry.index_entry.slot_offset + get_slot_bytes(get_shape()));
+  }
+  return true;
+}
+
+bool TableIndex::apply_entry(const LoseTagsEntry& entry) {
+  if (get_summary(entry.bucket).present.empty()) return true;
+  BucketSummary& summary = buckets_[entry.bucket];
+  // A packed bucket gets a new page, because buffered runs may still write to the old one.
+  summary = {.present = summary.present, .originals = summary.originals, .page_offset = summary.page_offset};
+  lost_tags_[entry.bucket] = summary.present;
+  return true;
+}
+
+bool TableIndex::apply_entry(const MovePageEntry& entry) {
+  const BucketSummary& old_summary = get_summary(entry.bucket);
+  const size_t capacity = entry.page.size() / kPackedEntryBytes;
+  if (capacity > kMaxBucketSymbols || (!old_summary.is_packed() && !old_summary.present.empty()))
+    return false;
+  BucketSummary& summary = buckets_[entry.bucket];
+  summary.page_offset = entry.page_offset;
+  summary.page_capacity = static_cast<uint16_t>(capacity);
+  packed_bytes_ = std::max(packed_bytes_, entry.page_offset + entry.page.size());
+  return true;
+}
+
+bool TableIndex::apply_entry(const BucketEntry& entry) {
+  BucketSummary summary{.digest = entry.digest,
+                        .page_checksum = entry.page_checksum,
+                        .page_offset = entry.page_offset,
+                        .page_capacity = entry.page_capacity};
+  StripeSet lost_tags;
+  Bytes sets = std::as_bytes(std::span(entry.stripe_sets));
+  if (!consume_stripe_set(sets, summary.present) || !consume_stripe_set(sets, summary.originals) ||
+      !consume_stripe_set(sets, lost_tags) || buckets_.contains(entry.bucket) ||
+      summary.present.find_next(get_shape().bucket_stripes) != kMaxBucketSymbols) {
+    return false;
+  }
+  buckets_.emplace_hint(buckets_.end(), entry.bucket, summary);
+  symbol_count_ += summary.present.size();
+  if (!lost_tags.empty()) lost_tags_[entry.bucket] = lost_tags;
+  return true;
+}
+
+bool TableIndex::apply_entry(const PackedSizeEntry& entry) {
+  packed_bytes_ = entry.packed_bytes;
+  return true;
+}
+
+void TableIndex::add_imported_symbols(StripeId first_stripe, std::span<const uint64_t> tags,
+                                      bool are_originals) {
+  BucketSummary& summary = buckets_[get_bucket(first_stripe)];
+  const size_t first_index = get_index_in_bucket(first_stripe);
+  for (size_t i = 0; i < tags.size(); ++i) {
+    summary.present.insert(first_index + i);
+    if (are_originals) summary.originals.insert(first_index + i);
+    summary.toggle_entry(first_stripe + i, {.tag = tags[i]});
+  }
+  symbol_count_ += tags.size();
+}
+
+void TableIndex::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const {
+  emit_entry(definition_);
+  emit_entry(PackedSizeEntry{get_shape().id, packed_bytes_});
+  for (const auto& [bucket, summary] : buckets_) {
+    BucketEntry entry{get_shape().id,      bucket,
+                      summary.digest,      summary.page_checksum,
+                      summary.page_offset, summary.page_capacity};
+    for (const StripeSet& stripes : {summary.present, summary.originals, get_lost_tags(bucket)}) {
+      encode_stripe_set(stripes, entry.stripe_sets);
+    }
+    emit_entry(std::move(entry));
+  }
+}
+
+}  // namespace batchstore::storage

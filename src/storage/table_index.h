@@ -1,0 +1,77 @@
+// The in-memory metadata of one table: which symbols exist, where they are, and each bucket's summary.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "storage/bucket_summary.h"
+#include "storage/slot_format.h"
+
+namespace batchstore::storage {
+
+class TableIndex {
+ public:
+  explicit TableIndex(const CreateTableEntry& definition) : definition_(definition) {}
+
+  const CreateTableEntry& get_definition() const { return definition_; }
+  const TableShape& get_shape() const { return definition_.shape; }
+  uint64_t get_instance() const { return definition_.instance; }
+  uint64_t get_symbol_count() const { return symbol_count_; }
+  uint64_t get_bucket(StripeId stripe) const { return stripe / get_shape().bucket_stripes; }
+  size_t get_index_in_bucket(StripeId stripe) const { return stripe % get_shape().bucket_stripes; }
+
+  // Returns the summary of an empty dense bucket if nothing was written to `bucket`.
+  const BucketSummary& get_summary(uint64_t bucket) const;
+  bool is_present(StripeId stripe) const;
+  StripeSet get_lost_tags(uint64_t bucket) const;
+  // Returns the stripes that have an entry in the index page: they are present, and their tag is not lost.
+  StripeSet get_tagged_stripes(uint64_t bucket) const {
+    return get_summary(bucket).present - get_lost_tags(bucket);
+  }
+  bool has_tag(StripeId stripe) const;
+  std::optional<StripeId> find_next_symbol(StripeId stripe) const;
+  // Returns the segments that hold symbols.
+  absl::btree_set<InstanceKey> list_segments() const;
+
+  FileLocation locate_page(uint64_t bucket) const;
+  size_t get_page_bytes(uint64_t bucket) const;
+  // `entry` is ignored in a dense bucket.
+  FileLocation locate_slot(StripeId stripe, const IndexEntry& entry) const;
+  // Returns the offset of `size` unused bytes in the packed space. The entry that names it allocates them.
+  uint64_t find_packed_space(size_t size) const;
+
+  // These take the get_page_bytes bytes of a bucket's index page.
+  bool verify_page(uint64_t bucket, Bytes page) const;
+  // Passes each tagged stripe's index in the bucket, and its entry.
+  void visit_page(uint64_t bucket, Bytes page,
+                  absl::FunctionRef<void(size_t, const IndexEntry&)> visit_entry) const;
+  // Requires has_tag(stripe) and a verified page.
+  IndexEntry find_entry(StripeId stripe, Bytes page) const;
+
+  // Returns an empty run that starts with the symbol that `entry` describes.
+  SlotRun start_run(StripeId stripe, const IndexEntry& entry) const;
+  // These return what an applied entry writes to the symbol files.
+  std::shared_ptr<SlotRun> make_run(const WriteSymbolEntry& entry) const;
+  std::shared_ptr<MovedPage> make_moved_page(const MovePageEntry& entry) const;
+
+  // These return false, and change nothing, if `entry` is invalid for this table.
+  bool apply_entry(const WriteSymbolEntry& entry);
+  bool apply_entry(const LoseTagsEntry& entry);
+  bool apply_entry(const MovePageEntry& entry);
+  bool apply_entry(const BucketEntry& entry);
+  bool apply_entry(const PackedSizeEntry& entry);
+  // Adds consecutive absent symbols of one dense bucket.
+  void add_imported_symbols(StripeId first_stripe, std::span<const uint64_t> tags, bool are_originals);
+
+  // Emits entries from which StoreIndex::apply_entry rebuilds this table.
+  void emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const;
+
+ private:
+  CreateTableEntry definition_;
+  absl::btree_map<uint64_t, BucketSummary> buckets_;
+  absl::btree_map<uint64_t, StripeSet> lost_tags_;  // Only non-empty sets.
+  uint64_t symbol_count_ = 0;
+  uint64_t packed_bytes_ = 0;  // The end of the last allocation in the packed space.
+};
+
+}  // namespace batchstore::storage

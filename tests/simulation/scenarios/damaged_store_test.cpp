@@ -1,0 +1,102 @@
+// Trap: a disk's files and pages may be of different ages, and a damaged store may be the last copy.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "simulation/scenarios/scenario.h"
+#include "support/simulated_directory.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class DamagedStore : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster({}, {.cache_bytes = 0}, {.row_count = ids_.size(), .dimension = 1024});
+    std::iota(ids_.begin(), ids_.end(), 0);
+    put_rows_and_checkpoint();
+  }
+
+  void put_rows_and_checkpoint() {
+    ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids_)), ErrorCode::kOk);
+    ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+    run_for(15s);  // An idle store compacts its log.
+  }
+
+  // Stops the server, and changes its files.
+  static void edit_disk(ServerNode& server,
+                        absl::FunctionRef<void(SimulatedDirectory::Entries&)> edit_entries) {
+    server.crash();
+    auto directory = std::make_shared<SimulatedDirectory>(server.get_disk().take_snapshot()->copy_durably());
+    edit_entries(directory->entries);
+    server.get_disk().restore_snapshot(directory);
+  }
+
+  std::vector<int64_t> ids_ = std::vector<int64_t>(210);
+};
+
+// The checks after each test compare all reads, and every stored symbol, with the writes.
+TEST_F(DamagedStore, OldSymbolsUnderANewCheckpointAreNeitherServedNorBuiltUpon) {
+  ServerNode& server = cluster_->servers[0];
+  const DiskSnapshot old_disk = server.get_disk().take_snapshot();
+  const std::string name = server.get_disk().list_files("symbols-").at(0);
+  put_rows_and_checkpoint();
+  edit_disk(server, [&](auto& entries) { entries[name] = old_disk->entries.at(name); });
+  server.start();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {ids_.begin(), ids_.begin() + 3})), ErrorCode::kOk);
+  EXPECT_EQ(wait_for_call(start_read(ids_)), ErrorCode::kOk);
+  // Lookups read only the plain symbols. The scrubber must find the others long before its period ends.
+  wait_until([&] { return server.get_status().symbols_repaired >= server.get_status().symbol_count; });
+}
+
+TEST_F(DamagedStore, LostWritesOfARunningServerAreRepaired) {
+  ServerNode& server = cluster_->servers[0];
+  while (get_probe_count("storage.stale_slot") == 0) {
+    ASSERT_LT(cluster_->world.events.get_time(), 600s);
+    const DiskSnapshot old_disk = server.get_disk().take_snapshot();
+    put_rows_and_checkpoint();
+    server.get_disk().lose_writes(old_disk, "symbols-");
+    ASSERT_EQ(wait_for_call(start_write(WriteKind::kAdd, ids_)), ErrorCode::kOk);
+    run_for(15s);
+  }
+  EXPECT_GT(server.get_status().symbols_repaired, 0);
+}
+
+TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {
+  for (const bool has_space : {true, false}) {
+    ServerNode& server = cluster_->servers[has_space ? 0 : 1];
+    SimulatedDisk& disk = server.get_disk();
+    edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
+    if (!has_space) disk.get_behavior().capacity_bytes = disk.get_allocated_bytes();
+    intercept_frames(MessageType::kPlanRequest, FrameAction::kReset,
+                     server.get_name());  // Stops the repairs.
+    server.start();
+    wait_until([&] { return server.get_status().pending_repairs > 0; });
+    run_for(3s);
+    EXPECT_EQ(disk.list_files("checkpoint").size(), has_space ? 2 : 1);
+    cluster_->set_frame_hook(nullptr);
+    disk.get_behavior() = {};
+    ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+    run_for(1s);
+    EXPECT_THAT(disk.list_files("checkpoint"), testing::ElementsAre("checkpoint.store1"));
+  }
+}
+
+TEST_F(Scenario, RejoinCostIsIndependentOfTheDeclaredTableSize) {
+  constexpr int64_t kRowCount = int64_t{1} << 36U;
+  start_cluster({}, {.cache_bytes = 0}, {.row_count = kRowCount, .dimension = 256});
+  std::vector<int64_t> ids;
+  for (int64_t id = kRow; id < kRowCount; id += kRowCount / 101) ids.push_back(id);
+  cluster_->servers[0].crash();
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
+  run_for(10s);
+  intercept_frames(MessageType::kDigestRequest, FrameAction::kDeliver);
+  cluster_->servers[0].start();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_GT(cluster_->servers[0].get_status().symbols_repaired, 0);
+  EXPECT_LE(intercepted_count_, 8);  // Two peers get a list, a digest and up to two tag requests each.
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
