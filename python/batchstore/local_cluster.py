@@ -1,5 +1,6 @@
 """A cluster on this machine, for notebooks and tests."""
 
+import fcntl
 import os
 import shutil
 import tempfile
@@ -26,14 +27,17 @@ def _stop_cluster(directory: Path, is_temporary: bool, owner_process_id: int) ->
     if (directory / "cluster.toml").exists():
         _run_cluster_command("down", directory)
     if is_temporary:
-        shutil.rmtree(directory)
+        with (directory / "watchdog.lock").open("a") as lock_file:
+            shutil.rmtree(directory)
+            fcntl.flock(lock_file, fcntl.LOCK_EX)  # Waits for the watchdog to notice the deletion and exit.
 
 
 class LocalCluster:
     """Starts etcd, coordinators and servers on free loopback ports, like `batchstore cluster up`.
 
-    The cluster runs until stop(), the end of the `with` block or the interpreter's exit. Its data is then
-    deleted, unless `directory` is given. `arguments` are further options of `cluster up`.
+    The cluster runs until stop(), the end of the `with` block or the interpreter's exit. Without
+    `directory`, it also stops if this process is killed, and its data is deleted. `arguments` are further
+    options of `cluster up`.
     """
 
     def __init__(
@@ -51,6 +55,8 @@ class LocalCluster:
         )
         self.cluster_file = self.directory / "cluster.toml"
         options = {"servers": servers, "code": code, "read-budget": read_budget}
+        if is_temporary:
+            options["owner-pid"] = os.getpid()
         flags = [f"--{name}={value}" for name, value in options.items() if value is not None]
         is_new = not self.cluster_file.exists()
         try:

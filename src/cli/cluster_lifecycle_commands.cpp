@@ -2,6 +2,7 @@
 #include "cli/cluster_commands.h"
 #include "cluster/cluster_session.h"
 #include "cluster/local_cluster.h"
+#include "cluster/owner_watchdog.h"
 #include "cluster/polling.h"
 #include "common/errors.h"
 
@@ -13,6 +14,7 @@ constexpr int kMaxLocalServerCount = 8192;
 struct UpOptions {
   std::string directory;
   LocalClusterOptions cluster;
+  std::optional<pid_t> owner_pid;
 };
 
 void add_up_options(CLI::App& command, UpOptions& options) {
@@ -24,9 +26,14 @@ void add_up_options(CLI::App& command, UpOptions& options) {
   // machine scrapes. `cluster plan` always turns it on. See journal/operations.md.
   command.add_flag("--metrics", options.cluster.has_metrics, "Give each node a Prometheus endpoint");
   add_duration_option(command, "--timeout", options.cluster.timeout, "Limit for each phase of the start");
+  command.add_option("--owner-pid", options.owner_pid,
+                     "Stop a new cluster and delete its directory when this process exits");
 }
 
 absl::Status run_up(const UpOptions& options) {
+  if (options.owner_pid) {
+    BATCHSTORE_RETURN_IF_ERROR(start_owner_watchdog(options.directory, *options.owner_pid));
+  }
   cancel_waits_on_signal();
   LocalClusterOptions cluster = options.cluster;
   cluster.directory = options.directory;
