@@ -21,6 +21,11 @@ class UnwrittenRows(enum.Enum):
     random = 1
     error = 2
 
+class ShardOrder(enum.Enum):
+    checked = 0
+    numeric = 1
+    given = 2
+
 class CallKind(enum.Enum):
     get = 0
     put = 1
@@ -76,6 +81,7 @@ class Client:
         expected_row_count: int | None,
         part_index: int,
         part_count: int,
+        order: ShardOrder,
         /,
     ) -> Table: ...
     def get_statistics(self) -> tuple[int, int, int, int, int, int, int, int]: ...

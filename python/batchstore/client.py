@@ -116,11 +116,13 @@ class Client:
         shape: tuple[int, int] | None = None,
         part_index: int = 0,
         part_count: int = 1,
+        order: str = "checked",
     ) -> Table:
         """Creates a table from .npy or .safetensors files, concatenated in order; it appears when complete.
 
         `tensor` selects a tensor of a .safetensors file. With `shape` and `dtype`, the files are raw rows.
         `part_count` processes can share the import: each makes this call with its own `part_index`.
+        Numbered files out of numeric order are refused, unless `order` is "numeric" (sort) or "given".
         """
         if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
             paths = [paths]
@@ -137,6 +139,7 @@ class Client:
             None if shape is None else convert_unsigned("shape[0]", shape[0]),
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
+            find_member("order", order, _native.ShardOrder),
         )
         return self._make_table(native_table)
 

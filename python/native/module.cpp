@@ -36,6 +36,10 @@ void bind_enums(nb::module_& module) {
       .value("zeros", UnwrittenRows::kZeros)
       .value("random", UnwrittenRows::kRandom)
       .value("error", UnwrittenRows::kError);
+  nb::enum_<ShardOrder>(module, "ShardOrder")
+      .value("checked", ShardOrder::kChecked)
+      .value("numeric", ShardOrder::kNumeric)
+      .value("given", ShardOrder::kGiven);
   nb::enum_<CallKind>(module, "CallKind")
       .value("get", CallKind::kGet)
       .value("put", CallKind::kPut)
@@ -93,13 +97,15 @@ void drop_table(const Client& client, const std::string& name) {
 
 Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
-                   std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count) {
+                   std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count,
+                   ShardOrder order) {
   return get_value(run_interruptibly([=](const CancelFlag& cancel_flag) {
     return import_files(client, name, paths,
                         {{tensor_name, data_type, raw_dimension},
                          expected_row_count,
                          make_cancel_check(cancel_flag),
-                         {part_index, part_count}});
+                         {part_index, part_count},
+                         order});
   }));
 }
 
@@ -129,7 +135,7 @@ void bind_classes(nb::module_& module) {
       .def("list_tables", &list_tables)
       .def("drop_table", &drop_table)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
-           required, required)
+           required, required, required)
       .def("get_statistics", &get_statistics);
 }
 

@@ -26,7 +26,7 @@ std::string normalize_number(std::string& text, std::string_view expected) {
 std::string normalize_value(const std::string& type_name, std::string& text) {
   if (text.empty()) return "must not be empty";
   if (type_name.starts_with("UINT"))
-    return normalize_number<uint64_t>(text, "a decimal integer in [0, 2^64)");
+    return normalize_number<uint64_t>(text, "a decimal integer, or not in range [0, 2^64)");
   if (type_name.starts_with("INT")) return normalize_number<int64_t>(text, "a 64-bit decimal integer");
   if (type_name.starts_with("FLOAT")) return normalize_number<double>(text, "a finite number");
   return {};

@@ -55,7 +55,7 @@ absl::Status apply_shard_order(ShardOrder order, std::vector<std::filesystem::pa
   if (descent == paths.end()) return absl::OkStatus();
   return make_invalid_argument(
       "the files are not in numeric order: {} precedes {}; pass --order numeric to sort them, or --order "
-      "given to keep this order",
+      "given to keep this order (in Python, order=\"numeric\" or \"given\")",
       descent[0].string(), descent[1].string());
 }
 
