@@ -42,6 +42,9 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
     command.push_back(prefix + "cert-file=" + etcd.member_certificate_file.string());
     command.push_back(prefix + "key-file=" + etcd.member_key_file.string());
   }
+  // A dual-stack or multi-homed peer connects from an address that the host list, and so its certificate,
+  // does not name. The certificate must still come from this cluster's own authority.
+  if (etcd.members.size() > 1) command.emplace_back("--experimental-peer-skip-client-san-verification=true");
   return command;
 }
 
