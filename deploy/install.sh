@@ -34,6 +34,9 @@ install_files 755 root "$program_directory/bin" bin/*
 install_files 600 batchstore "$config_directory/secrets" secrets/*
 install_files 644 root "$config_directory" cluster.toml cluster-id
 install_files 644 root "$unit_directory" systemd/*.service
+for drop_in in drop-ins/*; do
+  [ ! -d "$drop_in" ] || install_files 644 root "$unit_directory/${drop_in#*/}" "$drop_in"/*
+done
 # Fails here, with the dynamic loader's message, if this host's C library is too old.
 LD_LIBRARY_PATH=$program_directory/lib "$program_directory/bin/batchstore" --version >/dev/null
 

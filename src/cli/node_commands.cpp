@@ -155,8 +155,8 @@ absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
   BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, *node.config));
   BATCHSTORE_RETURN_IF_ERROR(rejoin_if_empty(config.etcd, *node.config, command));
-  return add_error_context("etcd 3.4 or newer must be on PATH (Debian package etcd-server)",
-                           execute_command(command));
+  BATCHSTORE_ASSIGN_OR_RETURN(command.front(), find_etcd_executable());
+  return execute_command(command);
 }
 
 void add_node_command(CLI::App& app, NodeRole role, const char* description,

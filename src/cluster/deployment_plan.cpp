@@ -100,6 +100,7 @@ absl::Status check_plan_safety(const DeploymentPlan& plan, const PlanOptions& op
 
 absl::Status write_support_files(const std::filesystem::path& directory, const ClusterConfig& config) {
   for (const DeployFile& file : kDeployFiles) {
+    if (file.name == kInstallerName) continue;
     BATCHSTORE_RETURN_IF_ERROR(create_directory_tree((directory / file.name).parent_path()));
     BATCHSTORE_RETURN_IF_ERROR(write_text_file(directory / file.name, file.content));
   }

@@ -1,12 +1,13 @@
 #include "cluster/host_bundle.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_replace.h>
 #include <link.h>
 
 #include <map>
 #include <regex>
 
 #include "cluster/cluster_creation.h"
+#include "cluster/deploy_files.h"
 #include "cluster/node.h"
 #include "cluster/process.h"
 #include "config/text_file.h"
@@ -30,16 +31,6 @@ void add_shared_libraries(Links& links) {
     return 0;
   };
   dl_iterate_phdr(add_library, &links);
-}
-
-absl::StatusOr<path> find_etcd_executable() {
-  const char* search_path = secure_getenv("PATH");
-  for (const absl::string_view directory : absl::StrSplit(absl::NullSafeStringView(search_path), ':')) {
-    path file = path(std::string(directory)) / "etcd";
-    if (file.is_absolute() && access(file.c_str(), X_OK) == 0) return file;
-  }
-  return make_failed_precondition(
-      "etcd is not on PATH (Debian package etcd-server); it is copied to the etcd hosts");
 }
 
 std::vector<path> list_credentials(const ClusterConfig& config, const std::vector<Node>& nodes) {
@@ -74,6 +65,17 @@ absl::StatusOr<std::string> format_data_directories(const path& cluster_director
   return text;
 }
 
+// A node that started before its disk was mounted would find an empty directory.
+absl::Status write_mount_requirement(const Node& node, const path& drop_in_directory) {
+  if (node.config->data_directory.empty()) return absl::OkStatus();
+  const path directory = drop_in_directory / (get_unit_name(node) + ".d");
+  const std::string escaped_path = absl::StrReplaceAll(node.config->data_directory.string(),
+                                                       {{"\\", "\\\\"}, {"\"", "\\\""}, {"%", "%%"}});
+  BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(directory));
+  return write_text_file(directory / "mounts.conf",
+                         fmt::format("[Unit]\nRequiresMountsFor=\"{}\"\n", escaped_path));
+}
+
 absl::Status create_link(const path& target, const path& link) {
   if (access(target.c_str(), R_OK) != 0) return absl::ErrnoToStatus(errno, "cannot read " + target.string());
   BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(link.parent_path()));
@@ -84,13 +86,17 @@ absl::Status create_link(const path& target, const path& link) {
 
 }  // namespace
 
+std::string get_unit_name(const Node& node) {
+  return fmt::format("batchstore-{}@{}.service", get_role_name(node.role), node.get_name());
+}
+
 absl::Status stage_host_bundle(const path& cluster_directory, const ClusterConfig& config,
                                const std::string& host, const path& output_directory) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes, find_host_nodes(config, host));
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string data_directories,
                               format_data_directories(cluster_directory, nodes));
   Links links = {{"bin/batchstore", get_executable_path()}};
-  for (const char* name : {kClusterFileName, "install.sh", "systemd"}) links[name] = cluster_directory / name;
+  for (const char* name : {kClusterFileName, "systemd"}) links[name] = cluster_directory / name;
   add_shared_libraries(links);
   if (std::ranges::count(nodes, NodeRole::kEtcd, &Node::role) != 0) {
     BATCHSTORE_ASSIGN_OR_RETURN(links["bin/etcd"], find_etcd_executable());
@@ -102,6 +108,11 @@ absl::Status stage_host_bundle(const path& cluster_directory, const ClusterConfi
   }
   for (const auto& [name, target] : links)
     BATCHSTORE_RETURN_IF_ERROR(create_link(target, output_directory / name));
+  for (const Node& node : nodes) {
+    BATCHSTORE_RETURN_IF_ERROR(write_mount_requirement(node, output_directory / "drop-ins"));
+  }
+  const DeployFile& installer = *std::ranges::find(kDeployFiles, kInstallerName, &DeployFile::name);
+  BATCHSTORE_RETURN_IF_ERROR(write_text_file(output_directory / installer.name, installer.content));
   BATCHSTORE_RETURN_IF_ERROR(write_text_file(output_directory / "cluster-id", config.cluster_id + "\n"));
   return write_text_file(output_directory / "data-directories", data_directories);
 }

@@ -3,9 +3,11 @@
 
 #include <absl/status/status.h>
 
-#include "config/cluster_config.h"
+#include "cluster/node.h"
 
 namespace batchstore {
+
+std::string get_unit_name(const Node& node);
 
 // Fills `output_directory`, mostly with symbolic links. A host gets only the etcd keys that its nodes need.
 absl::Status stage_host_bundle(const std::filesystem::path& cluster_directory, const ClusterConfig& config,

@@ -1,5 +1,6 @@
 #include "cluster/process.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spawn.h>
@@ -127,6 +128,18 @@ void reap_exited_children() {
 std::filesystem::path get_executable_path() {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self/exe", error);
+}
+
+// PATH comes first, because the etcd there may be newer, and an older one cannot open its data.
+absl::StatusOr<std::filesystem::path> find_etcd_executable() {
+  std::vector<std::string> directories = absl::StrSplit(absl::NullSafeStringView(secure_getenv("PATH")), ':');
+  directories.push_back(get_executable_path().parent_path());
+  for (const std::string& directory : directories) {
+    std::filesystem::path file = std::filesystem::path(directory) / "etcd";
+    if (file.is_absolute() && access(file.c_str(), X_OK) == 0) return file;
+  }
+  return absl::FailedPreconditionError(
+      "etcd 3.4 or newer must be on PATH (Debian package etcd-server) or beside the batchstore executable");
 }
 
 }  // namespace batchstore

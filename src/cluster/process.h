@@ -39,4 +39,7 @@ void reap_exited_children();
 
 std::filesystem::path get_executable_path();
 
+// Searches PATH, and then the directory of this executable.
+absl::StatusOr<std::filesystem::path> find_etcd_executable();
+
 }  // namespace batchstore

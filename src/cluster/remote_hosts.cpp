@@ -65,8 +65,7 @@ absl::Status control_remote_units(const Command& ssh_command, const std::string&
                                   const std::vector<Node>& nodes) {
   std::map<std::string, std::string> host_units;
   for (const Node& node : nodes) {
-    host_units[get_host(*node.config)] +=
-        fmt::format(" batchstore-{}@{}.service", get_role_name(node.role), node.get_name());
+    host_units[get_host(*node.config)] += " " + get_unit_name(node);
   }
   std::map<std::string, Command> commands;
   for (const auto& [host, units] : host_units) {

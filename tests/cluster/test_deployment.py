@@ -1,23 +1,29 @@
 """`cluster plan`, `deploy` and `start-host`."""
 
 import json
-import shlex
+import os
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 from support.local_cluster import EXECUTABLE, Cluster, get_error, run_batchstore, wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
+from support.ssh_server import run_ssh_server
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
 
 @pytest.fixture
-def ssh_option(tmp_path):
+def hosts():
+    return choose_loopback_hosts(4)
+
+
+@pytest.fixture
+def ssh_option(tmp_path, hosts):
     """Installs into tmp_path/hosts/HOST, and afterwards stops what was started there."""
     root = tmp_path / "hosts"
-    yield "--ssh", shlex.join([sys.executable, str(Path(__file__).with_name("mock_ssh.py")), str(root)])
+    with run_ssh_server(tmp_path, hosts, root) as ssh_command:
+        yield "--ssh", ssh_command
     for cluster_file in root.glob("*/etc/batchstore/cluster.toml"):
         Cluster(cluster_file.parent).run_command("down")
     shutil.rmtree(root, ignore_errors=True)
@@ -41,6 +47,7 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     ("host_list", "options", "expected_message"),
     [
         ("a 3\nb x\n", [], "hosts.txt: line 2: server count 'x'"),
+        ("fd00::1\n[FD00:0::1]\n", [], "host fd00::1 is also on line 1"),
         ("-oProxyCommand 3\n", [], "is not a host name"),
         ("a 3\n", ["--data-root", "relative"], "absolute path"),
         ("a 3\n", ["--first-port", "65530"], "do not fit"),
@@ -83,8 +90,7 @@ def test_systemd_accepts_the_units(tmp_path):
     assert "use `cluster deploy`" in cluster.get_error("up")
 
 
-def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, ssh_option):
-    hosts = choose_loopback_hosts(4)
+def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, hosts, ssh_option):
     host_list = f"{hosts[0]} 0\n{hosts[1]} 0\n{hosts[2]} 0\n{hosts[3]} 7\n"
     cluster = plan_cluster(tmp_path, host_list, "--audit-log", "--deploy", *ssh_option)
     assert len(cluster.list_nodes(role="etcd", state="up")) == 3
@@ -98,7 +104,18 @@ def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, ssh_
     assert secrets == {"client.secret": 0o600, "node.secret": 0o600}
     assert "useradd --system" in (server_host / "commands.log").read_text()
     server = Cluster(server_host / "etc/batchstore").get_node("server-0")
-    assert f"{server_host}/opt/batchstore/lib/libsodium" in Path(f"/proc/{server['pid']}/maps").read_text()
+    assert f"{server_host}/opt/batchstore/lib/libxxhash" in Path(f"/proc/{server['pid']}/maps").read_text()
+    unit_dump = subprocess.run(
+        ["systemd-analyze", "verify", "batchstore-server@server-0.service"],
+        env={
+            **os.environ,
+            "SYSTEMD_UNIT_PATH": f"{server_host}/etc/systemd/system:",
+            "SYSTEMD_LOG_LEVEL": "debug",
+        },
+        capture_output=True,
+        text=True,
+    ).stdout
+    assert f"RequiresMountsFor: {server['data_dir']} " in unit_dump
 
     cluster.run_command("deploy", *ssh_option)
     assert Cluster(server_host / "etc/batchstore").get_node("server-0")["pid"] == server["pid"]
@@ -113,12 +130,19 @@ def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, ssh_
     assert (server_host / "etc/batchstore/cluster.toml").read_text() == cluster.cluster_file.read_text()
 
 
-def test_deploy_names_the_hosts_that_failed(tmp_path):
-    hosts = choose_loopback_hosts(2)
+@pytest.mark.parametrize(
+    ("option", "expected_message"),
+    [
+        ("UserKnownHostsFile=/dev/null", "Host key verification failed"),
+        ("PubkeyAuthentication=no", "Permission denied"),
+    ],
+)
+def test_deploy_names_the_hosts_that_failed(tmp_path, hosts, ssh_option, option, expected_message):
     cluster = plan_cluster(tmp_path, f"{hosts[0]} 2\n{hosts[1]} 1\n")
-    error = cluster.get_error("deploy", "--ssh", "false")
+    error = cluster.get_error("deploy", "--ssh", f"{ssh_option[1]} -o {option}")
+    assert expected_message in error
     assert "failed on 2 of 2 hosts" in error
-    assert f"{hosts[1]}: the command exited with status 1" in error
+    assert f"{hosts[1]}: the command exited with status 255" in error
     assert list(cluster.directory.glob("staging-*")) == []
 
 

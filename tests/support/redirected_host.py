@@ -1,4 +1,4 @@
-"""Stands in for ssh: `mock_ssh.py ROOT HOST COMMAND` runs COMMAND here, with DESTDIR set to ROOT/HOST.
+"""sshd's ForceCommand: `redirected_host.py ROOT` runs the client's command with DESTDIR set to ROOT/HOST.
 
 The commands that would change this machine are replaced: systemctl starts the installed executable with
 the installed unit's environment, and the others only log their arguments to ROOT/HOST/commands.log.
@@ -47,4 +47,5 @@ if __name__ == "__main__":
     if sys.argv[1] == "--systemctl":
         run_systemctl(Path(os.environ["DESTDIR"]), sys.argv[2:])
     else:
-        run_remote_command(Path(sys.argv[1]) / sys.argv[2], sys.argv[3])
+        _, _, host, _ = os.environ["SSH_CONNECTION"].split()
+        run_remote_command(Path(sys.argv[1]) / host, os.environ["SSH_ORIGINAL_COMMAND"])
