@@ -3,13 +3,6 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from batchstore._command import INSTALL_HINT
-
-try:
-    importlib.import_module("batchstore._native")
-except ImportError as error:
-    raise ImportError(f"batchstore cannot load its extension module: {error}\n{INSTALL_HINT}") from error
-
 from batchstore.client import Client, Statistics, connect
 from batchstore.errors import (
     AlreadyExistsError,

@@ -1,23 +1,16 @@
 """Installs the package in new virtual environments, and uses it outside the checkout."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
-from pathlib import Path
 
-import batchstore
-import pytest
 from support.local_cluster import REPOSITORY
 
-MAIN_JOB = """
-import batchstore, numpy as np
-with batchstore.LocalCluster() as cluster:
-    table = batchstore.connect(cluster.cluster_file).create_table("items", rows=10**6, dim=1024)
-    table.put([7], np.ones((1, 1024)))
-    table.add([7, 8], np.ones((2, 1024)))
-    print(table.get([7, 8, 9, 7])[:, 0].tolist())
-"""
+FIRST_EXAMPLE = (REPOSITORY / "docs/python.md").read_text().split("```python\n")[1].partition("```")[0]
+# What every manylinux system provides.
+SYSTEM_LIBRARIES = {"libc", "libgcc_s", "libm", "libresolv", "libstdc++", "libz"}
 
 
 def run_command(*arguments, **options):
@@ -26,27 +19,51 @@ def run_command(*arguments, **options):
     return process.stdout
 
 
-def check_installation(requirement, directory):
+def install_package(requirement, directory, **variables):
+    """Returns the new virtual environment."""
     # ccache finds the objects of the checkout's build if the paths are relative.
     compiler = {"CXX": "c++", "CMAKE_CXX_COMPILER_LAUNCHER": "ccache", "CCACHE_NOHASHDIR": "1"}
-    environment = {**compiler, **os.environ, "CCACHE_BASEDIR": str(directory), "TMPDIR": str(directory)}
-    programs = directory / "environment/bin"
-    run_command(sys.executable, "-m", "venv", programs.parent)
-    run_command(programs / "pip", "install", requirement, cwd=directory, env=environment)
-    assert run_command(programs / "python", "-c", MAIN_JOB, cwd=directory) == "[2.0, 1.0, 0.0, 2.0]\n"
-    assert '"n":7' in run_command(
-        programs / "batchstore", "code", "info", "simplex7", "--json", cwd=directory
+    variables |= {"CCACHE_BASEDIR": str(directory), "TMPDIR": str(directory)}
+    environment = directory / "environment"
+    run_command(sys.executable, "-m", "venv", environment)
+    run_command(
+        environment / "bin/pip", "install", requirement, cwd=directory, env=compiler | os.environ | variables
     )
-    shutil.rmtree(programs.parent)
+    return environment
 
 
-def test_install_from_a_wheel(tmp_path):
+def check_installation(environment, search_path):
+    options = {"cwd": environment, "env": {"PATH": search_path}}
+    assert run_command(environment / "bin/python", "-c", FIRST_EXAMPLE, **options) == "[2. 1. 0. 2.]\n"
+    assert '"n":7' in run_command(
+        environment / "bin/batchstore", "code", "info", "simplex7", "--json", **options
+    )
+    shutil.rmtree(environment)
+
+
+def make_incompatible_conda_environment(prefix):
+    """Returns the variables that activate an environment whose packages break any build that uses them."""
+    for name in ("conda-meta", "bin", "lib/cmake/fmt"):
+        (prefix / name).mkdir(parents=True)
+    (prefix / "lib/cmake/fmt/fmt-config.cmake").write_text('message(FATAL_ERROR "found conda\'s fmt")')
+    (prefix / "bin/protoc").symlink_to("/bin/false")
+    return {"PATH": f"{prefix}/bin:{os.environ['PATH']}", "CONDA_PREFIX": str(prefix)}
+
+
+def test_wheel_needs_no_system_package(tmp_path):
     wheels = list(REPOSITORY.glob("build/wheel/*.whl"))
-    assert wheels, "expected the wheel that `./run test` builds: pip wheel --no-deps -w build/wheel ."
-    check_installation(wheels[0], tmp_path)
+    assert wheels, "expected the wheel that `./run test build_release` builds"
+    environment = install_package(wheels[0], tmp_path)
+    (package,) = environment.glob("lib/*/site-packages/batchstore")
+    listing = run_command("ldd", *package.glob("bin/*"), *package.glob("*.so"))
+    libraries = re.findall(r"(\S+)\.so\S* => (\S+)", listing)
+    assert {name for name, path in libraries if not path.startswith(str(environment))} <= SYSTEM_LIBRARIES
+    notice_lines = (package / "THIRD_PARTY_NOTICES.txt").read_text().splitlines()
+    assert {"etcd-server", "libssl3", "libcurl4", "nanobind"} <= set(notice_lines)
+    check_installation(environment, search_path="")
 
 
-def test_install_from_a_git_url(tmp_path):
+def test_install_from_a_git_url_in_a_conda_environment(tmp_path):
     # A new repository, so that the test covers uncommitted changes and source archives too.
     repository = tmp_path / "repository.git"
     identity = ("-c", "user.name=test", "-c", "user.email=test@localhost", "-c", "commit.gpgsign=false")
@@ -54,21 +71,8 @@ def test_install_from_a_git_url(tmp_path):
     run_command("git", "init", "--bare", repository)
     run_command(*git, "add", "--all", cwd=REPOSITORY)
     run_command(*git, "commit", "--message=Snapshot")
-    check_installation(f"git+file://{repository}", tmp_path)
-
-
-@pytest.mark.parametrize(
-    ("pattern", "library"), [("_native*.so", b"libsodium"), ("bin/batchstore", b"libcurl")]
-)
-def test_missing_library_names_the_debian_packages(tmp_path, pattern, library):
-    (binary,) = shutil.copytree(Path(batchstore.__file__).parent, tmp_path / "batchstore").glob(pattern)
-    missing_library = library[:-1] + b"_"
-    binary.write_bytes(binary.read_bytes().replace(library + b".so", missing_library + b".so"))
-    command = [sys.executable, "-c", "from batchstore._command import main; main()"]
-    process = subprocess.run(command, cwd=tmp_path, capture_output=True)
-    assert process.returncode == 1
-    assert missing_library in process.stderr
-    assert library in process.stderr.partition(b"apt-get install")[2]
+    variables = make_incompatible_conda_environment(tmp_path / "conda")
+    check_installation(install_package(f"git+file://{repository}", tmp_path, **variables), os.environ["PATH"])
 
 
 def test_build_failure_message_names_every_library():
