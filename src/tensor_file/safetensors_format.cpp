@@ -28,7 +28,7 @@ absl::StatusOr<json::const_iterator> find_tensor(const json& tensors, std::strin
     return make_invalid_argument("the file has {} tensors; choose one of {} with --tensor", tensors.size(),
                                  list_tensor_names(tensors));
   }
-  const auto entry = tensor_name.empty() ? tensors.begin() : tensors.find(std::string(tensor_name));
+  auto entry = tensor_name.empty() ? tensors.begin() : tensors.find(std::string(tensor_name));
   if (entry != tensors.end()) return entry;
   return absl::NotFoundError(
       fmt::format("no tensor is named \"{}\"; the file has {}", tensor_name, list_tensor_names(tensors)));

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-
 from support.local_cluster import Cluster, run_batchstore
 
 
