@@ -47,6 +47,7 @@ def run_trainer(trainer_index: int, model: Model, barrier) -> None:
     # The barriers make the run equal to the local one. Without them, training is asynchronous.
     optimizer = SparseSGD(model, lr=LEARNING_RATE)
     for batch in load_batches(trainer_index, worker_count=1):
+        optimizer.zero_grad()
         model(*batch).backward()
         barrier.wait()
         optimizer.step()

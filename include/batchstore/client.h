@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "batchstore/error.h"
+#include "batchstore/optimizer.h"
 #include "batchstore/table_options.h"
 
 namespace batchstore {
@@ -22,13 +23,15 @@ struct ClientOptions {
   size_t cache_bytes = size_t{256} << 20U;  // Limit of the coherent row cache; 0 turns it off.
   bool deduplicate = true;                  // Read a repeated id once per lookup.
   std::chrono::nanoseconds timeout = std::chrono::seconds(30);  // For calls that give none.
+  size_t max_queued_writes = 4;  // Limit of the enqueue_writes calls in progress.
 };
 
 struct CallOptions {
   std::optional<std::chrono::nanoseconds> timeout;
   // Empty, or one element per id: receives the version read or written. 0 means never written.
   std::span<uint64_t> versions;
-  // Called exactly once with the result, on the client's I/O thread. It must not block.
+  // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
+  // refused before it starts calls it on the calling thread.
   std::function<void(const Status&)> on_complete;
 };
 
@@ -72,6 +75,8 @@ struct TableInfo {
 class Table {
  public:
   const TableInfo& get_info() const;
+  // Differs between tables that had the same name at different times.
+  uint64_t get_creation_id() const;
 
   Operation get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                       CallOptions options = {}) const;
@@ -91,11 +96,46 @@ class Table {
   Status compare_and_set(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                          CallOptions options = {}) const;
 
+  // Returns the state that all trainers of this table share for `optimizer`, and creates it if it is missing.
+  // It is a hidden table with one row per row of this one, accepts get and put, and is dropped with this
+  // table.
+  Result<Table> open_optimizer_state(OptimizerKind optimizer) const;
+  // Frees the state, if it exists. Calls that use a handle of it then fail with kNotFound.
+  Status drop_optimizer_state(OptimizerKind optimizer) const;
+
   struct State;
   explicit Table(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  const State& get_state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;
+};
+
+// One table's share of a call on several tables. `versions` is like CallOptions::versions.
+struct TableLookup {
+  Table table;
+  std::span<const int64_t> ids;
+  std::span<std::byte> rows;
+  std::span<uint64_t> versions;
+};
+
+enum class WriteType : uint8_t {
+  kPut,
+  kAdd,
+  // The row's primary applies an optimizer step for each id, repeated ids included. A row and its optimizer
+  // state change atomically and exactly once, or with kNonFinite not at all.
+  kGradient,
+};
+
+struct TableWrite {
+  Table table;
+  WriteType type = WriteType::kPut;
+  std::span<const int64_t> ids;
+  std::span<const std::byte> values;  // Rows, deltas, or gradients with elements of get_gradient_type().
+  std::span<uint64_t> versions;
+  OptimizerStep step;  // For kGradient.
+  std::optional<Table>
+      optimizer_state;  // For kGradient, except with kSgd: table.open_optimizer_state(step.kind).
 };
 
 // Supplies the rows of an import.
@@ -112,7 +152,8 @@ struct RowSource {
   uint64_t source_id = 0;
 };
 
-// Calls still in progress are cancelled when the last Client and Table handle is destroyed.
+// Destroying the last Client and Table handle cancels the calls in progress. Outside on_complete, it first
+// waits for the queued writes, and prints an error that nobody has received to standard error.
 class Client {
  public:
   // Reads the cluster file and the client secret that it names. Connections are opened on demand.
@@ -130,11 +171,29 @@ class Client {
   // Like create_table, returns when every group has applied the change, or kOutcomeUnknown at the timeout.
   Status drop_table(const std::string& name) const;
 
+  // One call on rows of several tables of this client. It completes when every table's share has ended, with
+  // kOutcomeUnknown if any share did, else with the first error. If one write is invalid or has a non-finite
+  // gradient, none starts. CallOptions::versions must be empty. The outer span is not used after the return.
+  Operation get_many_async(std::span<const TableLookup> lookups, CallOptions options = {}) const;
+  Operation write_many_async(std::span<const TableWrite> writes, CallOptions options = {}) const;
+  Status get_many(std::span<const TableLookup> lookups, CallOptions options = {}) const;
+  Status write_many(std::span<const TableWrite> writes, CallOptions options = {}) const;
+
+  // Like write_many_async, but copies the ids and values, and blocks while max_queued_writes such calls are
+  // in progress. Any later call of this client on one of these rows starts after this one has ended. If an
+  // earlier queued write has failed, this returns its error instead, once, and queues nothing.
+  Result<Operation> enqueue_writes(std::span<const TableWrite> writes, CallOptions options = {}) const;
+  // Waits for the writes queued so far, and returns their error unless enqueue_writes or flush already has.
+  Status flush() const;
+  // Returns whether the writes queued so far, except the newest `max_count`, ended within `timeout`.
+  bool wait_for_queued_writes(size_t max_count, std::chrono::nanoseconds timeout) const;
+
   // Optional. Connects to every leader and in-sync server now, so that the first lookups do not wait for
   // handshakes. Spends no token. Succeeds once each server has answered or refused; after kTimeout the
   // client remains usable.
   Status open_connections(std::chrono::nanoseconds timeout) const;
 
+  const ClientOptions& get_options() const;
   ClientStatistics get_statistics() const;
 
   struct State;

@@ -19,14 +19,18 @@ from batchstore.errors import (
     PermissionDeniedError,
     TimeoutError,
     UnavailableError,
+    UnsupportedOperationError,
     UnwrittenRowError,
     VersionMismatchError,
 )
 from batchstore.future import Future
 from batchstore.local_cluster import LocalCluster
+from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table, TableInfo, VersionedRows
+from batchstore.table_requests import Add, Gradient, Lookup, Put
 
 __all__ = [
+    "Add",
     "AlreadyExistsError",
     "ArgumentTypeError",
     "BusyError",
@@ -35,18 +39,23 @@ __all__ = [
     "DiskFullError",
     "Error",
     "Future",
+    "Gradient",
     "InvalidArgumentError",
     "LocalCluster",
     "LocalClusterError",
+    "Lookup",
     "NonFiniteError",
     "NotFoundError",
+    "OptimizerStep",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "Put",
     "Statistics",
     "Table",
     "TableInfo",
     "TimeoutError",
     "UnavailableError",
+    "UnsupportedOperationError",
     "UnwrittenRowError",
     "VersionMismatchError",
     "VersionedRows",

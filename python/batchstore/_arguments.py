@@ -12,6 +12,7 @@ from batchstore._native import DataType
 from batchstore.errors import ArgumentTypeError, InvalidArgumentError
 
 PathLike = str | os.PathLike[str]
+Value = TypeVar("Value")
 Member = TypeVar("Member", bound=enum.Enum)
 
 
@@ -23,12 +24,24 @@ def convert_unsigned(parameter: str, value: object, bit_count: int = 64) -> int:
     return int(value)
 
 
-def convert_nonnegative(parameter: str, value: object) -> float:
+def convert_real(parameter: str, value: object) -> float:
     if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise ArgumentTypeError(f"{parameter} is {value!r}; expected a number")
-    if not float(value) >= 0:
-        raise InvalidArgumentError(f"{parameter} is {value}; expected a value of at least 0")
     return float(value)
+
+
+def check_type(parameter: str, value: object, expected_type: type[Value]) -> Value:
+    if not isinstance(value, expected_type):
+        raise ArgumentTypeError(
+            f"{parameter} has type {type(value).__name__}; expected {expected_type.__name__}"
+        )
+    return value
+
+
+def convert_nonnegative(parameter: str, value: object) -> float:
+    if not (number := convert_real(parameter, value)) >= 0:
+        raise InvalidArgumentError(f"{parameter} is {value}; expected a value of at least 0")
+    return number
 
 
 def convert_timeout(timeout: float | None) -> float | None:

@@ -1,4 +1,4 @@
-"""Converts ids and rows to the C-contiguous NumPy arrays that the extension module reads and fills.
+"""Converts ids and rows to the C-contiguous NumPy arrays that the extension module reads.
 
 An array or CPU tensor with the right dtype and layout is never copied. `dtype` is a table's dtype name.
 """
@@ -131,32 +131,3 @@ def convert_rows(parameter: str, rows: Any, ids: NDArray[np.int64], dim: int, dt
     if array.size != 0 or ids.size != 0:
         check_shape(parameter, array.shape, ids, dim)
     return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
-
-
-def allocate_output(shape: Shape, dtype: str, as_tensor: bool) -> tuple[Array, NDArray[Any]]:
-    """Returns the output and a NumPy view of it."""
-    if as_tensor:
-        tensor = sys.modules["torch"].empty(shape, dtype=get_torch_dtype(dtype), device="cpu")
-        return tensor, view_tensor(tensor)
-    array = np.empty(shape, get_numpy_dtype(dtype))
-    return array, array
-
-
-def view_output(out: Any, ids: NDArray[np.int64], dim: int, dtype: str) -> NDArray[Any]:
-    """Validates the caller's `out`, which is filled in place and so is never converted."""
-    is_array = isinstance(out, np.ndarray)
-    if not is_array and not is_tensor(out):
-        raise ArgumentTypeError(
-            f"out has type {type(out).__name__}; expected a NumPy array or a torch tensor"
-        )
-    if out.dtype != (get_numpy_dtype(dtype) if is_array else get_torch_dtype(dtype)):
-        raise ArgumentTypeError(f"out has dtype {out.dtype}; expected {dtype}")
-    if not is_array and (out.device.type != "cpu" or out.requires_grad or out.is_sparse):
-        raise InvalidArgumentError("out must be a dense CPU tensor with requires_grad=False")
-    array: NDArray[Any] = out if is_array else view_tensor(out)
-    check_shape("out", array.shape, ids, dim)
-    if not array.flags.carray:
-        raise InvalidArgumentError("out must be C-contiguous, aligned and writable")
-    if np.may_share_memory(array, ids):
-        raise InvalidArgumentError("out overlaps ids")
-    return array

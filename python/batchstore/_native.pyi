@@ -1,10 +1,11 @@
 import enum
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from numpy.typing import NDArray
-
 _InfoFields = tuple[str, int, int, str, str, int, float]
+_Request = tuple[Any, ...]
+_ProgressCallback = Callable[[int, int], object]
 
 class DataType(enum.Enum):
     float32 = 0
@@ -27,27 +28,44 @@ class ShardOrder(enum.Enum):
     given = 2
 
 class CallKind(enum.Enum):
-    get = 0
-    put = 1
-    add = 2
-    compare_and_set = 3
+    put = 0
+    add = 1
+    compare_and_set = 2
+    gradient = 3
+
+class OptimizerKind(enum.Enum):
+    sgd = 0
+    adagrad = 1
+    row_wise_adagrad = 2
+    adam = 3
+
+class OptimizerStep:
+    def __init__(
+        self,
+        kind: OptimizerKind,
+        learning_rate: float,
+        epsilon: float,
+        initial_accumulator: float,
+        beta1: float,
+        beta2: float,
+        step_number: int,
+        stochastic_rounding: bool,
+        /,
+    ) -> None: ...
 
 class Table:
     def get_info(self) -> _InfoFields: ...
-    def export_file(self, path: Path, tensor_name: str, /) -> None: ...
+    def get_creation_id(self) -> int: ...
+    def open_optimizer_state(self, kind: OptimizerKind, /) -> Table: ...
+    def drop_optimizer_state(self, kind: OptimizerKind, /) -> None: ...
+    def export_file(self, path: Path, tensor_name: str, on_progress: _ProgressCallback, /) -> None: ...
+
+class CompletionQueue:
+    def get_descriptor(self) -> int: ...
+    def take_tokens(self) -> list[int]: ...
 
 class Operation:
-    def __init__(
-        self,
-        table: Table,
-        kind: CallKind,
-        ids: NDArray[Any],
-        rows: NDArray[Any],
-        versions: NDArray[Any] | None,
-        timeout_seconds: float | None,
-        expected_version: int,
-        /,
-    ) -> None: ...
+    def add_subscriber(self, queue: CompletionQueue, token: int, /) -> None: ...
     def wait(self, timeout_seconds: float | None, /) -> bool: ...
     def is_complete(self) -> bool: ...
     def cancel(self) -> None: ...
@@ -55,7 +73,12 @@ class Operation:
 class Client:
     @staticmethod
     def connect(
-        cluster_file: Path, cache_bytes: int, deduplicate: bool, timeout_seconds: float, /
+        cluster_file: Path,
+        cache_bytes: int,
+        deduplicate: bool,
+        timeout_seconds: float,
+        max_queued_writes: int,
+        /,
     ) -> Client: ...
     def create_table(
         self,
@@ -82,6 +105,14 @@ class Client:
         part_index: int,
         part_count: int,
         order: ShardOrder,
+        on_progress: _ProgressCallback,
         /,
     ) -> Table: ...
+    def start_lookups(self, requests: Sequence[_Request], timeout: float | None, /) -> Operation: ...
+    def start_writes(self, requests: Sequence[_Request], timeout: float | None, /) -> Operation: ...
+    def enqueue_writes(self, requests: Sequence[_Request], timeout: float | None, /) -> Operation: ...
+    def start_compare_and_set(
+        self, request: _Request, expected_version: int, timeout: float | None, /
+    ) -> Operation: ...
+    def flush(self) -> None: ...
     def get_statistics(self) -> tuple[int, int, int, int, int, int, int, int]: ...

@@ -1,24 +1,32 @@
 """The connection to a cluster, and its catalog of tables."""
 
 import os
-import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
+
+import numpy as np
 
 from batchstore import _native
 from batchstore._arguments import (
     PathLike,
     check_text,
+    check_type,
     convert_dtype,
     convert_nonnegative,
     convert_path,
+    convert_timeout,
     convert_unsigned,
     find_member,
 )
-from batchstore.errors import InvalidArgumentError, NotFoundError
-from batchstore.table import Table, TableInfo
+from batchstore._arrays import Array, convert_ids, is_tensor
+from batchstore._connection import Connection
+from batchstore._output import Output
+from batchstore._progress import ProgressCallback, convert_progress
+from batchstore.errors import ArgumentTypeError, Error, InvalidArgumentError
+from batchstore.future import Future, complete_operation
+from batchstore.table import Table, TableInfo, Versions
+from batchstore.table_requests import Lookup, Write, convert_write
 
 
 @dataclass(frozen=True)
@@ -35,27 +43,8 @@ class Statistics:
     datagram_reads: int
 
 
-class _Connection:
-    """The native handles of one Client in one process."""
-
-    def __init__(self, native_client: _native.Client) -> None:
-        self.native_client = native_client
-        self.native_tables: weakref.WeakKeyDictionary[Table, _native.Table] = weakref.WeakKeyDictionary()
-
-
-# Outside Client, so that pickle omits the native handles. There is no lock, which fork() could leave held.
-_connections: "weakref.WeakKeyDictionary[Client, _Connection]" = weakref.WeakKeyDictionary()
-# Releasing an inherited native client leaves the parent's sockets and event loop untouched.
-os.register_at_fork(after_in_child=_connections.clear)
-
-
-class Client:
+class Client(Connection):
     """Thread-safe and picklable. After fork or unpickling, it connects again on first use. See connect."""
-
-    def __init__(self, cluster_file: Path, cache_bytes: int, deduplicate: bool, timeout: float) -> None:
-        self.cluster_file = cluster_file
-        self._options = (cache_bytes, deduplicate, timeout)
-        self._is_closed = False
 
     def __repr__(self) -> str:
         return f"Client({str(self.cluster_file)!r})"
@@ -65,11 +54,6 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-    def close(self) -> None:
-        """Refuses new calls. The connections close once the calls and futures in progress are released."""
-        self._is_closed = True
-        _connections.pop(self, None)
 
     def create_table(
         self,
@@ -85,7 +69,7 @@ class Client:
         """Takes constant time. Before its first write, a row is "zeros", an "error", or "random":
         uniform in [-initial_scale, initial_scale] and a function of (initial_seed, id).
         """
-        native_table = self._get_connection().native_client.create_table(
+        native_table = self._get_handles().client.create_table(
             check_text("name", name),
             convert_unsigned("rows", rows),
             convert_unsigned("dim", dim, 32),
@@ -94,17 +78,17 @@ class Client:
             convert_unsigned("initial_seed", initial_seed),
             convert_nonnegative("initial_scale", initial_scale),
         )
-        return self._make_table(native_table)
+        return Table(self, native_table)
 
     def open_table(self, name: str) -> Table:
-        return self._make_table(self._get_connection().native_client.open_table(check_text("name", name)))
+        return Table(self, self._get_handles().client.open_table(check_text("name", name)))
 
     def list_tables(self) -> list[TableInfo]:
         """Sorted by name."""
-        return [TableInfo(*fields) for fields in self._get_connection().native_client.list_tables()]
+        return [TableInfo(*fields) for fields in self._get_handles().client.list_tables()]
 
     def drop_table(self, name: str) -> None:
-        self._get_connection().native_client.drop_table(check_text("name", name))
+        self._get_handles().client.drop_table(check_text("name", name))
 
     def import_table(
         self,
@@ -117,12 +101,14 @@ class Client:
         part_index: int = 0,
         part_count: int = 1,
         order: str = "checked",
+        progress: bool | ProgressCallback = True,
     ) -> Table:
         """Creates a table from .npy or .safetensors files, concatenated in order; it appears when complete.
 
         `tensor` selects a tensor of a .safetensors file. With `shape` and `dtype`, the files are raw rows.
         `part_count` processes can share the import: each makes this call with its own `part_index`.
         Numbered files out of numeric order are refused, unless `order` is "numeric" (sort) or "given".
+        `progress` prints to standard error every 5 s, or is a function of (row_count, total_row_count).
         """
         if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
             paths = [paths]
@@ -130,7 +116,7 @@ class Client:
             raise InvalidArgumentError(f"shape is {shape!r}; expected (rows, dim) with dim > 0")
         if shape is not None and dtype is None:
             raise InvalidArgumentError("shape describes raw files, which also need dtype")
-        native_table = self._get_connection().native_client.import_table(
+        native_table = self._get_handles().client.import_table(
             check_text("name", name),
             [convert_path("paths", path) for path in paths],
             check_text("tensor", tensor),
@@ -140,48 +126,88 @@ class Client:
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
             find_member("order", order, _native.ShardOrder),
+            convert_progress(progress, f"importing {name!r}"),
         )
-        return self._make_table(native_table)
+        return Table(self, native_table)
 
     def get_statistics(self) -> Statistics:
-        return Statistics(*self._get_connection().native_client.get_statistics())
+        return Statistics(*self._get_handles().client.get_statistics())
 
-    def _get_connection(self) -> _Connection:
-        if self._is_closed:
-            raise InvalidArgumentError("the client is closed")
-        return _connections.get(self) or _connections.setdefault(
-            self, _Connection(_native.Client.connect(self.cluster_file, *self._options))
+    def get_many(self, lookups: Iterable[Lookup], *, timeout: float | None = None) -> list[Array]:
+        """Looks up rows of several tables of this client in one call, and returns one result per lookup."""
+        operation, outputs = self._start_lookups(lookups, timeout)
+        complete_operation(operation)
+        return [output.get_rows() for output in outputs]
+
+    def prefetch_many(
+        self, lookups: Iterable[Lookup], *, timeout: float | None = None
+    ) -> Future[list[Array]]:
+        """Starts get_many in the background."""
+        operation, outputs = self._start_lookups(lookups, timeout)
+        return Future(operation, lambda: [output.get_rows() for output in outputs])
+
+    def write_many(self, writes: Iterable[Write], *, timeout: float | None = None) -> list[Versions]:
+        """Writes to several tables of this client in one call, and returns the new versions per write.
+
+        If one write is invalid, none starts. After a failure, error.versions has all ids in one array.
+        """
+        requests = [convert_write(write) for write in writes]
+        try:
+            complete_operation(self._get_handles().client.start_writes(requests, convert_timeout(timeout)))
+        except Error as error:
+            error.versions = np.concatenate(
+                [np.zeros(0, np.uint64), *(request.versions for request in requests)], axis=None
+            )
+            raise
+        return [request.versions for request in requests]
+
+    def enqueue_writes(self, writes: Iterable[Write], *, timeout: float | None = None) -> Future[None]:
+        """Starts write_many on a copy. Blocks while max_queued_writes such calls are in progress.
+
+        Later calls of this client on these rows start after this one has ended. If an earlier queued write
+        has failed, this raises its error instead, once, and queues nothing.
+        """
+        requests = [convert_write(write) for write in writes]
+        return Future(
+            self._get_handles().client.enqueue_writes(requests, convert_timeout(timeout)), lambda: None
         )
 
-    def _make_table(self, native_table: _native.Table) -> Table:
-        table = Table(self, TableInfo(*native_table.get_info()))
-        self._get_connection().native_tables[table] = native_table
-        return table
-
-    def _get_native_table(self, table: Table) -> _native.Table:
-        connection = self._get_connection()
-        native_table = connection.native_tables.get(table)
-        if native_table is None:
-            native_table = connection.native_client.open_table(table.name)
-            if (info := TableInfo(*native_table.get_info())) != table.info:
-                raise NotFoundError(f"{table.info} was dropped; its name now refers to {info}")
-            connection.native_tables[table] = native_table
-        return native_table
+    def _start_lookups(
+        self, lookups: Iterable[Lookup], timeout: float | None
+    ) -> tuple[_native.Operation, list[Output]]:
+        requests, outputs = [], []
+        for lookup in lookups:
+            if not isinstance(lookup, tuple) or len(lookup) not in (2, 3):
+                raise ArgumentTypeError(
+                    "each element of lookups must be a tuple (table, ids) or (table, ids, out)"
+                )
+            table, ids, out = Lookup(*lookup)
+            id_array = convert_ids(ids).copy()
+            outputs.append(check_type("table", table, Table)._prepare_output(id_array, is_tensor(ids), out))
+            requests.append((table._get_native_table(), id_array, outputs[-1].buffer, None))
+        return self._get_handles().client.start_lookups(requests, convert_timeout(timeout)), outputs
 
 
 def connect(
-    cluster_file: PathLike, *, cache_bytes: int = 256 * 2**20, deduplicate: bool = True, timeout: float = 30.0
+    cluster_file: PathLike,
+    *,
+    cache_bytes: int = 256 * 2**20,
+    deduplicate: bool = True,
+    timeout: float = 30.0,
+    max_queued_writes: int = 4,
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
     `cache_bytes` limits the coherent row cache of each process; 0 turns it off. With `deduplicate`, a
     repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
+    `max_queued_writes` limits the enqueue_writes calls in progress.
     """
     client = Client(
         convert_path("cluster_file", cluster_file),
         convert_unsigned("cache_bytes", cache_bytes),
         bool(deduplicate),
         convert_nonnegative("timeout", timeout),
+        convert_unsigned("max_queued_writes", max_queued_writes),
     )
-    client._get_connection()
+    client._get_handles()
     return client

@@ -21,6 +21,10 @@ class ArgumentTypeError(InvalidArgumentError, TypeError):
     """An argument has the wrong type or dtype. Nothing was changed."""
 
 
+class UnsupportedOperationError(Error, RuntimeError):
+    """A PyTorch operation cannot give on a table what it gives on a local weight. Nothing was written."""
+
+
 class NotFoundError(Error):
     """The table does not exist."""
 

@@ -1,27 +1,47 @@
-"""The result of Table.prefetch."""
+"""The result of a call that runs in the background."""
+
+from collections.abc import Callable, Generator
+from typing import Any, Generic, TypeVar
 
 from batchstore import _native
 from batchstore._arguments import convert_timeout
-from batchstore._arrays import Array
+from batchstore._asyncio import wait_for_operation
 from batchstore.errors import TimeoutError
 
+Result = TypeVar("Result")
 
-class Future:
-    """A lookup in progress. Dropping the last reference cancels it. It is usable only in its own process."""
 
-    def __init__(self, operation: _native.Operation, rows: Array) -> None:
+class Future(Generic[Result]):
+    """A call in progress, usable only in its own process. `await future` is like result().
+
+    Dropping the last reference cancels a lookup, but not a queued write.
+    """
+
+    def __init__(self, operation: _native.Operation, get_result: Callable[[], Result]) -> None:
         self._operation = operation
-        self._rows = rows
+        self._get_result = get_result
 
-    def result(self, timeout: float | None = None) -> Array:
-        """Returns the rows or raises the lookup's error. `timeout` and Ctrl-C end only this wait."""
+    def __await__(self) -> Generator[Any, None, Result]:
+        yield from wait_for_operation(self._operation).__await__()
+        return self.result()
+
+    def result(self, timeout: float | None = None) -> Result:
+        """Returns the result or raises the call's error. `timeout` and Ctrl-C end only this wait."""
         if not self._operation.wait(convert_timeout(timeout)):
-            raise TimeoutError(f"the lookup is still in progress after timeout={timeout} s")
-        return self._rows
+            raise TimeoutError(f"the call is still in progress after timeout={timeout} s")
+        return self._get_result()
 
     def done(self) -> bool:
         return self._operation.is_complete()
 
     def cancel(self) -> None:
-        """Ends the lookup if it is in progress. After this returns, nothing writes to its output."""
+        """Ends the call if it is in progress. After this returns, nothing writes to its output."""
         self._operation.cancel()
+
+
+def complete_operation(operation: _native.Operation) -> None:
+    try:
+        operation.wait(None)
+    except BaseException:
+        operation.cancel()  # The traceback keeps the operation alive, and with it the access to the buffers.
+        raise

@@ -1,24 +1,32 @@
 """Reads and writes of rows."""
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from batchstore import _native
-from batchstore._arguments import PathLike, check_text, convert_path, convert_timeout, convert_unsigned
-from batchstore._arrays import Array, allocate_output, convert_ids, convert_rows, is_tensor, view_output
-from batchstore._native import CallKind
-from batchstore.errors import Error, InvalidArgumentError
-from batchstore.future import Future
-
-if TYPE_CHECKING:
-    from batchstore.client import Client
+from batchstore._arguments import (
+    PathLike,
+    check_text,
+    convert_path,
+    convert_timeout,
+    convert_unsigned,
+    find_member,
+)
+from batchstore._arrays import Array, convert_ids, convert_rows, is_tensor
+from batchstore._connection import Connection
+from batchstore._native import CallKind, OptimizerKind
+from batchstore._output import Output, allocate_output, wrap_output
+from batchstore._progress import ProgressCallback, convert_progress
+from batchstore.errors import Error, InvalidArgumentError, NotFoundError
+from batchstore.future import Future, complete_operation
+from batchstore.optimizer import OptimizerStep, convert_step
 
 Versions = NDArray[np.uint64]
 
-_GET = CallKind.get
+_STOCHASTIC_ADD = OptimizerStep("sgd", learning_rate=-1, stochastic_rounding=True)
 
 
 @dataclass(frozen=True)
@@ -40,12 +48,16 @@ class VersionedRows(NamedTuple):
     written: NDArray[np.bool_]
 
 
-def _complete_operation(operation: _native.Operation) -> None:
-    try:
-        operation.wait(None)
-    except BaseException:
-        operation.cancel()  # The traceback keeps the operation alive, and with it the access to the buffers.
-        raise
+class NativeRequest(NamedTuple):
+    """One table's share of a write, as the extension module takes it. A lookup has the first four fields."""
+
+    table: _native.Table
+    ids: NDArray[np.int64]
+    values: NDArray[Any]
+    versions: Versions
+    kind: CallKind
+    step: _native.OptimizerStep | None
+    optimizer_state: _native.Table | None = None
 
 
 class Table:
@@ -55,17 +67,22 @@ class Table:
     ids.shape + (dim,). `timeout` is in seconds and defaults to the client's.
     """
 
-    def __init__(self, client: "Client", info: TableInfo) -> None:
+    def __init__(self, client: Connection, native_table: _native.Table) -> None:
         self.client = client
-        self.info = info
+        self.info = TableInfo(*native_table.get_info())
+        self.creation_id = native_table.get_creation_id()
+        """Differs between tables that had the same name at different times."""
+        client._get_handles().tables[self] = native_table
 
     @property
     def name(self) -> str:
         return self.info.name
 
     @property
-    def rows(self) -> int:
+    def row_count(self) -> int:
         return self.info.rows
+
+    rows = row_count  # The name of the parameter of create_table.
 
     @property
     def dim(self) -> int:
@@ -76,16 +93,16 @@ class Table:
         return self.info.dtype
 
     def __len__(self) -> int:
-        return self.rows
+        return self.row_count
 
     def __repr__(self) -> str:
-        return f"Table({self.name!r}, rows={self.rows}, dim={self.dim}, dtype={self.dtype!r})"
+        return f"Table({self.name!r}, rows={self.row_count}, dim={self.dim}, dtype={self.dtype!r})"
 
     def get(self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None) -> Array:
         """Returns the rows in order: in `out` if given, else as a tensor if `ids` is one, else an array."""
-        operation, rows = self._start_lookup(convert_ids(ids), is_tensor(ids), out, None, timeout)
-        _complete_operation(operation)
-        return rows
+        operation, output = self._start_lookup(convert_ids(ids), is_tensor(ids), out, None, timeout)
+        complete_operation(operation)
+        return output.get_rows()
 
     def get_versioned(
         self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None
@@ -93,21 +110,35 @@ class Table:
         """Like get, with each row's version and whether it was ever written (version > 0)."""
         id_array = convert_ids(ids)
         versions = np.zeros(id_array.shape, np.uint64)
-        operation, rows = self._start_lookup(id_array, is_tensor(ids), out, versions, timeout)
-        _complete_operation(operation)
-        return VersionedRows(rows, versions, versions != 0)
+        operation, output = self._start_lookup(id_array, is_tensor(ids), out, versions, timeout)
+        complete_operation(operation)
+        return VersionedRows(output.get_rows(), versions, versions != 0)
 
-    def prefetch(self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None) -> Future:
+    def prefetch(
+        self, ids: ArrayLike, out: Array | None = None, *, timeout: float | None = None
+    ) -> Future[Array]:
         """Starts get in the background. `ids` may be reused at once, `out` when the future is done."""
-        return Future(*self._start_lookup(convert_ids(ids).copy(), is_tensor(ids), out, None, timeout))
+        operation, output = self._start_lookup(convert_ids(ids).copy(), is_tensor(ids), out, None, timeout)
+        return Future(operation, output.get_rows)
 
     def put(self, ids: ArrayLike, rows: ArrayLike, *, timeout: float | None = None) -> Versions:
         """Stores the rows durably and returns their new versions. Of repeated ids, the last row is stored."""
-        return self._write_rows(CallKind.put, convert_ids(ids), "rows", rows, timeout)
+        return self._write_rows(self._prepare_write(CallKind.put, convert_ids(ids), "rows", rows), timeout)
 
-    def add(self, ids: ArrayLike, deltas: ArrayLike, *, timeout: float | None = None) -> Versions:
-        """Adds each delta exactly once, repeated ids included, and returns the new versions."""
-        return self._write_rows(CallKind.add, convert_ids(ids), "deltas", deltas, timeout)
+    def add(
+        self,
+        ids: ArrayLike,
+        deltas: ArrayLike,
+        *,
+        stochastic_rounding: bool = False,
+        timeout: float | None = None,
+    ) -> Versions:
+        """Adds each delta exactly once, repeated ids included, and returns the new versions.
+
+        With `stochastic_rounding`, a 16-bit sum is exact on average, and a non-finite sum is refused.
+        """
+        kind, step = (CallKind.gradient, _STOCHASTIC_ADD) if stochastic_rounding else (CallKind.add, None)
+        return self._write_rows(self._prepare_write(kind, convert_ids(ids), "deltas", deltas, step), timeout)
 
     def compare_and_set(
         self, id: int, expected_version: int, row: ArrayLike, *, timeout: float | None = None
@@ -117,12 +148,45 @@ class Table:
         if ids.size != 1:
             raise InvalidArgumentError(f"id has {ids.size} elements; expected 1")
         version = convert_unsigned("expected_version", expected_version)
-        return int(self._write_rows(CallKind.compare_and_set, ids.reshape(()), "row", row, timeout, version))
+        request = self._prepare_write(CallKind.compare_and_set, ids.reshape(()), "row", row)
+        return int(self._write_rows(request, timeout, version))
 
-    def export(self, path: PathLike, *, tensor: str = "") -> None:
-        """Replaces `path` atomically with a .safetensors file if it has that extension, else a .npy file."""
-        native_table = self.client._get_native_table(self)
-        native_table.export_file(convert_path("path", path), check_text("tensor", tensor))
+    def open_optimizer_state(self, kind: str) -> "Table":
+        """Returns the state that all trainers share for the optimizer `kind`, creating it if necessary.
+
+        It is a hidden table with the same row ids, accepts get and put, and is dropped with this one.
+        """
+        return _OptimizerState(self, find_member("kind", kind, OptimizerKind))
+
+    def drop_optimizer_state(self, kind: str) -> None:
+        """Frees the state, so that the next optimizer starts afresh. Its current users get NotFoundError."""
+        self._get_native_table().drop_optimizer_state(find_member("kind", kind, OptimizerKind))
+
+    def export(self, path: PathLike, *, tensor: str = "", progress: bool | ProgressCallback = True) -> None:
+        """Replaces `path` atomically with a .safetensors or .npy file. `progress` is as in import_table."""
+        on_progress = convert_progress(progress, f"exporting {self.name!r}")
+        self._get_native_table().export_file(
+            convert_path("path", path), check_text("tensor", tensor), on_progress
+        )
+
+    def _open_native_table(self) -> _native.Table:
+        return self.client._get_handles().client.open_table(self.name)
+
+    def _get_native_table(self) -> _native.Table:
+        native_tables = self.client._get_handles().tables
+        native_table = native_tables.get(self)
+        if native_table is None:
+            native_table = self._open_native_table()
+            if native_table.get_creation_id() != self.creation_id:
+                raise NotFoundError(f"{self!r} was dropped; its name now refers to another table")
+            native_tables[self] = native_table
+        return native_table
+
+    def _prepare_output(self, ids: NDArray[np.int64], as_tensor: bool, out: Any) -> Output:
+        info = self.info
+        if out is None:
+            return allocate_output(ids, info.dim, info.dtype, as_tensor)
+        return wrap_output(out, ids, info.dim, info.dtype)
 
     def _start_lookup(
         self,
@@ -131,33 +195,46 @@ class Table:
         out: Any,
         versions: Versions | None,
         timeout: float | None,
-    ) -> tuple[_native.Operation, Array]:
-        info = self.info
-        if out is None:
-            out, buffer = allocate_output((*ids.shape, info.dim), info.dtype, as_tensor)
-        else:
-            buffer = view_output(out, ids, info.dim, info.dtype)
-        native_table = self.client._get_native_table(self)
-        return _native.Operation(native_table, _GET, ids, buffer, versions, convert_timeout(timeout), 0), out
+    ) -> tuple[_native.Operation, Output]:
+        output = self._prepare_output(ids, as_tensor, out)
+        request = (self._get_native_table(), ids, output.buffer, versions)
+        return self.client._get_handles().client.start_lookups([request], convert_timeout(timeout)), output
 
-    def _write_rows(
+    def _prepare_write(
         self,
         kind: CallKind,
         ids: NDArray[np.int64],
         parameter: str,
-        rows: ArrayLike,
-        timeout: float | None,
-        expected_version: int = 0,
-    ) -> Versions:
-        buffer = convert_rows(parameter, rows, ids, self.dim, self.dtype)
+        values: ArrayLike,
+        step: OptimizerStep | None = None,
+    ) -> NativeRequest:
+        dtype = "float32" if step and self.dtype != "float64" else self.dtype
+        buffer = convert_rows(parameter, values, ids, self.dim, dtype)
         versions = np.zeros(ids.shape, np.uint64)
-        timeout = convert_timeout(timeout)
+        return NativeRequest(
+            self._get_native_table(), ids, buffer, versions, kind, convert_step(step) if step else None
+        )
+
+    def _write_rows(
+        self, request: NativeRequest, timeout: float | None, expected_version: int = 0
+    ) -> Versions:
+        client, timeout = self.client._get_handles().client, convert_timeout(timeout)
         try:
-            native_table = self.client._get_native_table(self)
-            _complete_operation(
-                _native.Operation(native_table, kind, ids, buffer, versions, timeout, expected_version)
-            )
+            if request.kind is CallKind.compare_and_set:
+                complete_operation(client.start_compare_and_set(request, expected_version, timeout))
+            else:
+                complete_operation(client.start_writes([request], timeout))
         except Error as error:
-            error.versions = versions
+            error.versions = request.versions
             raise
-        return versions
+        return request.versions
+
+
+class _OptimizerState(Table):
+    def __init__(self, parent: Table, kind: OptimizerKind) -> None:
+        self._parent = parent
+        self._kind = kind
+        super().__init__(parent.client, self._open_native_table())
+
+    def _open_native_table(self) -> _native.Table:
+        return self._parent._get_native_table().open_optimizer_state(self._kind)

@@ -2,6 +2,7 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
 #include "operation.h"
@@ -41,10 +42,15 @@ void bind_enums(nb::module_& module) {
       .value("numeric", ShardOrder::kNumeric)
       .value("given", ShardOrder::kGiven);
   nb::enum_<CallKind>(module, "CallKind")
-      .value("get", CallKind::kGet)
       .value("put", CallKind::kPut)
       .value("add", CallKind::kAdd)
-      .value("compare_and_set", CallKind::kCompareAndSet);
+      .value("compare_and_set", CallKind::kCompareAndSet)
+      .value("gradient", CallKind::kGradient);
+  nb::enum_<OptimizerKind>(module, "OptimizerKind")
+      .value("sgd", OptimizerKind::kSgd)
+      .value("adagrad", OptimizerKind::kAdagrad)
+      .value("row_wise_adagrad", OptimizerKind::kRowWiseAdagrad)
+      .value("adam", OptimizerKind::kAdam);
 }
 
 // The fields of batchstore.TableInfo, in order.
@@ -63,15 +69,33 @@ nb::tuple get_statistics(const Client& client) {
                         totals.datagram_reads);
 }
 
-ProgressCallback make_cancel_check(const CancelFlag& cancel_flag) {
-  return [&cancel_flag](uint64_t, uint64_t) { return !cancel_flag; };
+// Returns transfer(on_progress), and passes its progress to `python_callback` on the calling thread.
+template <typename Transfer>
+auto run_transfer(const nb::callable& python_callback, Transfer transfer) {
+  struct Progress {
+    std::atomic<uint64_t> row_count;
+    std::atomic<uint64_t> total_row_count;
+  };
+  const auto progress = std::make_shared<Progress>();
+  return run_interruptibly(
+      [progress, transfer = std::move(transfer)](const CancelFlag& cancel_flag) {
+        return transfer([&](uint64_t row_count, uint64_t total_row_count) {
+          progress->total_row_count = total_row_count;
+          progress->row_count = row_count;
+          return !cancel_flag;
+        });
+      },
+      [&] {
+        if (progress->total_row_count != 0)
+          python_callback(progress->row_count.load(), progress->total_row_count.load());
+      });
 }
 
 // Keeps the GIL, so that no other thread can fork() during the libraries' one-time initialization.
-Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate,
-                      double timeout_seconds) {
-  return get_value(
-      Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds)}));
+Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate, double timeout_seconds,
+                      size_t max_queued_writes) {
+  return get_value(Client::connect(
+      cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds), max_queued_writes}));
 }
 
 Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,
@@ -98,22 +122,49 @@ void drop_table(const Client& client, const std::string& name) {
 Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
                    std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count,
-                   ShardOrder order) {
-  return get_value(run_interruptibly([=](const CancelFlag& cancel_flag) {
+                   ShardOrder order, const nb::callable& on_progress) {
+  return get_value(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return import_files(client, name, paths,
                         {{tensor_name, data_type, raw_dimension},
                          expected_row_count,
-                         make_cancel_check(cancel_flag),
+                         record_progress,
                          {part_index, part_count},
                          order});
   }));
 }
 
-void export_file(const Table& table, const Path& path, const std::string& tensor_name) {
-  check_status(run_interruptibly([=](const CancelFlag& cancel_flag) {
-    return export_table(table, path,
-                        {.tensor_name = tensor_name, .on_progress = make_cancel_check(cancel_flag)});
+void export_file(const Table& table, const Path& path, const std::string& tensor_name,
+                 const nb::callable& on_progress) {
+  check_status(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
+    return export_table(table, path, {.tensor_name = tensor_name, .on_progress = record_progress});
   }));
+}
+
+Table open_optimizer_state(const Table& table, OptimizerKind kind) {
+  return get_value(run_interruptibly([=](const CancelFlag&) { return table.open_optimizer_state(kind); }));
+}
+
+void drop_optimizer_state(const Table& table, OptimizerKind kind) {
+  check_status(run_interruptibly([=](const CancelFlag&) { return table.drop_optimizer_state(kind); }));
+}
+
+void bind_operation(nb::module_& module) {
+  // The I/O thread may release the queue last, so Python must not own it.
+  struct QueueHandle {
+    std::shared_ptr<CompletionQueue> queue = std::make_shared<CompletionQueue>();
+  };
+  nb::class_<QueueHandle>(module, "CompletionQueue")
+      .def(nb::init<>())
+      .def("get_descriptor", [](const QueueHandle& handle) { return handle.queue->get_descriptor(); })
+      .def("take_tokens", [](const QueueHandle& handle) { return handle.queue->take_tokens(); });
+  nb::class_<BufferedOperation>(module, "Operation")
+      .def("wait", &BufferedOperation::wait, nb::arg().none())
+      .def("is_complete", &BufferedOperation::is_complete)
+      .def("cancel", &BufferedOperation::cancel)
+      .def("add_subscriber",
+           [](const BufferedOperation& operation, const QueueHandle& handle, uint64_t token) {
+             operation.get_completion_signal().add_subscriber(handle.queue, token);
+           });
 }
 
 void bind_classes(nb::module_& module) {
@@ -121,13 +172,12 @@ void bind_classes(nb::module_& module) {
   const auto nullable = nb::arg().none();
   nb::class_<Table>(module, "Table")
       .def("get_info", [](const Table& table) { return convert_info(table.get_info()); })
+      .def("get_creation_id", &Table::get_creation_id)
+      .def("open_optimizer_state", &open_optimizer_state)
+      .def("drop_optimizer_state", &drop_optimizer_state)
       .def("export_file", &export_file);
-  nb::class_<BufferedOperation>(module, "Operation")
-      .def(nb::init<Table, CallKind, nb::handle, nb::handle, nb::handle, std::optional<double>, uint64_t>(),
-           required, required, required, required, nullable, nullable, required)
-      .def("wait", &BufferedOperation::wait, nullable)
-      .def("is_complete", &BufferedOperation::is_complete)
-      .def("cancel", &BufferedOperation::cancel);
+  nb::class_<OptimizerStep>(module, "OptimizerStep")
+      .def(nb::init<OptimizerKind, double, double, double, double, double, uint64_t, bool>());
   nb::class_<Client>(module, "Client")
       .def_static("connect", &connect_client)
       .def("create_table", &create_table)
@@ -135,7 +185,12 @@ void bind_classes(nb::module_& module) {
       .def("list_tables", &list_tables)
       .def("drop_table", &drop_table)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
-           required, required, required)
+           required, required, required, required)
+      .def("start_lookups", &BufferedOperation::start_lookups, required, nullable)
+      .def("start_writes", &BufferedOperation::start_writes, required, nullable)
+      .def("start_compare_and_set", &BufferedOperation::start_compare_and_set, required, required, nullable)
+      .def("enqueue_writes", &BufferedOperation::enqueue_writes, required, nullable)
+      .def("flush", &flush_client)
       .def("get_statistics", &get_statistics);
 }
 
@@ -146,5 +201,6 @@ NB_MODULE(_native, module) {
   // Daemon threads and forked children legitimately hold instances at exit.
   nanobind::set_leak_warnings(false);
   batchstore::python::bind_enums(module);
+  batchstore::python::bind_operation(module);
   batchstore::python::bind_classes(module);
 }

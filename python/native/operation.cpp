@@ -6,53 +6,132 @@ namespace batchstore::python {
 
 namespace nb = nanobind;
 
+namespace {
+
+// The indexes of the fields of a request.
+constexpr size_t kTableField = 0;
+constexpr size_t kIdsField = 1;
+constexpr size_t kValuesField = 2;
+constexpr size_t kVersionsField = 3;
+constexpr size_t kKindField = 4;
+constexpr size_t kStepField = 5;
+constexpr size_t kOptimizerStateField = 6;
+
+}  // namespace
+
 std::chrono::nanoseconds convert_timeout(double seconds) {
   constexpr double kMaxSeconds = 1e9;
   return std::chrono::ceil<std::chrono::nanoseconds>(Seconds(std::min(seconds, kMaxSeconds)));
 }
 
 Buffer::Buffer(nb::handle object, bool is_writable) {
-  if (object.is_none()) return;
   // Without PyBUF_FORMAT, NumPy also exports bfloat16, for which the protocol has no format character.
   const int flags = is_writable ? PyBUF_WRITABLE : PyBUF_SIMPLE;
   if (PyObject_GetBuffer(object.ptr(), &view_, flags) != 0) throw nb::python_error();
 }
 
-BufferedOperation::BufferedOperation(Table table, CallKind kind, nb::handle ids, nb::handle rows,
-                                     nb::handle versions, std::optional<double> timeout_seconds,
-                                     uint64_t expected_version)
-    : table_(std::move(table)),
-      ids_(ids, false),
-      rows_(rows, kind == CallKind::kGet),
-      versions_(versions, true),
-      operation_(start_call(kind, timeout_seconds, expected_version)) {}
-
-Operation BufferedOperation::start_call(CallKind kind, std::optional<double> timeout_seconds,
-                                        uint64_t expected_version) const {
-  const auto ids = ids_.get_span<const int64_t>();
-  const auto rows = rows_.get_span<std::byte>();
-  CallOptions options{.versions = versions_.get_span<uint64_t>()};
-  if (timeout_seconds) options.timeout = convert_timeout(*timeout_seconds);
-  if (kind == CallKind::kGet) return table_.get_async(ids, rows, std::move(options));
-  if (kind == CallKind::kPut) return table_.put_async(ids, rows, std::move(options));
-  if (kind == CallKind::kAdd) return table_.add_async(ids, rows, std::move(options));
-  BATCHSTORE_CHECK(ids.size() == 1);
-  return table_.compare_and_set_async(ids.front(), expected_version, rows, std::move(options));
+const Operation& BufferedOperation::get_operation() const {
+  BATCHSTORE_CHECK(operation_.has_value());
+  return *operation_;
 }
 
-bool BufferedOperation::wait(std::optional<double> timeout_seconds) const {
+CallOptions BufferedOperation::make_options(Timeout timeout) const {
+  CallOptions options{
+      .on_complete = [signal = completion_signal_](const Status&) { signal->notify_subscribers(); }};
+  if (timeout) options.timeout = convert_timeout(*timeout);
+  return options;
+}
+
+TableWrite BufferedOperation::retain_write(nb::handle request) {
+  const auto kind = nb::cast<CallKind>(request[kKindField]);
+  TableWrite write{
+      nb::cast<Table>(request[kTableField]), kind == CallKind::kAdd ? WriteType::kAdd : WriteType::kPut,
+      retain_buffer<const int64_t>(request[kIdsField]), retain_buffer<const std::byte>(request[kValuesField]),
+      retain_buffer<uint64_t>(request[kVersionsField])};
+  if (kind != CallKind::kGradient) return write;
+  write.type = WriteType::kGradient;
+  write.step = nb::cast<OptimizerStep>(request[kStepField]);
+  if (const nb::object state = request[kOptimizerStateField]; !state.is_none())
+    write.optimizer_state = nb::cast<Table>(state);
+  return write;
+}
+
+std::vector<TableWrite> BufferedOperation::retain_writes(const nb::list& requests) {
+  std::vector<TableWrite> writes;
+  for (const nb::handle request : requests) writes.push_back(retain_write(request));
+  return writes;
+}
+
+BufferedOperation::Pointer BufferedOperation::start_lookups(const Client& client, const nb::list& requests,
+                                                            Timeout timeout) {
+  auto result = std::make_unique<BufferedOperation>(client);
+  std::vector<TableLookup> lookups;
+  for (const nb::handle request : requests) {
+    lookups.push_back({nb::cast<Table>(request[kTableField]),
+                       result->retain_buffer<const int64_t>(request[kIdsField]),
+                       result->retain_buffer<std::byte>(request[kValuesField]),
+                       result->retain_buffer<uint64_t>(request[kVersionsField])});
+  }
+  result->operation_ = client.get_many_async(lookups, result->make_options(timeout));
+  return result;
+}
+
+BufferedOperation::Pointer BufferedOperation::start_writes(const Client& client, const nb::list& requests,
+                                                           Timeout timeout) {
+  auto result = std::make_unique<BufferedOperation>(client);
+  result->operation_ =
+      client.write_many_async(result->retain_writes(requests), result->make_options(timeout));
+  return result;
+}
+
+BufferedOperation::Pointer BufferedOperation::start_compare_and_set(const Client& client,
+                                                                    const nb::tuple& request,
+                                                                    uint64_t expected_version,
+                                                                    Timeout timeout) {
+  auto result = std::make_unique<BufferedOperation>(client);
+  const TableWrite write = result->retain_write(request);
+  BATCHSTORE_CHECK(write.ids.size() == 1);
+  CallOptions options = result->make_options(timeout);
+  options.versions = write.versions;
+  result->operation_ = write.table.compare_and_set_async(write.ids.front(), expected_version, write.values,
+                                                         std::move(options));
+  return result;
+}
+
+BufferedOperation::Pointer BufferedOperation::enqueue_writes(const Client& client, const nb::list& requests,
+                                                             Timeout timeout) {
+  auto result = std::make_unique<BufferedOperation>(client);
+  std::vector<TableWrite> writes = result->retain_writes(requests);
+  for (TableWrite& write : writes) write.versions = {};
+  const size_t capacity = client.get_options().max_queued_writes;
+  wait_interruptibly([&](auto slice) { return client.wait_for_queued_writes(capacity - 1, slice); });
+  Result<Operation> operation = Status{};
+  run_without_gil([&] { operation = client.enqueue_writes(writes, result->make_options(timeout)); });
+  result->buffers_.clear();
+  result->operation_ = get_value(std::move(operation));
+  return result;
+}
+
+void flush_client(const Client& client) {
+  wait_interruptibly([&](auto slice) { return client.wait_for_queued_writes(0, slice); });
+  Status status;
+  run_without_gil([&] { status = client.flush(); });
+  check_status(status);
+}
+
+bool BufferedOperation::wait(Timeout timeout) const {
   // After a fork() by another thread, this copy is never destroyed in the child. So the child never destroys
   // a condition variable that has a waiter, which would block.
-  const Operation operation = operation_;  // NOLINT(performance-unnecessary-copy-initialization)
+  const Operation operation = get_operation();  // NOLINT(performance-unnecessary-copy-initialization)
   std::optional<Status> result;
-  wait_interruptibly([&](auto timeout) { return (result = operation.wait_for(timeout)).has_value(); },
-                     timeout_seconds ? Seconds(*timeout_seconds) : Seconds::max());
+  wait_interruptibly([&](auto slice) { return (result = operation.wait_for(slice)).has_value(); },
+                     timeout ? Seconds(*timeout) : Seconds::max());
   if (result) check_status(*result);
   return result.has_value();
 }
 
 void BufferedOperation::cancel() const {
-  if (!is_complete()) run_without_gil([operation = operation_] { operation.cancel(); });
+  if (!is_complete()) run_without_gil([operation = get_operation()] { operation.cancel(); });
 }
 
 }  // namespace batchstore::python

@@ -1,11 +1,14 @@
 // A call in progress that owns references to its Python buffers. The client's I/O thread never takes the GIL.
 #pragma once
 
+#include <forward_list>
+
+#include "completion_queue.h"
 #include "waiting.h"
 
 namespace batchstore::python {
 
-// The memory of a C-contiguous object with the buffer protocol. None is an empty buffer.
+// The memory of a C-contiguous object with the buffer protocol.
 class Buffer {
  public:
   Buffer(nanobind::handle object, bool is_writable);
@@ -22,33 +25,55 @@ class Buffer {
   Py_buffer view_{};
 };
 
-enum class CallKind : uint8_t { kGet, kPut, kAdd, kCompareAndSet };
+enum class CallKind : uint8_t { kPut, kAdd, kCompareAndSet, kGradient };
 
+// A request is a tuple with the fields of batchstore.table.NativeRequest. Its ids are aligned int64 elements,
+// and its versions aligned uint64 elements.
 class BufferedOperation {
  public:
-  // `ids` holds aligned int64 elements, and `versions` aligned uint64 elements.
-  BufferedOperation(Table table, CallKind kind, nanobind::handle ids, nanobind::handle rows,
-                    nanobind::handle versions, std::optional<double> timeout_seconds,
-                    uint64_t expected_version);
+  using Timeout = std::optional<double>;  // In seconds.
+  using Pointer = std::unique_ptr<BufferedOperation>;
+
+  static Pointer start_lookups(const Client& client, const nanobind::list& requests, Timeout timeout);
+  static Pointer start_writes(const Client& client, const nanobind::list& requests, Timeout timeout);
+  static Pointer start_compare_and_set(const Client& client, const nanobind::tuple& request,
+                                       uint64_t expected_version, Timeout timeout);
+  // Waits for room in the client's queue. The result holds no buffers, and its destruction cancels nothing.
+  static Pointer enqueue_writes(const Client& client, const nanobind::list& requests, Timeout timeout);
+
+  explicit BufferedOperation(Client client) : client_(std::move(client)) {}
   BufferedOperation(const BufferedOperation&) = delete;
   BufferedOperation& operator=(const BufferedOperation&) = delete;
   // Cancels the call before it releases the buffers.
-  ~BufferedOperation() { cancel(); }
+  ~BufferedOperation() {
+    if (operation_ && !buffers_.empty()) cancel();
+  }
 
   // Returns false if the call is still in progress after the timeout. Raises the call's error.
-  bool wait(std::optional<double> timeout_seconds) const;
-  bool is_complete() const { return operation_.wait_for({}).has_value(); }
+  bool wait(Timeout timeout) const;
+  bool is_complete() const { return get_operation().wait_for({}).has_value(); }
   void cancel() const;
+  CompletionSignal& get_completion_signal() const { return *completion_signal_; }
 
  private:
-  Operation start_call(CallKind kind, std::optional<double> timeout_seconds, uint64_t expected_version) const;
+  const Operation& get_operation() const;
+  CallOptions make_options(Timeout timeout) const;
+  template <typename T>
+  std::span<T> retain_buffer(nanobind::handle object) {
+    if (object.is_none()) return {};
+    return buffers_.emplace_front(object, !std::is_const_v<T>).template get_span<T>();
+  }
+  TableWrite retain_write(nanobind::handle request);
+  std::vector<TableWrite> retain_writes(const nanobind::list& requests);
 
-  Table table_;  // Keeps the client connected.
-  Buffer ids_;
-  Buffer rows_;
-  Buffer versions_;
-  Operation operation_;
+  Client client_;  // Keeps the client connected.
+  std::forward_list<Buffer> buffers_;
+  std::shared_ptr<CompletionSignal> completion_signal_ = std::make_shared<CompletionSignal>();
+  std::optional<Operation> operation_;
 };
+
+// Raises the error of a queued write.
+void flush_client(const Client& client);
 
 // Saturates, so infinity is allowed.
 std::chrono::nanoseconds convert_timeout(double seconds);

@@ -33,16 +33,24 @@ bool wait_interruptibly(absl::FunctionRef<bool(std::chrono::nanoseconds)> wait_f
                         Seconds timeout = Seconds::max());
 
 // Returns function(cancel_flag), which runs on a thread of its own and so must own what it captures. If a
-// signal handler raises, this sets the flag and gives the function a short time to clean up.
+// signal handler raises, this sets the flag and gives the function a short time to clean up. So it does if
+// `on_poll` raises, which runs with the GIL at intervals and once at the end.
 template <typename Function>
-auto run_interruptibly(Function function) {
+auto run_interruptibly(
+    Function function, absl::FunctionRef<void()> on_poll = [] {}) {
+  constexpr auto kPollInterval = std::chrono::milliseconds(100);
   constexpr auto kCleanupTimeout = std::chrono::milliseconds(300);
   const auto cancel_flag = std::make_shared<CancelFlag>(false);
   std::packaged_task task([function = std::move(function), cancel_flag] { return function(*cancel_flag); });
   auto future = task.get_future();
   std::thread(std::move(task)).detach();
   try {
-    wait_interruptibly([&](auto timeout) { return future.wait_for(timeout) == std::future_status::ready; });
+    const auto wait_for = [&](auto timeout) { return future.wait_for(timeout) == std::future_status::ready; };
+    while (!wait_interruptibly(wait_for, kPollInterval)) {
+      if (PyErr_CheckSignals() != 0) throw nanobind::python_error();
+      on_poll();
+    }
+    on_poll();
   } catch (const nanobind::python_error&) {
     *cancel_flag = true;
     run_without_gil([&] { future.wait_for(kCleanupTimeout); });

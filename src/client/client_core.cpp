@@ -66,6 +66,14 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
       client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
 }
 
+CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
+                               Bytes inputs, std::span<Version> versions, Duration deadline,
+                               StatusCallback on_complete) {
+  return state_->start_call<client::WriteCall>(
+      deadline, state_->write_window, state_->get_table(table),
+      client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update}, std::move(on_complete));
+}
+
 CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
                                   std::span<const StripeId> stripes, Duration deadline,
                                   absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,

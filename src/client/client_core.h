@@ -39,6 +39,11 @@ class ClientCore final : public PeerReader {
                         Duration deadline, absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
                         StatusCallback on_complete) override;
 
+  // Like write_rows with WriteKind::kUpdate. `inputs` has get_update_bytes() per id.
+  CallId update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
+                     Bytes inputs, std::span<Version> versions, Duration deadline,
+                     StatusCallback on_complete);
+
   CallId update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 

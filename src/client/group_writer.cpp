@@ -156,7 +156,7 @@ void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
   }
   if (write.server != server) return;  // The answer to an earlier attempt.
   const bool is_final = reply.code == ReplyCode::kUnknownTable || reply.code == ReplyCode::kInvalidArgument ||
-                        reply.code == ReplyCode::kUnwrittenRow ||
+                        reply.code == ReplyCode::kUnwrittenRow || reply.code == ReplyCode::kNonFinite ||
                         (reply.code == ReplyCode::kHistoryTooShort && write.doubt_count > 0);
   if (is_final) {
     Status status = write.call->describe_rejection(write.index, reply);

@@ -6,27 +6,27 @@
 
 namespace batchstore::client {
 
-Status validate_row_arguments(const TableContext& table, std::span<const int64_t> ids, size_t buffer_bytes,
-                              size_t version_count) {
+Status validate_row_arguments(const TableSpec& table, size_t row_bytes, std::span<const int64_t> ids,
+                              size_t buffer_bytes, size_t version_count) {
   if (ids.size() > kMaxCallIds) {
     return {ErrorCode::kInvalidArgument,
             fmt::format("ids has {} elements; the limit per call is {}", ids.size(), kMaxCallIds)};
   }
-  if (buffer_bytes != ids.size() * table.row_bytes) {
+  if (buffer_bytes != ids.size() * row_bytes) {
     return {ErrorCode::kInvalidArgument,
             fmt::format("the row buffer has {} bytes; expected {} for {} ids and rows of {} bytes",
-                        buffer_bytes, ids.size() * table.row_bytes, ids.size(), table.row_bytes)};
+                        buffer_bytes, ids.size() * row_bytes, ids.size(), row_bytes)};
   }
   if (version_count != 0 && version_count != ids.size()) {
     return {ErrorCode::kInvalidArgument,
             fmt::format("versions has {} elements; expected 0 or {}", version_count, ids.size())};
   }
-  const uint64_t row_count = table.spec.options.row_count;
+  const uint64_t row_count = table.options.row_count;
   for (size_t index = 0; index < ids.size(); ++index) {
     if (static_cast<uint64_t>(ids[index]) < row_count) continue;
     return {ErrorCode::kInvalidArgument,
             fmt::format("id {} at index {} is out of range [0, {}) of table '{}'", ids[index], index,
-                        row_count, table.spec.name)};
+                        row_count, table.name)};
   }
   return {};
 }

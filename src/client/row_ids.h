@@ -8,8 +8,12 @@ namespace batchstore::client {
 inline constexpr size_t kMaxCallIds = size_t{1} << 31U;
 
 // Checks the range of each id, and the sizes of the row and version buffers.
-Status validate_row_arguments(const TableContext& table, std::span<const int64_t> ids, size_t buffer_bytes,
-                              size_t version_count);
+Status validate_row_arguments(const TableSpec& table, size_t row_bytes, std::span<const int64_t> ids,
+                              size_t buffer_bytes, size_t version_count);
+inline Status validate_row_arguments(const TableContext& table, std::span<const int64_t> ids,
+                                     size_t buffer_bytes, size_t version_count) {
+  return validate_row_arguments(table.spec, table.row_bytes, ids, buffer_bytes, version_count);
+}
 
 Status make_table_dropped_status(const TableContext& table);
 

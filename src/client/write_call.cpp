@@ -24,7 +24,8 @@ Status WriteCall::validate_arguments() const {
     return {ErrorCode::kInvalidArgument,
             fmt::format("compare-and-set takes 1 id, but ids has {}", arguments_.ids.size())};
   }
-  return validate_row_arguments(*table_, arguments_.ids, arguments_.rows.size(), arguments_.versions.size());
+  return validate_row_arguments(table_->spec, get_input_bytes(), arguments_.ids, arguments_.rows.size(),
+                                arguments_.versions.size());
 }
 
 void WriteCall::start() {
@@ -36,7 +37,12 @@ void WriteCall::start() {
   admit_waiting_calls();
 }
 
-size_t WriteCall::get_row_cost() const { return std::max(table_->row_bytes, kMinRowCost); }
+size_t WriteCall::get_input_bytes() const {
+  return arguments_.kind == WriteKind::kUpdate ? get_update_bytes(table_->spec.options, arguments_.update)
+                                               : table_->row_bytes;
+}
+
+size_t WriteCall::get_row_cost() const { return std::max(get_input_bytes(), kMinRowCost); }
 
 // Returns with the call still in waiting_calls only if the client's window is full.
 void WriteCall::admit_rows() {
@@ -62,14 +68,15 @@ void WriteCall::admit_waiting_calls() {
 WriteRequest WriteCall::make_request(uint32_t index) const {
   const uint32_t last_repeat = repeats_.get_next(index);
   const size_t content_index = last_repeat == RepeatIndex::kEnd ? index : last_repeat;
-  const Bytes content = arguments_.rows.subspan(content_index * table_->row_bytes, table_->row_bytes);
+  const Bytes content = arguments_.rows.subspan(content_index * get_input_bytes(), get_input_bytes());
   const auto row = static_cast<uint64_t>(arguments_.ids[index]);
   return {.table = table_->spec.id,
           .row = row,
           .kind = arguments_.kind,
           .expected_version = arguments_.expected_version,
           .content_hash = hash_row_content(table_->spec.id, row, content),
-          .content = content};
+          .content = content,
+          .update = arguments_.update};
 }
 
 Status WriteCall::describe_rejection(uint32_t index, const WriteReply& reply) const {
@@ -80,6 +87,8 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteReply& reply) co
                                                        reply.version, arguments_.expected_version)};
     case ReplyCode::kUnwrittenRow:
       return {ErrorCode::kUnwrittenRow, row + " was never written"};
+    case ReplyCode::kNonFinite:
+      return {ErrorCode::kNonFinite, "the update of " + row + " would store an infinity or a NaN"};
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
     case ReplyCode::kHistoryTooShort:

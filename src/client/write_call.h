@@ -14,6 +14,7 @@ struct WriteArguments {
   Bytes rows;
   Version expected_version = 0;
   std::span<Version> versions;
+  RowUpdate update;
 };
 
 // The limit that all write calls of a client share.
@@ -49,6 +50,7 @@ class WriteCall final : public Call {
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
   Status validate_arguments() const;
+  size_t get_input_bytes() const;
   size_t get_row_cost() const;
   void admit_rows();
   void admit_waiting_calls();

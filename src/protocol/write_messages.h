@@ -2,10 +2,11 @@
 #pragma once
 
 #include "protocol/message.h"
+#include "protocol/row_update.h"
 
 namespace batchstore {
 
-enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet };
+enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate };
 
 // Sent to the row's primary. A retry repeats request_id, and is applied at most once.
 struct WriteRequest {
@@ -20,7 +21,8 @@ struct WriteRequest {
   Version expected_version = 0;
   uint64_t content_hash = 0;  // hash_row_content(table, row, content).
   Bytes content;
-  BATCHSTORE_FIELDS(request_id, since, table, row, kind, expected_version, content_hash, content)
+  RowUpdate update;  // For kUpdate, whose content has get_update_bytes().
+  BATCHSTORE_FIELDS(request_id, since, table, row, kind, expected_version, content_hash, update, content)
 };
 
 // An attempt is in doubt from when it is sent until a reply to it has is_in_doubt = false. kOk and

@@ -14,10 +14,19 @@ constexpr uint64_t kWriteOverheadBytes = 256;
 // Limits a row with concurrent writers to 4,000 PREPAREs per second: a batch per 16 ms with 64 holders.
 constexpr Duration kMergeIntervalPerHolder = std::chrono::microseconds(250);
 
+bool is_valid_update(const TableOptions& options, const RowUpdate& update) {
+  return validate_optimizer_step(options, update.step).ok() && update.step.kind == OptimizerKind::kSgd &&
+         !update.replaces_state;
+}
+
 bool is_valid_write(const TableEntry& table, const WriteRequest& request) {
   const TableOptions& options = table.spec.options;
-  return request.row < options.row_count && request.content.size() == get_row_bytes(options) &&
-         request.kind <= WriteKind::kCompareAndSet &&
+  const bool is_update = request.kind == WriteKind::kUpdate;
+  if (table.spec.parent_id != 0 || (is_update && !is_valid_update(options, request.update))) return false;
+  return request.row < options.row_count &&
+         request.content.size() ==
+             (is_update ? get_update_bytes(options, request.update) : get_row_bytes(options)) &&
+         request.kind <= WriteKind::kUpdate &&
          (request.kind != WriteKind::kAdd || is_floating_point(options.data_type)) &&
          request.content_hash == hash_row_content(request.table, request.row, request.content);
 }
@@ -183,15 +192,22 @@ void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
     write.code = ReplyCode::kVersionMismatch;
     return;
   }
-  const MutableBytes content = MutableBytes(record).first(write.content.size());
-  if (request.kind != WriteKind::kAdd) {
+  const MutableBytes content = MutableBytes(record).first(get_row_bytes(options));
+  if (request.kind == WriteKind::kPut || request.kind == WriteKind::kCompareAndSet) {
     std::copy(write.content.begin(), write.content.end(), content.begin());
   } else if (write.version == 0 && options.unwritten_rows == UnwrittenRows::kError) {
     write.code = ReplyCode::kUnwrittenRow;
     return;
   } else {
     if (write.version == 0) fill_initial_content(options, request.row, content);
-    add_row_content(options.data_type, content, write.content);
+    if (request.kind == WriteKind::kAdd) {
+      add_row_content(options.data_type, content, write.content);
+    } else if (!apply_row_update(options, request.update, mix_bits(request.row) + write.version,
+                                 write.content, content, {})) {
+      if (write.version == 0) std::ranges::fill(content, std::byte{0});
+      write.code = ReplyCode::kNonFinite;
+      return;
+    }
   }
   BATCHSTORE_CHECK(++version_counter_ != 0);
   write.version = make_stamp(context_.get_epoch(), version_counter_);

@@ -1,5 +1,7 @@
 """The catalog, import and export, statistics and LocalCluster."""
 
+import multiprocessing
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
@@ -117,3 +119,29 @@ def test_missing_etcd_names_the_debian_package(monkeypatch, tmp_path):
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(batchstore.LocalClusterError, match="etcd-server"):
         batchstore.LocalCluster()
+
+
+def test_copied_handle_never_reaches_a_new_table_of_its_name(client, create_table):
+    table = create_table()
+    client.drop_table(table.name)
+    client.create_table(table.name, table.row_count, table.dim)
+    with pytest.raises(batchstore.NotFoundError, match="another table"):
+        pickle.loads(pickle.dumps(table)).get(0)
+    process = multiprocessing.get_context("fork").Process(
+        target=pytest.raises, args=(batchstore.NotFoundError, table.get, 0)
+    )
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+
+
+def test_transfers_report_progress(client, create_table, tmp_path, capsys, monkeypatch):
+    table, path, reports = create_table(rows=5000), tmp_path / "rows.npy", []
+    table.export(path)
+    monkeypatch.setattr("batchstore._progress._PRINT_INTERVAL_SECONDS", 0)
+    table.export(path, progress=False)
+    client.import_table(f"{table.name}-copy", path, progress=lambda *counts: reports.append(counts))
+    assert reports[-1] == (5000, 5000)
+    assert not capsys.readouterr().err
+    table.export(path)
+    assert f"exporting '{table.name}': 5,000 of 5,000 rows (100%)" in capsys.readouterr().err

@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 
-#include "client/api/io_thread.h"
+#include "client/api/handle_states.h"
+#include "placement/state_table.h"
+#include "protocol/row_update.h"
 
 namespace batchstore {
 namespace {
@@ -20,7 +22,7 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, Catal
           on_complete(catalog.get_status());
         });
   };
-  Status status = client.thread->submit_call(client.options.timeout, nullptr, start_call).wait();
+  Status status = client.thread->run_call(client.options.timeout, start_call);
   if (!status.ok()) return status;
   std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
   return tables;
@@ -29,15 +31,28 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, Catal
 Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const std::string& name) {
   if (!tables.ok()) return tables.get_status();
   const auto table = std::ranges::find(*tables, name, &TableSpec::name);
-  if (table == tables->end())
+  if (table == tables->end() || table->parent_id != 0)
     return Status{ErrorCode::kNotFound, fmt::format("table '{}' does not exist", name)};
   return *table;
 }
 
-Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec) {
+Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
+                         std::shared_ptr<const TableSpec> parent = nullptr) {
   if (!spec.ok()) return spec.get_status();
-  return Table(std::make_shared<Table::State>(
-      Table::State{client, std::make_shared<const TableSpec>(*spec), {spec->name, spec->options}}));
+  return Table(std::make_shared<Table::State>(Table::State{
+      client, std::make_shared<const TableSpec>(*spec), {spec->name, spec->options}, std::move(parent)}));
+}
+
+Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables, const TableSpec& parent,
+                                   OptimizerKind optimizer) {
+  if (!tables.ok()) return tables.get_status();
+  const std::string name = fmt::format("{}.{}", parent.name, get_optimizer_name(optimizer));
+  for (TableSpec table : *tables) {
+    if (!is_state_table_of(table, parent, optimizer)) continue;
+    table.name = name;
+    return table;
+  }
+  return Status{ErrorCode::kNotFound, fmt::format("optimizer state '{}' was dropped", name)};
 }
 
 }  // namespace
@@ -48,17 +63,16 @@ Result<Client> Client::connect(const std::filesystem::path& cluster_file, const 
         ErrorCode::kInvalidArgument,
         fmt::format("ClientOptions::timeout is {} ns; it must be positive", options.timeout.count())};
   }
+  if (options.max_queued_writes == 0) {
+    return Status{ErrorCode::kInvalidArgument, "max_queued_writes is 0; it must be positive"};
+  }
   ClientOptions bounded_options = options;
   bounded_options.timeout = std::min(options.timeout, client::kMaxTimeout);
   const auto access = client::load_cluster_access(cluster_file);
   if (!access.ok()) return access.get_status();
   auto engine = client::ClientEngine::create(*access, bounded_options);
   if (!engine.ok()) return engine.get_status();
-  auto state = std::make_shared<State>();
-  state->access = *access;
-  state->options = bounded_options;
-  state->thread = client::IoThread::start(std::move(*engine));
-  return Client(state);
+  return Client(std::make_shared<State>(*access, bounded_options, std::move(*engine)));
 }
 
 Result<Table> Client::create_table(const std::string& name, const TableOptions& options) const {
@@ -89,7 +103,9 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CatalogAction::kList, {});
   if (!tables.ok()) return tables.get_status();
   std::vector<TableInfo> infos;
-  for (const TableSpec& table : *tables) infos.push_back({table.name, table.options});
+  for (const TableSpec& table : *tables) {
+    if (table.parent_id == 0) infos.push_back({table.name, table.options});
+  }
   std::ranges::sort(infos, {}, &TableInfo::name);
   return infos;
 }
@@ -100,11 +116,41 @@ Status Client::drop_table(const std::string& name) const {
   return update_catalog(*state_, CatalogAction::kDrop, *table).get_status();
 }
 
+Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
+  const Client::State& client = *state_->client;
+  const TableSpec& parent = *state_->spec;
+  absl::Status status = validate_optimizer_step(parent.options, {.kind = optimizer});
+  if (optimizer == OptimizerKind::kSgd) status = absl::InvalidArgumentError("sgd has no state");
+  if (parent.parent_id != 0) status = absl::InvalidArgumentError("it is an optimizer state itself");
+  if (!status.ok()) {
+    return Status{ErrorCode::kInvalidArgument, fmt::format("cannot open an optimizer state of table '{}': {}",
+                                                           parent.name, std::string(status.message()))};
+  }
+  Result<TableSpec> spec =
+      find_state_table(update_catalog(client, CatalogAction::kList, {}), parent, optimizer);
+  if (spec.get_status().code == ErrorCode::kNotFound) {
+    const TableSpec request{.name = parent.name, .parent_id = parent.id, .optimizer = optimizer};
+    spec = find_state_table(update_catalog(client, CatalogAction::kCreateOptimizerState, request), parent,
+                            optimizer);
+  }
+  return make_table(state_->client, spec, state_->spec);
+}
+
+Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
+  const Client::State& client = *state_->client;
+  const Result<TableSpec> spec =
+      find_state_table(update_catalog(client, CatalogAction::kList, {}), *state_->spec, optimizer);
+  if (spec.ok()) return update_catalog(client, CatalogAction::kDrop, *spec).get_status();
+  return spec.get_status().code == ErrorCode::kNotFound ? Status{} : spec.get_status();
+}
+
+const ClientOptions& Client::get_options() const { return state_->options; }
+
 Status Client::open_connections(std::chrono::nanoseconds timeout) const {
   const auto start_call = [](ClientCore& core, Duration deadline, StatusCallback on_complete) {
     return core.open_connections(deadline, std::move(on_complete));
   };
-  return state_->thread->submit_call(timeout, nullptr, start_call).wait();
+  return state_->thread->run_call(timeout, start_call);
 }
 
 ClientStatistics Client::get_statistics() const { return state_->thread->get_statistics(); }

@@ -1,4 +1,4 @@
-#include "client/api/io_thread.h"
+#include "client/api/client_thread.h"
 
 namespace batchstore {
 

@@ -1,55 +1,51 @@
-#include "client/api/io_thread.h"
+#include "client/api/row_calls.h"
 
 namespace batchstore {
 namespace {
 
-Operation submit_call(const Table::State& table, CallOptions& options, client::CallStarter start_call) {
-  return table.client->thread->submit_call(options.timeout.value_or(table.client->options.timeout),
-                                           std::move(options.on_complete), std::move(start_call));
+Operation submit_write(const Table& table, WriteType type, std::span<const int64_t> ids, Bytes values,
+                       CallOptions& options) {
+  const TableWrite write{table, type, ids, values, options.versions};
+  return client::submit_writes(*table.get_state().client, {&write, 1}, options);
 }
 
-// `id_owner` keeps `ids` valid if the caller does not.
-Operation submit_write(const Table::State& table, WriteKind kind, std::span<const int64_t> ids, Bytes rows,
-                       CallOptions& options, Version expected_version = 0,
-                       std::shared_ptr<const int64_t> id_owner = nullptr) {
-  std::ranges::fill(options.versions, 0);
-  return submit_call(table, options,
-                     [=, spec = table.spec, versions = options.versions](ClientCore& core, Duration deadline,
-                                                                         StatusCallback on_complete) {
-                       return core.write_rows(*spec, kind, ids, rows, expected_version, versions, deadline,
-                                              [id_owner, on_complete = std::move(on_complete)](
-                                                  Status status) mutable { on_complete(std::move(status)); });
-                     });
+Operation submit_part(const Table::State& table, client::CallPart part, CallOptions& options) {
+  client::CallParts parts;
+  parts.push_back(std::move(part));
+  return client::submit_parts(*table.client, std::move(parts), options);
 }
 
 }  // namespace
 
 const TableInfo& Table::get_info() const { return state_->info; }
 
+uint64_t Table::get_creation_id() const { return state_->spec->creation_id; }
+
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {
-  return submit_call(*state_, options,
-                     [ids, rows, spec = state_->spec, versions = options.versions](
-                         ClientCore& core, Duration deadline, StatusCallback on_complete) {
-                       return core.get_rows(*spec, ids, rows, versions, deadline, std::move(on_complete));
-                     });
+  return submit_part(*state_, client::make_lookup_part(*state_, ids, rows, options.versions), options);
 }
 
 Operation Table::put_async(std::span<const int64_t> ids, std::span<const std::byte> rows,
                            CallOptions options) const {
-  return submit_write(*state_, WriteKind::kPut, ids, rows, options);
+  return submit_write(*this, WriteType::kPut, ids, rows, options);
 }
 
 Operation Table::add_async(std::span<const int64_t> ids, std::span<const std::byte> deltas,
                            CallOptions options) const {
-  return submit_write(*state_, WriteKind::kAdd, ids, deltas, options);
+  return submit_write(*this, WriteType::kAdd, ids, deltas, options);
 }
 
 Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                                        CallOptions options) const {
+  std::ranges::fill(options.versions, 0);
   const auto id_owner = std::make_shared<const int64_t>(id);
-  return submit_write(*state_, WriteKind::kCompareAndSet, {id_owner.get(), 1}, row, options, expected_version,
-                      id_owner);
+  auto start_call = [id_owner, expected_version, row, spec = state_->spec, versions = options.versions](
+                        ClientCore& core, Duration deadline, StatusCallback on_complete) {
+    return core.write_rows(*spec, WriteKind::kCompareAndSet, {id_owner.get(), 1}, row, expected_version,
+                           versions, deadline, std::move(on_complete));
+  };
+  return submit_part(*state_, {std::move(start_call), state_->spec->id, {id_owner.get(), 1}}, options);
 }
 
 Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallOptions options) const {

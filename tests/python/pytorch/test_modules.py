@@ -17,11 +17,6 @@ IDS = torch.tensor([[3, 99, 3], [7, 0, 99], [99, 99, 99]])
 OFFSETS = torch.tensor([0, 2, 2, 9])
 
 
-@pytest.fixture
-def table(create_table):
-    return create_table(unwritten_rows="random", initial_scale=1)
-
-
 def check_training(table, module, reference, *arguments):
     """Each step accumulates two backward passes, one of them on prefetched rows."""
     optimizers = (SparseSGD(module, lr=0.01), torch.optim.SGD(reference.parameters(), lr=0.01))
@@ -78,7 +73,10 @@ def test_gradients_are_applied_once_or_discarded(create_table):
     optimizer.zero_grad()
     module(torch.tensor([2])).sum().backward()
     optimizer.step()
-    optimizer.step()
+    for _ in range(2):
+        with pytest.raises(batchstore.UnsupportedOperationError, match="zero_grad"):
+            optimizer.step()
+        module(torch.tensor([2])).sum().backward()
     assert table.get([1, 2])[:, 0].tolist() == [0, -1]
 
 

@@ -63,6 +63,45 @@ class ClientApi : public ::testing::Test {
   Client client_ = *Client::connect(get_cluster_file());
 };
 
+TEST_F(ClientApi, OneCallServesSeveralTables) {
+  const Table first = create_table();
+  const Table second = *client_.create_table(get_test_name() + "2", {10, 1});
+  const Ids ids = {1, 2};
+  const Rows values = {2, 4};
+  std::vector<TableWrite> writes = {
+      {first, WriteType::kPut, ids, get_bytes(values)},
+      {second, WriteType::kGradient, ids, get_bytes(values), {}, {.learning_rate = 0.5}}};
+  ASSERT_THAT(client_.write_many(writes), is_ok());
+  writes.push_back({second, WriteType::kAdd, ids, {}});
+  EXPECT_THAT(client_.write_many(writes), is_error(ErrorCode::kInvalidArgument, "0 bytes"));
+
+  std::vector<Rows> rows(2, Rows(2));
+  const std::vector<TableLookup> lookups = {{first, ids, get_bytes(rows[0])},
+                                            {second, ids, get_bytes(rows[1])}};
+  client_.get_many_async(lookups).cancel();
+  ASSERT_THAT(client_.get_many(lookups), is_ok());
+  EXPECT_EQ(rows, (std::vector<Rows>{{2, 4}, {-1, -2}}));
+}
+
+TEST_F(ClientApi, ThreadsReadTheirQueuedWritesAndDestructionFlushes) {
+  const Table observed_table = create_table();
+  {
+    const Client client = *Client::connect(get_cluster_file(), {.max_queued_writes = 3});
+    const Table table = *client.open_table(get_test_name());
+    const auto add_to_row = [&](int64_t id) {
+      const Rows one = {1};
+      const TableWrite write{table, WriteType::kAdd, {&id, 1}, get_bytes(one)};
+      for (int count = 0; count < 20; ++count) {
+        EXPECT_EQ(read_rows(table, {id}), Rows{static_cast<float>(count)});
+        EXPECT_THAT(client.enqueue_writes({&write, 1}), is_ok());
+      }
+    };
+    std::array<std::jthread, 4> threads;
+    for (size_t index = 0; index < threads.size(); ++index) threads[index] = std::jthread(add_to_row, index);
+  }
+  EXPECT_EQ(read_rows(observed_table, {0, 1, 2, 3}), Rows(4, 20));
+}
+
 TEST_F(ClientApi, WritesAndReadsTheExtremeIdsOfHugeTables) {
   for (const int64_t row_count : {int64_t{2'000'000'000}, int64_t{kMaxRowCount}}) {
     const Table table =

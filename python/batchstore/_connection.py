@@ -1,0 +1,53 @@
+"""The native handles behind a client and its tables, which each process opens for itself."""
+
+import os
+import weakref
+from multiprocessing.util import Finalize
+from pathlib import Path
+from typing import Any
+
+from batchstore import _native
+from batchstore.errors import InvalidArgumentError
+
+
+class NativeHandles:
+    """The native handles of one Connection in one process."""
+
+    def __init__(self, client: _native.Client) -> None:
+        self.client = client
+        self.tables: weakref.WeakKeyDictionary[object, _native.Table] = weakref.WeakKeyDictionary()
+        # Also runs at garbage collection and at exit, even in multiprocessing's children.
+        self.flush_once = Finalize(self, client.flush, exitpriority=0)
+
+
+# Outside Connection, so that pickle omits the handles. There is no lock, which fork() could leave held.
+_handles: "weakref.WeakKeyDictionary[Connection, NativeHandles]" = weakref.WeakKeyDictionary()
+# Releasing an inherited native client leaves the parent's sockets and event loop untouched.
+os.register_at_fork(after_in_child=_handles.clear)
+
+
+class Connection:
+    """Thread-safe and picklable. After fork or unpickling, it connects again on first use."""
+
+    def __init__(self, cluster_file: Path, *options: Any) -> None:
+        """`options` are the further arguments of _native.Client.connect."""
+        self.cluster_file = cluster_file
+        self._options = options
+        self._is_closed = False
+
+    def close(self) -> None:
+        """Flushes and refuses new calls. The connections close once the futures in progress are released."""
+        self._is_closed = True
+        if handles := _handles.pop(self, None):
+            handles.flush_once()
+
+    def flush(self) -> None:
+        """Waits for this process's queued writes, and raises their error unless an earlier call has."""
+        self._get_handles().client.flush()
+
+    def _get_handles(self) -> NativeHandles:
+        if self._is_closed:
+            raise InvalidArgumentError("the client is closed")
+        return _handles.get(self) or _handles.setdefault(
+            self, NativeHandles(_native.Client.connect(self.cluster_file, *self._options))
+        )

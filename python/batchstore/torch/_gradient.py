@@ -1,0 +1,92 @@
+"""The sparse gradient of a table's weight."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+
+
+@dataclass(eq=False)
+class GradientState:
+    """What has happened to the gradient of one weight in this process."""
+
+    is_trainable: bool  # Mirrors weight.requires_grad, which compiled code cannot read.
+    is_unscaled: bool = False  # By a GradScaler.
+    is_applied: bool = False  # An optimizer step has used it, or a part of it.
+    process_group: Any = None  # The ranks over which it was averaged.
+    # The gradient that a torch optimizer skipped. That optimizer's zero_grad must not discard it.
+    skipped_gradient: torch.Tensor | None = None
+    # From compiled backward passes, on their way to the weight: autograd's task id, ids and values.
+    compiled_parts: list[tuple[int, torch.Tensor, torch.Tensor]] = field(default_factory=list)
+
+
+def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:
+    """`ids` must be in range, and on the device of `values`."""
+    return torch.ops.aten._sparse_coo_tensor_unsafe(
+        ids[None], values, shape, dtype=values.dtype, layout=torch.sparse_coo, device=values.device
+    )
+
+
+def _is_scalar(value: Any) -> bool:
+    return isinstance(value, int | float) or (isinstance(value, torch.Tensor) and value.dim() == 0)
+
+
+def _needs_only_values(name: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> bool:
+    """Whether the rows that a sparse gradient omits neither affect the function `name` nor change by it."""
+    if name in ("norm", "linalg_vector_norm", "_foreach_norm"):
+        return len(arguments) <= 1 and options.get("dim") is None
+    if name in ("mul_", "div_", "_foreach_mul_", "_foreach_div_"):
+        return len(arguments) == 1 and _is_scalar(arguments[0])
+    if name in ("clamp_", "_foreach_clamp_min_", "_foreach_clamp_max_"):
+        limits = dict(zip(["max"] if "max" in name else ["min", "max"], arguments, strict=False)) | options
+        low, high = (0 if limits.get(key) is None else limits[key] for key in ("min", "max"))
+        return _is_scalar(low) and _is_scalar(high) and bool(low <= 0 <= high)
+    return False
+
+
+def _extract_values(gradient: Any) -> Any:
+    if isinstance(gradient, list | tuple):
+        return [_extract_values(element) for element in gradient]
+    if not isinstance(gradient, RowGradient) or not gradient.is_sparse:
+        return gradient
+    # The maximum norm of an empty tensor is undefined.
+    return gradient._values() if gradient._nnz() else gradient._values().new_zeros(1)
+
+
+def _unscale_once(
+    gradients: list[torch.Tensor], found_inf: torch.Tensor, inverse_scale: torch.Tensor
+) -> None:
+    """A GradScaler visits a weight twice if a torch optimizer was given model.parameters() too."""
+    for gradient in gradients:
+        factor = inverse_scale
+        if isinstance(gradient, RowGradient):
+            if gradient.state.is_unscaled:
+                factor = torch.ones_like(inverse_scale)
+            gradient.state.is_unscaled = True
+        torch._amp_foreach_non_finite_check_and_unscale_([gradient], found_inf, factor)
+
+
+class RowGradient(torch.Tensor):
+    """A coalesced sparse gradient, or its values. Unlike torch's sparse tensors, it can be clipped."""
+
+    state: GradientState
+
+    @classmethod
+    def wrap_tensor(cls, tensor: torch.Tensor, state: GradientState) -> "RowGradient":
+        gradient: RowGradient = torch.Tensor._make_subclass(cls, tensor)
+        gradient.state = state
+        return gradient
+
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
+        name, kwargs = func.__name__, kwargs or {}
+        with torch._C.DisableTorchFunction():
+            if name == "_amp_foreach_non_finite_check_and_unscale_":
+                return _unscale_once(*args, **kwargs)
+            if args and _needs_only_values(name, args[1:], kwargs):
+                result = func(_extract_values(args[0]), *args[1:], **kwargs)
+                return args[0] if name.endswith("_") and result is not None else result
+            result = func(*args, **kwargs)
+            if name in ("detach", "_values") or func == torch.Tensor.data.__get__:
+                return cls.wrap_tensor(result, args[0].state)
+            return result

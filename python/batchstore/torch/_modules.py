@@ -1,0 +1,266 @@
+"""Embedding and EmbeddingBag."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch.nn import functional
+
+from batchstore._arguments import check_type
+from batchstore._arrays import get_torch_dtype
+from batchstore.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
+from batchstore.table import Table
+from batchstore.torch._autograd import GatheredRows, create_proxy
+from batchstore.torch._checkpoint import check_entry, copy_rows, find_changed_rows, is_reference, make_entry
+from batchstore.torch._lookup import PrefetchedInput, create_handle, mark_written_rows
+from batchstore.torch._operator import is_compiling
+from batchstore.torch._weight import TableWeight
+
+
+class LocalEmbedding(NamedTuple):
+    """The arguments for which functional.embedding gives the result of a lookup."""
+
+    indices: torch.Tensor
+    rows: torch.Tensor
+    padding_idx: int | None
+
+
+class TableModule(torch.nn.Module):
+    """A module whose one parameter is the weight of a table."""
+
+    weight: TableWeight
+
+    def __init__(self, table: Table, padding_idx: int | None, freeze: bool, save_rows: bool | None) -> None:
+        super().__init__()
+        if "float" not in check_type("table", table, Table).dtype:
+            raise ArgumentTypeError(f"table {table.name!r} has dtype {table.dtype}; expected floating point")
+        row_count = table.row_count
+        if padding_idx is not None and not -row_count <= padding_idx < row_count:
+            raise InvalidArgumentError(f"padding_idx is {padding_idx}; expected [{-row_count}, {row_count})")
+        self.num_embeddings = row_count
+        self.embedding_dim = table.dim
+        self.padding_idx = None if padding_idx is None else padding_idx % row_count
+        self.weight = TableWeight(
+            table, save_rows, get_torch_dtype(table.dtype), torch.device("cpu"), not freeze
+        )
+
+    @property
+    def table(self) -> Table:
+        return self.weight.table
+
+    @property
+    def freeze(self) -> bool:
+        return not self.weight.requires_grad
+
+    @freeze.setter
+    def freeze(self, freeze: bool) -> None:
+        self.weight.requires_grad = not freeze
+
+    def extra_repr(self) -> str:
+        return f"{self.table!r}, padding_idx={self.padding_idx}, freeze={self.freeze}"
+
+    def prefetch(self, input: Any) -> PrefetchedInput:
+        """Starts the lookup for a later forward call, which sees this module's optimizer steps in between."""
+        return PrefetchedInput([self.weight], [input])
+
+    def register_parameter(self, name: str, param: torch.nn.Parameter | None) -> None:
+        if name == "weight" and not isinstance(param, TableWeight):
+            raise UnsupportedOperationError(
+                "weight cannot be replaced by a local tensor; write it with table.put"
+            )
+        super().register_parameter(name, param)
+        self._bind_weight()
+
+    def _bind_weight(self) -> None:
+        """Sets the attributes through which compiled code reaches the weight."""
+        self._handle = create_handle(self)
+        self._proxy = create_proxy(self.weight)
+        self._gradient_state = self.weight.gradient_state
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**self.__dict__, "_handle": None, "_proxy": None, "_gradient_state": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        self._bind_weight()
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> torch.nn.Module:
+        """Returns the torch.nn module with the present rows: a second handle would follow the table."""
+        if type(self) not in (Embedding, EmbeddingBag) or self._forward_hooks or self._forward_pre_hooks:
+            raise UnsupportedOperationError(
+                "deepcopy supports no subclass of a batchstore module, and no hook on one"
+            )
+        weight = self.weight
+        if id(weight) not in memo:
+            rows = copy_rows(self.table, weight.save_rows).to(weight.device, weight.dtype)
+            memo[id(weight)] = torch.nn.Parameter(rows, weight.requires_grad)
+        module = self._make_local_module(memo[id(weight)].detach())
+        module.weight = memo[id(weight)]
+        return module.train(self.training)
+
+    def _make_local_module(self, rows: torch.Tensor) -> torch.nn.Module:
+        raise NotImplementedError
+
+    def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], *arguments: Any, **options: Any) -> Any:
+        weight = self.weight
+        converted = fn(torch.empty(0, dtype=weight.dtype, device=weight.device))
+        weight.convert_to(converted.dtype, converted.device)
+        self._bind_weight()
+        self._parameters["weight"] = None  # A subclass may have more to convert.
+        try:
+            return super()._apply(fn, *arguments, **options)
+        finally:
+            self._parameters["weight"] = weight
+
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+        if self.weight.save_rows is False:
+            del destination[prefix + "weight"]
+        elif not keep_vars:
+            entry = make_entry(self.weight, self.table)
+            destination[prefix + "weight"] = entry if is_reference(entry) else entry.to(self.weight.dtype)
+
+    def _load_from_state_dict(
+        self,
+        state_dict: dict[str, Any],
+        prefix: str,
+        metadata: Any,
+        strict: bool,
+        missing_keys: list[str],
+        *errors: list[str],
+    ) -> None:
+        key, weight = prefix + "weight", self.weight
+        other_entries = {name: entry for name, entry in state_dict.items() if name != key}
+        super()._load_from_state_dict(other_entries, prefix, metadata, strict, missing_keys, *errors)
+        entry = state_dict.get(key)
+        if strict and (entry is not None or weight.save_rows is False or self.freeze):
+            missing_keys.remove(key)
+        if entry is None or entry is weight or (weight.save_rows is False and is_reference(entry)):
+            return
+        check_entry(key, entry, self.table)
+        for ids, rows in () if is_reference(entry) else find_changed_rows(self.table, entry):
+            if self.freeze:
+                raise UnsupportedOperationError(
+                    f"{key} differs from table {self.table.name!r} in row {ids[0]}, and a frozen module "
+                    "never writes. To overwrite the table, call requires_grad_() on the module first."
+                )
+            mark_written_rows(weight, ids)
+            self.table.put(ids, rows)
+
+
+def _fetch_for_compiler(
+    modules: Sequence[TableModule], inputs: Sequence[Any] | PrefetchedInput
+) -> list[LocalEmbedding]:
+    """Takes one row per id, because the number of distinct ids is unknown at compile time."""
+    prefetched = None
+    if isinstance(inputs, PrefetchedInput):
+        prefetched, inputs = inputs.handle, inputs.inputs
+    handles = [module._handle for module in modules]
+    proxies = [
+        module._proxy if module._gradient_state.is_trainable else module._proxy.detach() for module in modules
+    ]
+    table_rows = torch.ops.batchstore.lookup(handles, list(inputs), proxies, prefetched)
+    embeddings = []
+    for module, input, rows in zip(modules, inputs, table_rows, strict=True):
+        indices = torch.arange(input.numel(), device=rows.device).view(input.shape)
+        if module.padding_idx is not None and isinstance(module, EmbeddingBag):
+            indices = (indices + 1).masked_fill(input.to(rows.device) == module.padding_idx, 0)
+            embeddings.append(LocalEmbedding(indices, functional.pad(rows, (0, 0, 1, 0)), 0))
+        else:
+            embeddings.append(LocalEmbedding(indices, rows, None))
+    return embeddings
+
+
+def fetch_embeddings(
+    modules: Sequence[TableModule], inputs: Sequence[Any] | PrefetchedInput
+) -> list[LocalEmbedding]:
+    """Looks up one input per module, in one call."""
+    if is_compiling():
+        return _fetch_for_compiler(modules, inputs)
+    weights = [module.weight for module in modules]
+    input = inputs if isinstance(inputs, PrefetchedInput) else PrefetchedInput(weights, inputs)
+    embeddings = []
+    for module, lookup, rows in zip(modules, input.lookups, input.wait_for_rows(weights), strict=True):
+        if lookup.weight.requires_grad and torch.is_grad_enabled():
+            rows = GatheredRows.apply(lookup.weight, lookup.ids, rows, module.padding_idx)
+        matches = [] if module.padding_idx is None else torch.nonzero(lookup.ids == module.padding_idx)
+        embeddings.append(LocalEmbedding(lookup.indices, rows, int(matches[0]) if len(matches) else None))
+    return embeddings
+
+
+def _fetch_embedding(module: TableModule, input: Any) -> LocalEmbedding:
+    return fetch_embeddings([module], input if isinstance(input, PrefetchedInput) else [input])[0]
+
+
+class Embedding(TableModule):
+    """Like torch.nn.Embedding.from_pretrained(rows, sparse=True) on the table's rows.
+
+    `save_rows` says whether state dicts hold the rows: True, False, or by default if they take at most 2 GiB.
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        padding_idx: int | None = None,
+        *,
+        freeze: bool = True,
+        save_rows: bool | None = None,
+    ) -> None:
+        super().__init__(table, padding_idx, freeze, save_rows)
+
+    def forward(self, input: torch.Tensor | PrefetchedInput) -> torch.Tensor:
+        return functional.embedding(*_fetch_embedding(self, input))
+
+    def _make_local_module(self, rows: torch.Tensor) -> torch.nn.Module:
+        return torch.nn.Embedding.from_pretrained(rows, padding_idx=self.padding_idx, sparse=True)
+
+
+class EmbeddingBag(TableModule):
+    """Like torch.nn.EmbeddingBag.from_pretrained(rows, sparse=True) on the table's rows. See Embedding."""
+
+    def __init__(
+        self,
+        table: Table,
+        mode: str = "mean",
+        *,
+        padding_idx: int | None = None,
+        include_last_offset: bool = False,
+        freeze: bool = True,
+        save_rows: bool | None = None,
+    ) -> None:
+        super().__init__(table, padding_idx, freeze, save_rows)
+        if mode not in ("sum", "mean", "max"):
+            raise InvalidArgumentError(f"mode is {mode!r}; expected one of sum, mean, max")
+        self.mode = mode
+        self.include_last_offset = include_last_offset
+
+    def forward(
+        self,
+        input: torch.Tensor | PrefetchedInput,
+        offsets: torch.Tensor | None = None,
+        per_sample_weights: torch.Tensor | None = None,
+    ) -> torch.Tensor:
+        return self.pool_rows(_fetch_embedding(self, input), offsets, per_sample_weights)
+
+    def pool_rows(
+        self, embedding: LocalEmbedding, offsets: torch.Tensor | None, per_sample_weights: torch.Tensor | None
+    ) -> torch.Tensor:
+        device = embedding.rows.device
+        return functional.embedding_bag(
+            embedding.indices,
+            embedding.rows,
+            None if offsets is None else offsets.to(device, torch.int64),
+            mode=self.mode,
+            per_sample_weights=None if per_sample_weights is None else per_sample_weights.to(device),
+            include_last_offset=self.include_last_offset,
+            padding_idx=embedding.padding_idx,
+        )
+
+    def _make_local_module(self, rows: torch.Tensor) -> torch.nn.Module:
+        return torch.nn.EmbeddingBag.from_pretrained(
+            rows,
+            mode=self.mode,
+            sparse=self.mode != "max",
+            include_last_offset=self.include_last_offset,
+            padding_idx=self.padding_idx,
+        )

@@ -1,0 +1,81 @@
+"""torch.ops.batchstore.lookup, by which compiled graphs read rows."""
+
+import itertools
+from typing import Any
+
+import torch
+
+from batchstore.torch._autograd import add_proxy_gradient, remove_padding
+from batchstore.torch._lookup import PrefetchedInput, resolve_handle
+from batchstore.torch._version import HAS_EXTENSION_API
+
+Tensors = list[torch.Tensor]
+
+_call_numbers = itertools.count()
+
+
+def _look_up_rows(
+    modules: Tensors, inputs: Tensors, proxies: Tensors, prefetched: torch.Tensor | None
+) -> Tensors:
+    """Returns one row per element of each input. `modules` and `prefetched` are handles."""
+    weights = [resolve_handle(module).weight for module in modules]
+    input = PrefetchedInput(weights, inputs) if prefetched is None else resolve_handle(prefetched)
+    distinct_rows = input.wait_for_rows(weights)
+    return [rows[lookup.indices.flatten()] for rows, lookup in zip(distinct_rows, input.lookups, strict=True)]
+
+
+def _make_fake_rows(
+    modules: Tensors, inputs: Tensors, proxies: Tensors, prefetched: torch.Tensor | None
+) -> Tensors:
+    return [
+        proxy.new_empty(input.numel(), proxy.shape[1], device=(proxy if input.is_cpu else input).device)
+        for input, proxy in zip(inputs, proxies, strict=True)
+    ]
+
+
+def _make_proxy_gradient(
+    module: torch.Tensor, input: torch.Tensor, proxy: torch.Tensor, *_: object
+) -> torch.Tensor:
+    return torch.zeros_like(proxy)
+
+
+def _record_gradient(
+    module: torch.Tensor, input: torch.Tensor, proxy: torch.Tensor, values: torch.Tensor, call_number: int
+) -> torch.Tensor:
+    """`call_number` keeps the compiler from merging two calls that have equal arguments."""
+    target = resolve_handle(module)
+    add_proxy_gradient(target.weight, *remove_padding(input.flatten(), values, target.padding_idx))
+    return torch.zeros_like(proxy)
+
+
+def _save_arguments(ctx: Any, inputs: tuple[Any, ...], output: Tensors) -> None:
+    ctx.is_trainable = [proxy.requires_grad for proxy in inputs[2]]
+    ctx.save_for_backward(*itertools.chain(*inputs[:3]))
+
+
+def _run_backward(ctx: Any, gradients: Tensors) -> tuple[Any, ...]:
+    table_count, arguments = len(gradients), ctx.saved_tensors
+    proxy_gradients = [
+        torch.ops.batchstore.lookup_backward(*arguments[index::table_count], values, next(_call_numbers))
+        if ctx.is_trainable[index]
+        else None
+        for index, values in enumerate(gradients)
+    ]
+    return [None] * table_count, [None] * table_count, proxy_gradients, None
+
+
+def _register_operators() -> None:
+    schema = "(Tensor[] modules, Tensor[] inputs, Tensor[] proxies, Tensor? prefetched) -> Tensor[]"
+    lookup = torch.library.custom_op("batchstore::lookup", _look_up_rows, mutates_args=(), schema=schema)
+    lookup.register_fake(_make_fake_rows)
+    lookup.register_autograd(_run_backward, setup_context=_save_arguments)
+    backward = torch.library.custom_op("batchstore::lookup_backward", _record_gradient, mutates_args=())
+    backward.register_fake(_make_proxy_gradient)
+
+
+def is_compiling() -> bool:
+    return HAS_EXTENSION_API and bool(torch.compiler.is_compiling())
+
+
+if HAS_EXTENSION_API:
+    _register_operators()

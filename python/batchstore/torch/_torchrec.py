@@ -1,0 +1,109 @@
+"""TorchRec's EmbeddingBagCollection on batchstore tables."""
+
+from collections.abc import Mapping
+
+import torch
+from torchrec.modules.embedding_configs import EmbeddingBagConfig, pooling_type_to_str
+from torchrec.modules.embedding_modules import (
+    EmbeddingBagCollectionInterface,
+    get_embedding_names_by_table,
+    process_pooled_embeddings,
+    reorder_inverse_indices,
+)
+from torchrec.sparse.jagged_tensor import JaggedTensor, KeyedJaggedTensor, KeyedTensor
+
+from batchstore.client import Client
+from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
+from batchstore.table import Table
+from batchstore.torch._lookup import PrefetchedInput
+from batchstore.torch._modules import EmbeddingBag, LocalEmbedding, fetch_embeddings
+
+
+def _find_table(source: Client | Mapping[str, Table], config: EmbeddingBagConfig) -> Table:
+    if not isinstance(source, Client) and config.name not in source:
+        raise InvalidArgumentError(f"source has no table for the configuration {config.name!r}")
+    table = source.open_table(config.name) if isinstance(source, Client) else source[config.name]
+    if (table.row_count, table.dim) != (shape := (config.num_embeddings, config.embedding_dim)):
+        raise InvalidArgumentError(f"the configuration {config.name!r} has shape {shape}, unlike {table!r}")
+    return table
+
+
+class EmbeddingBagCollection(EmbeddingBagCollectionInterface):
+    """Computes what torchrec.EmbeddingBagCollection does, with one lookup call for all its tables.
+
+    `source` is a client, which opens the tables by the names in `tables`, or maps those names to tables.
+    The stored rows are used as they are, so the initializers and data types in `tables` have no effect.
+    """
+
+    def __init__(
+        self,
+        source: Client | Mapping[str, Table],
+        tables: list[EmbeddingBagConfig],
+        is_weighted: bool = False,
+        *,
+        freeze: bool = True,
+        save_rows: bool | None = None,
+    ) -> None:
+        super().__init__()
+        self._configs = tables
+        self._is_weighted = is_weighted
+        self.embedding_bags = torch.nn.ModuleDict()
+        for config in tables:
+            if config.name in self.embedding_bags:
+                raise InvalidArgumentError(f"tables has two configurations named {config.name!r}")
+            config.feature_names = config.feature_names or [config.name]
+            self.embedding_bags[config.name] = EmbeddingBag(
+                _find_table(source, config),
+                pooling_type_to_str(config.pooling),
+                include_last_offset=True,
+                freeze=freeze,
+                save_rows=save_rows,
+            )
+        self._feature_names = [list(config.feature_names) for config in tables]
+        self._output_names = [name for names in get_embedding_names_by_table(tables) for name in names]
+        self._output_lengths = [config.embedding_dim for config in tables for _ in config.feature_names]
+
+    def __deepcopy__(self, memo: object) -> None:
+        raise UnsupportedOperationError(
+            "a deepcopy would follow the tables; load state_dict() into a torchrec.EmbeddingBagCollection"
+        )
+
+    def embedding_bag_configs(self) -> list[EmbeddingBagConfig]:
+        return self._configs
+
+    def is_weighted(self) -> bool:
+        return self._is_weighted
+
+    def prefetch(self, features: KeyedJaggedTensor) -> PrefetchedInput:
+        """Starts the lookup for a later forward call, which sees this module's optimizer steps in between."""
+        weights = [bag.weight for bag in self.embedding_bags.values()]
+        return PrefetchedInput(weights, self._collect_ids(features.to_dict()), features)
+
+    def forward(self, features: KeyedJaggedTensor | PrefetchedInput) -> KeyedTensor:
+        prefetched = None
+        if isinstance(features, PrefetchedInput):
+            prefetched, features = features, features.features
+        bags, features_by_name = list(self.embedding_bags.values()), features.to_dict()
+        embeddings = fetch_embeddings(
+            bags, self._collect_ids(features_by_name) if prefetched is None else prefetched
+        )
+        pooled_rows = []
+        for bag, names, embedding in zip(bags, self._feature_names, embeddings, strict=True):
+            id_counts = [features_by_name[name].values().numel() for name in names]
+            for name, indices in zip(names, embedding.indices.split(id_counts), strict=True):
+                feature = features_by_name[name]
+                weights = feature.weights().to(embedding.rows.dtype) if self._is_weighted else None
+                pooled_rows.append(
+                    bag.pool_rows(
+                        LocalEmbedding(indices, embedding.rows, None), feature.offsets(), weights
+                    ).float()
+                )
+        all_names = [name for names in self._feature_names for name in names]
+        inverse_indices = reorder_inverse_indices(features.inverse_indices_or_none(), all_names)
+        values = process_pooled_embeddings(pooled_rows, inverse_indices)
+        return KeyedTensor(keys=self._output_names, values=values, length_per_key=self._output_lengths)
+
+    def _collect_ids(self, features_by_name: Mapping[str, JaggedTensor]) -> list[torch.Tensor]:
+        return [
+            torch.cat([features_by_name[name].values() for name in names]) for names in self._feature_names
+        ]

@@ -1,0 +1,186 @@
+#include "client/api/client_thread.h"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <csignal>
+
+namespace batchstore::client {
+namespace {
+
+using Phase = Operation::State::Phase;
+
+// Returns how many fork() calls separate this process from the one that first called this function.
+uint64_t get_fork_count() {
+  static std::atomic<uint64_t> fork_count = 0;
+  [[maybe_unused]] static const int registration = pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+}  // namespace
+
+void merge_status(Status& total, Status status) {
+  if (total.ok() || status.code == ErrorCode::kOutcomeUnknown) total = std::move(status);
+}
+
+Status make_forked_client_status() {
+  return {ErrorCode::kInvalidArgument, "the client was connected before fork(); connect again"};
+}
+
+Operation fail_operation(Status status, const std::function<void(const Status&)>& on_complete) {
+  if (on_complete) on_complete(status);
+  auto operation = std::make_shared<Operation::State>();
+  operation->result = std::move(status);
+  return Operation(operation);
+}
+
+std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> engine) {
+  auto thread = std::make_shared<ClientThread>();
+  thread->engine_ = std::move(engine);
+  thread->fork_count_ = get_fork_count();
+  // The thread inherits a full signal mask, so the application's signals go to the application's threads.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  thread->thread_ = std::thread([thread] { thread->run_loop(); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  thread->thread_id_ = thread->thread_.get_id();
+  return thread;
+}
+
+bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_count(); }
+
+void ClientThread::run_loop() {
+  pthread_setname_np(pthread_self(), "batchstore-io");
+  engine_->loop->run();
+  const std::scoped_lock lock(mutex_);
+  engine_.reset();
+}
+
+Operation ClientThread::submit_operation(OperationRequest request) {
+  if (!is_in_this_process()) return fail_operation(make_forked_client_status(), request.on_complete);
+  auto operation = std::make_shared<Operation::State>();
+  operation->thread = shared_from_this();
+  operation->deadline = engine_->loop->get_time() + std::clamp(request.timeout, Duration{}, kMaxTimeout);
+  operation->request = std::move(request);
+  engine_->loop->post([this, operation] { schedule_operation(operation); });
+  return Operation(operation);
+}
+
+Status ClientThread::run_call(Duration timeout, CallStarter start_call) {
+  OperationRequest request{.timeout = timeout};
+  request.parts.push_back({std::move(start_call)});
+  return submit_operation(std::move(request)).wait();
+}
+
+void ClientThread::schedule_operation(const OperationPointer& operation) {
+  if (operation->phase == Phase::kCompleted) return;
+  operations_.insert(operation);
+  const CallParts& parts = operation->request.parts;
+  for (QueuedWrite& write : queued_writes_) {
+    const auto shares_row = [&](const CallPart& part) {
+      return std::ranges::any_of(part.ids, [&](int64_t id) { return write.rows.contains({part.table, id}); });
+    };
+    if (std::ranges::none_of(parts, shares_row)) continue;
+    write.dependents.push_back(operation);
+    ++operation->pending_count;
+  }
+  if (operation->request.is_queued_write) {
+    QueuedWrite& write = queued_writes_.emplace_back(QueuedWrite{operation.get()});
+    for (const CallPart& part : parts) {
+      for (const int64_t id : part.ids) write.rows.emplace(part.table, id);
+    }
+  }
+  if (operation->pending_count == 0) return start_operation(operation);
+  operation->waiting_timer = engine_->loop->create_timer([this, waiting = std::weak_ptr(operation)] {
+    complete_operation(waiting.lock(),
+                       {ErrorCode::kTimeout, "timed out behind a queued write to the same rows"});
+  });
+  operation->waiting_timer->set_deadline(operation->deadline);
+}
+
+void ClientThread::start_operation(const OperationPointer& operation) {
+  operation->waiting_timer.reset();
+  operation->phase = Phase::kRunning;
+  operation->pending_count = operation->request.parts.size();
+  if (operation->pending_count == 0) return complete_operation(operation, {});
+  for (CallPart& part : operation->request.parts) {
+    part.call = part.start_call(*engine_->core, operation->deadline, [this, operation](Status status) {
+      merge_status(operation->status, std::move(status));
+      if (--operation->pending_count == 0) complete_operation(operation, std::move(operation->status));
+    });
+  }
+}
+
+void ClientThread::complete_operation(const OperationPointer& operation, Status status) {
+  operation->phase = Phase::kCompleted;
+  operation->waiting_timer.reset();
+  operations_.erase(operation);
+  {
+    const std::scoped_lock lock(mutex_);
+    statistics_ = engine_->core->get_statistics();
+  }
+  if (operation->request.on_complete) std::exchange(operation->request.on_complete, nullptr)(status);
+  {
+    const std::scoped_lock lock(operation->mutex);
+    operation->result = std::move(status);
+  }
+  operation->completion.notify_all();
+  if (operation->request.is_queued_write) release_dependents(*operation);
+}
+
+void ClientThread::release_dependents(const Operation::State& write) {
+  const auto entry = std::ranges::find(queued_writes_, &write, &QueuedWrite::operation);
+  if (entry == queued_writes_.end()) return;  // Cancelled before it was scheduled, or the thread is stopping.
+  const std::vector<OperationPointer> dependents = std::move(entry->dependents);
+  queued_writes_.erase(entry);
+  for (const OperationPointer& operation : dependents) {
+    if (operation->phase == Phase::kWaiting && --operation->pending_count == 0) start_operation(operation);
+  }
+}
+
+void ClientThread::cancel_operation(const OperationPointer& operation) {
+  if (operation->phase == Phase::kWaiting) {
+    return complete_operation(operation, {ErrorCode::kCancelled, "the call was cancelled"});
+  }
+  for (const CallPart& part : operation->request.parts) {
+    if (operation->phase == Phase::kRunning) engine_->core->cancel_call(part.call);
+  }
+}
+
+void ClientThread::cancel_call(const std::shared_ptr<Operation::State>& operation) {
+  if (is_current_thread()) return cancel_operation(operation);
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!is_stopping_) engine_->loop->post([this, operation] { cancel_operation(operation); });
+  }
+  std::ignore = Operation(operation).wait();
+}
+
+void ClientThread::stop() {
+  if (!is_in_this_process())
+    return;  // The thread's reference to this object keeps the parent's sockets open.
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    engine_->loop->post([this] {
+      queued_writes_.clear();
+      for (const OperationPointer& operation : std::exchange(operations_, {})) cancel_operation(operation);
+      engine_->loop->stop();
+    });
+  }
+  if (is_current_thread()) {
+    thread_.detach();
+  } else {
+    thread_.join();
+  }
+}
+
+ClientStatistics ClientThread::get_statistics() const {
+  if (!is_in_this_process()) return {};
+  const std::scoped_lock lock(mutex_);
+  return statistics_;
+}
+
+}  // namespace batchstore::client

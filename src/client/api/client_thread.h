@@ -1,0 +1,108 @@
+// The thread that runs a client's core, and the state that it shares with the callers' threads.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/api/client_engine.h"
+
+namespace batchstore {
+namespace client {
+
+// Starts a call on the I/O thread.
+using CallStarter =
+    absl::AnyInvocable<CallId(ClientCore& core, Duration deadline, StatusCallback on_complete)>;
+
+// One call of the core. `table` and `ids` name the rows on which it must follow the queued writes.
+struct CallPart {
+  CallStarter start_call;
+  TableId table = 0;
+  std::span<const int64_t> ids;
+  CallId call = 0;  // Set when it starts.
+};
+using CallParts = absl::InlinedVector<CallPart, 1>;
+
+// Calls that start in one turn of the event loop, and complete as one Operation when the last has ended.
+struct OperationRequest {
+  CallParts parts;
+  Duration timeout{};
+  std::function<void(const Status&)> on_complete;
+  bool is_queued_write = false;  // Later operations on its rows start after it has completed.
+};
+
+// Keeps the first error, except that an unknown outcome replaces any other.
+void merge_status(Status& total, Status status);
+Status make_forked_client_status();
+// Returns a completed operation, having called `on_complete` if it is set.
+Operation fail_operation(Status status, const std::function<void(const Status&)>& on_complete);
+
+class ClientThread : public std::enable_shared_from_this<ClientThread> {
+ public:
+  static std::shared_ptr<ClientThread> start(std::unique_ptr<ClientEngine> engine);
+
+  Operation submit_operation(OperationRequest request);
+  // Submits one call that involves no rows, and waits for it.
+  Status run_call(Duration timeout, CallStarter start_call);
+  // Returns once the call's buffers are no longer used.
+  void cancel_call(const std::shared_ptr<Operation::State>& operation);
+  // Cancels all calls and closes all connections. Waits for that, unless it is called from a callback.
+  void stop();
+
+  ClientStatistics get_statistics() const;
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
+  // False in a forked child, where the thread does not exist and the locks may be held.
+  bool is_in_this_process() const;
+
+ private:
+  using OperationPointer = std::shared_ptr<Operation::State>;
+
+  struct QueuedWrite {
+    const Operation::State* operation = nullptr;
+    absl::flat_hash_set<std::pair<TableId, int64_t>> rows;
+    std::vector<OperationPointer> dependents;
+  };
+
+  void run_loop();
+  // Starts `operation`, or makes it a dependent of the queued writes with which it shares a row.
+  void schedule_operation(const OperationPointer& operation);
+  void start_operation(const OperationPointer& operation);
+  void cancel_operation(const OperationPointer& operation);
+  void complete_operation(const OperationPointer& operation, Status status);
+  void release_dependents(const Operation::State& write);
+
+  std::unique_ptr<ClientEngine> engine_;
+  uint64_t fork_count_ = 0;
+  std::thread thread_;
+  std::thread::id thread_id_;
+  absl::flat_hash_set<OperationPointer> operations_;  // In progress. I/O thread only.
+  std::vector<QueuedWrite> queued_writes_;            // In progress. I/O thread only.
+
+  mutable std::mutex mutex_;
+  bool is_stopping_ = false;
+  ClientStatistics statistics_;  // As of the last completed call.
+};
+
+}  // namespace client
+
+struct Operation::State {
+  std::shared_ptr<client::ClientThread> thread;
+
+  // I/O thread only.
+  enum class Phase : uint8_t { kWaiting, kRunning, kCompleted };
+  Phase phase = Phase::kWaiting;
+  client::OperationRequest request;
+  Duration deadline{};
+  size_t pending_count = 0;  // kWaiting: the queued writes that it follows. kRunning: its calls in progress.
+  std::unique_ptr<Timer> waiting_timer;
+  Status status;  // Of the calls that have ended.
+
+  std::mutex mutex;
+  std::condition_variable completion;
+  std::optional<Status> result;
+};
+
+}  // namespace batchstore

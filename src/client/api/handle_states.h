@@ -1,0 +1,32 @@
+// What the public Client and Table handles refer to.
+#pragma once
+
+#include "client/api/write_queue.h"
+
+namespace batchstore {
+
+struct Client::State {
+  State(std::shared_ptr<const client::ClusterAccess> cluster_access, ClientOptions client_options,
+        std::unique_ptr<client::ClientEngine> engine)
+      : access(std::move(cluster_access)),
+        options(std::move(client_options)),
+        thread(client::ClientThread::start(std::move(engine))) {}
+  ~State() {
+    write_queue.drain();
+    thread->stop();
+  }
+
+  std::shared_ptr<const client::ClusterAccess> access;
+  ClientOptions options;
+  std::shared_ptr<client::ClientThread> thread;
+  client::WriteQueue write_queue{*thread, options.max_queued_writes};
+};
+
+struct Table::State {
+  std::shared_ptr<Client::State> client;
+  std::shared_ptr<const TableSpec> spec;
+  TableInfo info;
+  std::shared_ptr<const TableSpec> parent;  // Null unless this is an optimizer's state.
+};
+
+}  // namespace batchstore

@@ -1,0 +1,85 @@
+// The Client's calls on the rows of several tables.
+#include <fmt/core.h>
+
+#include "client/api/row_calls.h"
+
+namespace batchstore {
+namespace {
+
+template <typename Request>
+Status validate_handles(const Client::State& client, std::span<const Request> requests,
+                        const CallOptions& options) {
+  if (!options.versions.empty()) {
+    return {ErrorCode::kInvalidArgument, "CallOptions::versions must be empty in a call on several tables"};
+  }
+  for (const Request& request : requests) {
+    if (request.table.get_state().client.get() == &client) continue;
+    return {ErrorCode::kInvalidArgument,
+            fmt::format("table '{}' was opened by another client", request.table.get_info().name)};
+  }
+  return {};
+}
+
+struct WriteCopy {
+  std::vector<int64_t> ids;
+  Buffer values;
+};
+
+}  // namespace
+
+Operation Client::get_many_async(std::span<const TableLookup> lookups, CallOptions options) const {
+  if (Status status = validate_handles(*state_, lookups, options); !status.ok()) {
+    return client::fail_operation(std::move(status), options.on_complete);
+  }
+  client::CallParts parts;
+  for (const TableLookup& lookup : lookups) {
+    parts.push_back(
+        client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows, lookup.versions));
+  }
+  return client::submit_parts(*state_, std::move(parts), options);
+}
+
+Operation Client::write_many_async(std::span<const TableWrite> writes, CallOptions options) const {
+  if (Status status = validate_handles(*state_, writes, options); !status.ok()) {
+    return client::fail_operation(std::move(status), options.on_complete);
+  }
+  return client::submit_writes(*state_, writes, options);
+}
+
+Status Client::get_many(std::span<const TableLookup> lookups, CallOptions options) const {
+  return get_many_async(lookups, std::move(options)).wait();
+}
+
+Status Client::write_many(std::span<const TableWrite> writes, CallOptions options) const {
+  return write_many_async(writes, std::move(options)).wait();
+}
+
+Result<Operation> Client::enqueue_writes(std::span<const TableWrite> writes, CallOptions options) const {
+  if (Status status = validate_handles(*state_, writes, options); !status.ok()) return status;
+  const auto copies = std::make_shared<std::vector<WriteCopy>>();
+  copies->reserve(writes.size());
+  client::CallParts parts;
+  for (TableWrite write : writes) {
+    if (Status status = client::validate_write(write); !status.ok()) return status;
+    if (!write.versions.empty())
+      return Status{ErrorCode::kInvalidArgument, "a queued write returns no versions"};
+    const WriteCopy& copy = copies->emplace_back(
+        WriteCopy{{write.ids.begin(), write.ids.end()}, {write.values.begin(), write.values.end()}});
+    write.ids = copy.ids;
+    write.values = copy.values;
+    parts.push_back(client::make_write_part(write));
+  }
+  return state_->write_queue.enqueue_writes(
+      {std::move(parts), options.timeout.value_or(state_->options.timeout),
+       [copies, on_complete = std::move(options.on_complete)](const Status& status) {
+         if (on_complete) on_complete(status);
+       }});
+}
+
+bool Client::wait_for_queued_writes(size_t max_count, std::chrono::nanoseconds timeout) const {
+  return state_->write_queue.wait_for_writes(max_count, timeout);
+}
+
+Status Client::flush() const { return state_->write_queue.flush(); }
+
+}  // namespace batchstore

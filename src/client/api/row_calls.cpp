@@ -1,0 +1,104 @@
+#include "client/api/row_calls.h"
+
+#include <fmt/core.h>
+
+#include "client/row_ids.h"
+#include "placement/state_table.h"
+#include "protocol/row_update.h"
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+namespace {
+
+Status refuse_write(const TableSpec& table, std::string_view cause,
+                    ErrorCode code = ErrorCode::kInvalidArgument) {
+  return {code, fmt::format("cannot write to table '{}': {}", table.name, cause)};
+}
+
+Status validate_optimizer(const TableWrite& write) {
+  const TableSpec& table = *write.table.get_state().spec;
+  const OptimizerKind kind = write.step.kind;
+  if (const absl::Status status = validate_optimizer_step(table.options, write.step); !status.ok()) {
+    return refuse_write(table, std::string(status.message()));
+  }
+  if (!write.optimizer_state && kind == OptimizerKind::kSgd) return {};
+  if (write.optimizer_state) {
+    const Table::State& state = write.optimizer_state->get_state();
+    if (is_state_table_of(*state.spec, table, kind) && state.parent->creation_id == table.creation_id)
+      return {};
+  }
+  return refuse_write(table,
+                      fmt::format("optimizer_state is not its state for {}", get_optimizer_name(kind)));
+}
+
+}  // namespace
+
+CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
+                          std::span<Version> versions) {
+  return {[=, spec = table.spec](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+            return core.get_rows(*spec, ids, rows, versions, deadline, std::move(on_complete));
+          },
+          (table.parent ? table.parent : table.spec)->id, ids};
+}
+
+Status validate_write(const TableWrite& write) {
+  const TableSpec& table = *write.table.get_state().spec;
+  const DataType data_type = table.options.data_type;
+  const bool is_gradient = write.type == WriteType::kGradient;
+  if (table.parent_id != 0 && write.type != WriteType::kPut) {
+    return refuse_write(table, "optimizer state accepts only put");
+  }
+  if (write.type == WriteType::kAdd && !is_floating_point(data_type)) {
+    return refuse_write(
+        table, fmt::format("add requires a floating-point table, not {}", get_data_type_name(data_type)));
+  }
+  if (Status status = is_gradient ? validate_optimizer(write) : Status{}; !status.ok()) return status;
+  const size_t input_bytes = is_gradient ? get_update_bytes(table.options, {}) : get_row_bytes(table.options);
+  Status status =
+      validate_row_arguments(table, input_bytes, write.ids, write.values.size(), write.versions.size());
+  if (status.ok() && (is_gradient || table.parent_id != 0) &&
+      !is_all_finite(get_gradient_type(data_type), write.values)) {
+    return refuse_write(table, "the update contains an infinity or a NaN; nothing was written",
+                        ErrorCode::kNonFinite);
+  }
+  return status;
+}
+
+CallPart make_write_part(const TableWrite& write) {
+  const Table::State& table = write.table.get_state();
+  std::optional<RowUpdate> update;
+  if (table.parent) {
+    update = {.step = {.kind = table.spec->optimizer}, .state_table = table.spec->id, .replaces_state = true};
+  } else if (write.type == WriteType::kGradient) {
+    update = {write.step, write.optimizer_state ? write.optimizer_state->get_state().spec->id : 0};
+  }
+  const std::shared_ptr<const TableSpec>& spec = table.parent ? table.parent : table.spec;
+  const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
+  return {[spec, update, kind, ids = write.ids, values = write.values, versions = write.versions](
+              ClientCore& core, Duration deadline, StatusCallback on_complete) {
+            if (update)
+              return core.update_rows(*spec, *update, ids, values, versions, deadline,
+                                      std::move(on_complete));
+            return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete));
+          },
+          spec->id, write.ids};
+}
+
+Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {
+  return client.thread->submit_operation(
+      {std::move(parts), options.timeout.value_or(client.options.timeout), std::move(options.on_complete)});
+}
+
+Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
+                        CallOptions& options) {
+  for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
+  CallParts parts;
+  for (const TableWrite& write : writes) {
+    if (Status status = validate_write(write); !status.ok())
+      return fail_operation(std::move(status), options.on_complete);
+    parts.push_back(make_write_part(write));
+  }
+  return submit_parts(client, std::move(parts), options);
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,21 @@
+// Turns the arguments of the public row calls into calls of the client core.
+#pragma once
+
+#include "client/api/handle_states.h"
+
+namespace batchstore::client {
+
+CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
+                          std::span<Version> versions);
+
+// Checks everything that the client can check, so that no write of a call starts unless all are valid.
+Status validate_write(const TableWrite& write);
+// Requires a valid `write`.
+CallPart make_write_part(const TableWrite& write);
+
+Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options);
+// Validates and starts `writes`.
+Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
+                        CallOptions& options);
+
+}  // namespace batchstore::client

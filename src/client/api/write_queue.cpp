@@ -1,0 +1,69 @@
+#include "client/api/write_queue.h"
+
+#include <fmt/core.h>
+
+namespace batchstore::client {
+
+Status WriteQueue::check_calling_thread() const {
+  if (!thread_.is_in_this_process()) return make_forked_client_status();
+  if (!thread_.is_current_thread()) return {};
+  return {ErrorCode::kInvalidArgument, "enqueue_writes and flush are not allowed inside on_complete"};
+}
+
+Status WriteQueue::collect_results() {
+  Status status;
+  size_t failure_count = 0;
+  std::erase_if(operations_, [&](const Operation& operation) {
+    std::optional<Status> result = operation.wait_for({});
+    if (!result) return false;
+    failure_count += result->ok() ? 0 : 1;
+    merge_status(status, *std::move(result));
+    return true;
+  });
+  if (!status.ok()) {
+    status.message = fmt::format("{} of the queued writes failed: {}", failure_count, status.message);
+  }
+  return status;
+}
+
+Result<Operation> WriteQueue::enqueue_writes(OperationRequest request) {
+  if (Status status = check_calling_thread(); !status.ok()) return status;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    if (Status status = collect_results(); !status.ok()) return status;
+    if (operations_.size() < capacity_) break;
+    lock.unlock();
+    wait_for_writes(capacity_ - 1, kMaxTimeout);
+    lock.lock();
+  }
+  request.is_queued_write = true;
+  return operations_.emplace_back(thread_.submit_operation(std::move(request)));
+}
+
+bool WriteQueue::wait_for_writes(size_t max_count, Duration timeout) const {
+  if (!thread_.is_in_this_process()) return true;
+  std::unique_lock lock(mutex_);
+  const std::vector<Operation> operations = operations_;
+  lock.unlock();
+  const auto deadline = std::chrono::steady_clock::now() + std::min(timeout, kMaxTimeout);
+  const size_t awaited_count = operations.size() - std::min(max_count, operations.size());
+  return std::ranges::all_of(std::span(operations).first(awaited_count), [&](const Operation& operation) {
+    return operation.wait_for(deadline - std::chrono::steady_clock::now()).has_value();
+  });
+}
+
+Status WriteQueue::flush() {
+  if (Status status = check_calling_thread(); !status.ok()) return status;
+  wait_for_writes(0, kMaxTimeout);
+  const std::scoped_lock lock(mutex_);
+  return collect_results();
+}
+
+void WriteQueue::drain() {
+  if (!check_calling_thread().ok()) return;
+  if (const Status status = flush(); !status.ok()) {
+    std::ignore = std::fputs(fmt::format("batchstore: {}\n", status.message).c_str(), stderr);
+  }
+}
+
+}  // namespace batchstore::client

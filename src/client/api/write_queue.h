@@ -1,0 +1,30 @@
+// Bounds a client's queued writes, and keeps their errors until a caller receives them. Thread-safe.
+#pragma once
+
+#include "client/api/client_thread.h"
+
+namespace batchstore::client {
+
+class WriteQueue {
+ public:
+  WriteQueue(ClientThread& thread, size_t capacity) : thread_(thread), capacity_(capacity) {}
+
+  // The contracts are those of the Client's methods.
+  Result<Operation> enqueue_writes(OperationRequest request);
+  bool wait_for_writes(size_t max_count, Duration timeout) const;
+  Status flush();
+  // Flushes, and logs an error that no caller can receive any more.
+  void drain();
+
+ private:
+  Status check_calling_thread() const;
+  // Removes the completed operations and returns their combined status. Requires mutex_.
+  Status collect_results();
+
+  ClientThread& thread_;
+  size_t capacity_;
+  mutable std::mutex mutex_;
+  std::vector<Operation> operations_;  // Oldest first.
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,58 @@
+"""The lookup as an operator in compiled graphs."""
+
+import pytest
+import torch
+from batchstore.torch import Embedding, EmbeddingBag
+from support.torch_models import ALL_IDS, IDS, Model, compare_with_local_model, requires_torch_2, run_steps
+from torch.testing import assert_close
+
+pytestmark = requires_torch_2
+
+
+def compile_graph(function, backend="aot_eager"):
+    torch.compiler.reset()
+    return torch.compile(function, fullgraph=True, backend=backend)
+
+
+def test_compiled_training_matches_torch(table):
+    def train_model(model):
+        def compute_loss(ids):  # The two lookups have equal arguments and equal gradients.
+            return model.head(model.embedding(ids) + model.embedding(ids)).square().mean()
+
+        compiled = compile_graph(compute_loss, "inductor") if model.has_table() else compute_loss
+        torch.autograd.grad(compiled(IDS[[0, 1, 2, 2]]), model.head.weight)
+        return run_steps(compiled, model.make_optimizer())
+
+    compare_with_local_model(table, train_model, padding_idx=3)
+
+
+def test_compiled_model_follows_freezing_and_conversion(table):
+    def train_model(model):
+        compiled, optimizer = compile_graph(model) if model.has_table() else model, model.make_optimizer()
+        for requires_grad in (False, True, False):
+            model.embedding.weight.requires_grad = requires_grad
+            run_steps(compiled, optimizer)
+        model.double().requires_grad_()
+        return run_steps(compiled, optimizer).float()
+
+    compare_with_local_model(table, train_model)
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+def test_compiled_bag_takes_any_shape_and_prefetched_input(table, mode):
+    options = {"mode": mode, "padding_idx": 99, "freeze": False}
+    module = EmbeddingBag(table, **options)
+    reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), **options)
+    compiled = compile_graph(module)
+    for input, ids in ((IDS, IDS), (IDS[:2], IDS[:2]), (module.prefetch(IDS), IDS)):
+        output, expected = compiled(input), reference(ids)
+        assert_close(output, expected)
+        (output.square().sum() + expected.square().sum()).backward()
+    assert_close(module.weight.grad.to_dense(), reference.weight.grad)
+
+
+def test_one_compiled_graph_serves_each_module_its_own_table(create_table):
+    compiled = compile_graph(lambda model, ids: model.embedding(ids))
+    for seed in range(10):  # More than the limit of recompilations.
+        table = create_table(unwritten_rows="random", initial_seed=seed)
+        assert_close(compiled(Model(Embedding(table)), IDS), table.get(IDS))

@@ -1,0 +1,131 @@
+"""Calls on several tables, queued writes and asyncio."""
+
+import asyncio
+import gc
+import multiprocessing
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import batchstore
+import numpy as np
+import pytest
+from batchstore import Add, Gradient, OptimizerStep, Put
+
+ONES = np.ones((1, 4), np.float32)
+
+
+def test_one_call_serves_tables_of_different_shapes(client, create_table):
+    first, second = create_table(), create_table(dim=2, dtype="float16")
+    step = OptimizerStep("sgd", learning_rate=0.5)
+    versions = client.write_many(
+        [Put(first, [1], ONES), Add(first, [2, 2], [[2] * 4] * 2), Gradient(second, [3], [[2, -4]], step)]
+    )
+    assert [np.count_nonzero(part) for part in versions] == [1, 2, 1]
+    out = np.empty((1, 2), np.float16)
+    rows = client.get_many([(first, [[1], [2]]), (second, [3], out), (first, [])])
+    assert rows[0][:, 0, 0].tolist() == [1, 4]
+    assert rows[1] is out
+    assert out.tolist() == [[-1, 2]]
+    assert rows[2].shape == (0, 4)
+    assert client.get_many([]) == client.write_many([]) == []
+
+
+@pytest.mark.parametrize("method", ["write_many", "enqueue_writes"])
+def test_one_invalid_write_prevents_all(client, create_table, local_cluster, method):
+    table = create_table()
+    for write, error_type, message in (
+        (Put(table, [100], ONES), batchstore.InvalidArgumentError, "id 100"),
+        (
+            Put(local_cluster.connect().open_table(table.name), [1], ONES),
+            batchstore.InvalidArgumentError,
+            "another client",
+        ),
+        (Add(create_table(dtype="int32"), [1], [[1] * 4]), batchstore.InvalidArgumentError, "int32"),
+        (Gradient(table, [1], ONES * np.nan, OptimizerStep("sgd", 1)), batchstore.NonFiniteError, "NaN"),
+        (
+            Gradient(table, [1], ONES, OptimizerStep("adam", 1)),
+            batchstore.InvalidArgumentError,
+            "optimizer_state",
+        ),
+        ((table, [1], ONES), batchstore.ArgumentTypeError, "expected Put"),
+    ):
+        with pytest.raises(error_type, match=message):
+            getattr(client, method)([Put(table, [0], ONES), write])
+    client.flush()
+    assert not table.get_versioned([0, 1]).written.any()
+
+
+def test_failed_write_reports_the_written_rows(client, create_table):
+    with pytest.raises(batchstore.UnwrittenRowError) as error:
+        client.write_many(
+            [Add(create_table(unwritten_rows="error"), [1], ONES), Add(create_table(), [1], ONES)]
+        )
+    assert (error.value.versions != 0).tolist() == [False, True]
+
+
+def test_calls_follow_the_queued_writes_of_their_rows(client, create_table):
+    table, ids, rows = create_table(), np.arange(100), np.empty((100, 4), np.float32)
+    for value in range(20):
+        rows[:] = value
+        client.enqueue_writes([Put(table, ids, rows)])
+        client.enqueue_writes([Add(table, ids[::-1], rows)])
+        rows[:] = np.nan
+        assert table.get([0, 99])[:, 0].tolist() == [2 * value] * 2
+
+
+def test_queue_is_bounded_and_a_dependent_call_keeps_its_timeout(local_cluster, create_table, pause_nodes):
+    with local_cluster.connect(max_queued_writes=2, timeout=120) as client, ThreadPoolExecutor() as executor:
+        table = client.open_table(create_table().name)
+        with pause_nodes("server"):
+            futures = [client.enqueue_writes([Add(table, [0], ONES)]) for _ in range(2)]
+            blocked_call = executor.submit(client.enqueue_writes, [Add(table, [1], ONES)])
+            with pytest.raises(batchstore.TimeoutError, match="queued write"):
+                table.get([0], timeout=0.1)
+            assert not wait([blocked_call], timeout=0.1).done
+            assert not any(future.done() for future in futures)
+        blocked_call.result()
+        assert table.get([0, 1])[:, 0].tolist() == [2, 1]
+
+
+@pytest.mark.parametrize("method", ["enqueue_writes", "flush", "close"])
+def test_error_of_a_queued_write_is_raised_once(client, create_table, method):
+    table = create_table(unwritten_rows="error")
+    future = client.enqueue_writes([Add(table, [1], ONES)])
+    with pytest.raises(batchstore.UnwrittenRowError):
+        future.result()
+    arguments = [[Put(table, [2], ONES)]] if method == "enqueue_writes" else []
+    with pytest.raises(batchstore.UnwrittenRowError, match="queued writes failed: row 1"):
+        getattr(client, method)(*arguments)
+    getattr(client, method)(*arguments)
+
+
+def enqueue_additions(table):
+    for _ in range(4):
+        table.client.enqueue_writes([Add(table, [0], ONES)])
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_queued_writes_survive_exit_and_garbage_collection(local_cluster, create_table, method):
+    table = create_table()
+    process = multiprocessing.get_context(method).Process(target=enqueue_additions, args=(table,))
+    process.start()
+    process.join()
+    enqueue_additions(local_cluster.connect().open_table(table.name))
+    gc.collect()
+    assert table.get(0)[0] == 8
+
+
+def test_futures_are_awaitable(client, create_table, pause_nodes):
+    table = create_table()
+
+    async def use_table():
+        with pause_nodes("server"):  # The event loop must go on running.
+            write = client.enqueue_writes([Put(table, range(100), np.arange(400).reshape(100, 4))])
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(write, 0.05)
+        assert await asyncio.gather(write, write) == [None, None]
+        rows = await asyncio.gather(*(table.prefetch(index % 100) for index in range(2000)))
+        assert [row[0] for row in rows] == [4 * (index % 100) for index in range(2000)]
+        with pytest.raises(batchstore.InvalidArgumentError, match="id 100"):
+            await client.prefetch_many([(table, [1]), (table, [100])])
+
+    asyncio.run(use_table())
