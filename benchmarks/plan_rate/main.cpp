@@ -46,8 +46,10 @@ class PlanLoad : private NetworkHandler {
         totals_(totals),
         layout_(get_value_or_exit(make_cluster_layout(config))),
         loop_(get_value_or_exit(EventLoop::create())),
-        network_(create_tcp_network(*loop_, Role::kClient,
-                                    get_value_or_exit(read_secret_file(config.client_secret_file)))) {}
+        network_(create_tcp_network(
+            *loop_,
+            get_value_or_exit(NetworkIdentity::load_client(config.cluster_id, config.client_secret_file)),
+            {.encryption = get_value_or_exit(parse_encryption(config.encryption))})) {}
 
   void run_load() {
     for (uint32_t index = 0; index < options_.connection_count / options_.thread_count; ++index) {

@@ -31,9 +31,10 @@ std::string format_address(uint32_t port) { return fmt::format("127.0.0.1:{}", p
 
 void run_network_server(const Workload& workload, uint16_t port) {
   const auto loop = EventLoop::create().value();
-  const auto network = create_tcp_network(
-      *loop, Role::kNode, workload.secret,
-      {.handshake_timeout = std::chrono::minutes(1), .io_thread_count = workload.io_thread_count});
+  const auto network = create_tcp_network(*loop, {.credentials = {{Role::kNode, workload.secret}}},
+                                          {.encryption = Encryption::kNever,
+                                           .handshake_timeout = std::chrono::minutes(1),
+                                           .io_thread_count = workload.io_thread_count});
   const Buffer reply(workload.reply_bytes);
   FrameHandler handler([&](ConnectionId connection, Bytes /*request*/) {
     std::memcpy(network->append_frame(connection, reply.size()), reply.data(), reply.size());
@@ -44,8 +45,9 @@ void run_network_server(const Workload& workload, uint16_t port) {
 
 void run_network_client(const Workload& workload, RequestSource& source) {
   const auto loop = EventLoop::create().value();
-  const auto network = create_tcp_network(*loop, Role::kClient, derive_client_secret(workload.secret),
-                                          {.handshake_timeout = std::chrono::minutes(1)});
+  const auto network =
+      create_tcp_network(*loop, {.credentials = {derive_client_credential(workload.secret, Role::kReader)}},
+                         {.encryption = Encryption::kNever, .handshake_timeout = std::chrono::minutes(1)});
   std::vector<ConnectionId> connections;
   const auto send_request = [&](size_t server) {
     std::memset(network->append_frame(connections[server], workload.request_bytes), 0,

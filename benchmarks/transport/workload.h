@@ -25,7 +25,7 @@ struct Workload {
   uint32_t reply_bytes = 4130;
   uint32_t io_thread_count = 0;
   std::vector<uint16_t> ports;  // One per server.
-  Secret secret = generate_node_secret();
+  Secret secret = generate_secret();
 };
 
 // Decides which requests one client sends.

@@ -41,6 +41,7 @@ void add_lifecycle_commands(CLI::App& cluster);
 void add_status_command(CLI::App& cluster);
 void add_deployment_commands(CLI::App& cluster);
 void add_maintenance_commands(CLI::App& cluster);
+void add_secrets_command(CLI::App& cluster);
 void add_audit_command(CLI::App& cluster);
 
 }  // namespace batchstore

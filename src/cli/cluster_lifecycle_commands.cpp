@@ -25,6 +25,10 @@ void add_up_options(CLI::App& command, UpOptions& options) {
   // Off because each node then takes one more thread and a second port, which nothing on a development
   // machine scrapes. `cluster plan` always turns it on. See journal/operations.md.
   command.add_flag("--metrics", options.cluster.has_metrics, "Give each node a Prometheus endpoint");
+  // Off because only root can read loopback traffic, and encryption costs CPU time and memory. Turn it on to
+  // measure what a deployment does. See journal/encryption.md.
+  command.add_flag("--encrypt", options.cluster.cluster.encrypts,
+                   "Encrypt traffic although it stays on loopback");
   add_duration_option(command, "--timeout", options.cluster.timeout, "Limit for each phase of the start");
   command.add_option("--owner-pid", options.owner_pid,
                      "Stop a new cluster and delete its directory when this process exits");

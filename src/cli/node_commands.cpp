@@ -1,4 +1,5 @@
 // `server`, `coordinator` and `etcd`: one node in the foreground.
+#include <fmt/format.h>
 #include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,7 @@
 
 #include "cli/commands.h"
 #include "cluster/audit_log.h"
+#include "cluster/descriptor_budget.h"
 #include "cluster/etcd_member.h"
 #include "cluster/listen_address.h"
 #include "cluster/node.h"
@@ -46,23 +48,14 @@ struct NodeProcess {
   absl::Status initialize(const NodeOptions& options, NodeRole role) {
     spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
     spdlog::set_level(spdlog::level::from_str(options.log_level));
-    raise_open_file_limit();
     BATCHSTORE_ASSIGN_OR_RETURN(config, load_cluster_config(options.cluster_file));
     BATCHSTORE_ASSIGN_OR_RETURN(node, find_node(config, options.name, role));
     const uint32_t io_thread_count = options.io_thread_count.value_or(
         role == NodeRole::kCoordinator ? choose_io_thread_count(config, *node.config, count_usable_cores())
                                        : 0);
-    NodeConfig& own_config = (role == NodeRole::kServer ? config.servers : config.coordinators)[node.index];
-    for (std::string* address : {&own_config.address, &own_config.metrics_address}) {
-      if (address->empty()) continue;
-      BATCHSTORE_ASSIGN_OR_RETURN(*address, resolve_listen_address(*address));
-    }
     BATCHSTORE_ASSIGN_OR_RETURN(layout, make_cluster_layout(config));
-    BATCHSTORE_ASSIGN_OR_RETURN(const Secret secret, read_secret_file(config.node_secret_file));
     BATCHSTORE_ASSIGN_OR_RETURN(loop, EventLoop::create());
-    network = create_tcp_network(
-        *loop, Role::kNode, secret,
-        {.io_thread_count = io_thread_count, .accepts_datagrams = role == NodeRole::kServer});
+    BATCHSTORE_RETURN_IF_ERROR(create_network(io_thread_count));
     signalled_loop = loop.get();
     std::signal(SIGPIPE, SIG_IGN);
     for (const int number : {SIGINT, SIGTERM}) {
@@ -73,14 +66,35 @@ struct NodeProcess {
     return absl::OkStatus();
   }
 
+  absl::Status create_network(uint32_t io_thread_count) {
+    BATCHSTORE_ASSIGN_OR_RETURN(
+        const DescriptorBudget budget,
+        divide_descriptor_limit(config, node, io_thread_count, raise_open_file_limit()));
+    config.limits.open_symbol_files = budget.symbol_file_count;
+    TcpOptions options{.max_accepted_connections = budget.accepted_connection_count,
+                       .max_client_connections = budget.client_connection_count,
+                       .io_thread_count = io_thread_count,
+                       .accepts_datagrams = node.role == NodeRole::kServer};
+    BATCHSTORE_ASSIGN_OR_RETURN(options.encryption, parse_encryption(config.encryption));
+    BATCHSTORE_ASSIGN_OR_RETURN(options.bind_addresses,
+                                list_bind_addresses(config, *node.config, node.config->address));
+    bind_addresses = options.bind_addresses;
+    BATCHSTORE_ASSIGN_OR_RETURN(NetworkIdentity identity,
+                                NetworkIdentity::load_node(config.cluster_id, config.node_secret_file));
+    network = create_tcp_network(*loop, std::move(identity), options);
+    return absl::OkStatus();
+  }
+
   // Returns when the loop is stopped. The metrics endpoint stays up until this object is destroyed.
   absl::Status run_loop(std::function<MetricFamilies()> collect_metrics) {
     if (!node.config->metrics_address.empty()) {
-      BATCHSTORE_ASSIGN_OR_RETURN(
-          metrics, MetricsEndpoint::start(node.config->metrics_address, *loop, std::move(collect_metrics)));
+      BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> addresses,
+                                  list_bind_addresses(config, *node.config, node.config->metrics_address));
+      BATCHSTORE_ASSIGN_OR_RETURN(metrics, MetricsEndpoint::start(fmt::to_string(fmt::join(addresses, ",")),
+                                                                  *loop, std::move(collect_metrics)));
     }
     spdlog::info("batchstore {} {} of group {} listens on {}", BATCHSTORE_VERSION, get_role_name(node.role),
-                 node.config->group, node.config->address);
+                 node.config->group, fmt::join(bind_addresses, " and "));
     loop->run();
     spdlog::info("stopping");
     return absl::OkStatus();
@@ -88,6 +102,7 @@ struct NodeProcess {
 
   ClusterConfig config;
   Node node;
+  std::vector<std::string> bind_addresses;
   std::shared_ptr<const Layout> layout;
   std::unique_ptr<EventLoop> loop;
   std::unique_ptr<MetricsEndpoint> metrics;

@@ -15,7 +15,7 @@ void Call::stop_once() {
 
 void Call::defer_finish(Status result) {
   if (is_finished()) return;
-  result_ = std::move(result);
+  result_ = registry_->prepend_refusal(*this, std::move(result));
   if (deadline_timer_) deadline_timer_->cancel();
   registry_->finished_calls_.push_back(this);
   if (!registry_->retire_timer_->is_set()) registry_->retire_timer_->set_deadline(Duration{});
@@ -24,7 +24,7 @@ void Call::defer_finish(Status result) {
 CallRegistry::CallRegistry(Runtime& runtime)
     : runtime_(runtime), retire_timer_(runtime.create_timer([this] { retire_finished_calls(); })) {}
 
-CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline) {
+CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition) {
   Call& started = *call;
   started.registry_ = this;
   started.id_ = next_id_++;
@@ -36,7 +36,7 @@ CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline) {
         runtime_.create_timer([&started] { started.abort(started.describe_timeout()); });
     started.deadline_timer_->set_deadline(deadline);
   }
-  started.start();
+  precondition.ok() ? started.start() : started.finish(std::move(precondition));
   return started.id_;
 }
 
@@ -62,6 +62,21 @@ void CallRegistry::notify_group_change() {
   for (Call* call : list_calls()) {
     if (!call->is_finished()) call->on_group_change();
   }
+}
+
+void CallRegistry::record_refusal(std::string cause) {
+  last_refusal_ = std::move(cause);
+  last_refusal_time_ = runtime_.get_time();
+}
+
+Status CallRegistry::prepend_refusal(const Call& call, Status result) const {
+  constexpr Duration kMaxReconnectBackoff = std::chrono::seconds(1);
+  const bool lacks_replies = result.code == ErrorCode::kUnavailable || result.code == ErrorCode::kTimeout ||
+                             result.code == ErrorCode::kOutcomeUnknown;
+  if (lacks_replies && last_refusal_time_ + kMaxReconnectBackoff >= call.start_time_) {
+    result.message = "cannot use " + last_refusal_ + "; as a result: " + result.message;
+  }
+  return result;
 }
 
 Call* CallRegistry::find_call(CallId id) {

@@ -64,11 +64,15 @@ class CallRegistry {
 
   explicit CallRegistry(Runtime& runtime);
 
-  CallId start_call(std::unique_ptr<Call> call, Duration deadline);
+  // Unless `precondition` is OK, the call fails with it instead of starting.
+  CallId start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition = {});
   // Runs the callback before it returns, unless it has run already.
   void cancel_call(CallId id);
   void abort_all_calls(const Status& cause);
   void notify_group_change();
+  // Records why a connection failed although its node may be healthy. The calls that are in progress name
+  // `cause` first if they fail for a lack of replies.
+  void record_refusal(std::string cause);
 
   // Returns nullptr unless the call is in progress.
   Call* find_call(CallId id);
@@ -81,12 +85,15 @@ class CallRegistry {
   // A copy, because a call can start another while the caller iterates.
   std::vector<Call*> list_calls() const;
   void retire_finished_calls();
+  Status prepend_refusal(const Call& call, Status result) const;
 
   Runtime& runtime_;
   CallId next_id_ = 1;
   absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
   std::vector<Call*> finished_calls_;
   std::unique_ptr<Timer> retire_timer_;
+  std::string last_refusal_;
+  Duration last_refusal_time_ = Duration::min();
 };
 
 }  // namespace batchstore::client

@@ -1,6 +1,7 @@
 #include "client/client_core.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
 
 #include "client/connect_call.h"
 #include "client/decode_call.h"
@@ -8,6 +9,7 @@
 #include "client/lookup_call.h"
 #include "client/server_router.h"
 #include "client/write_call.h"
+#include "protocol/required_role.h"
 
 namespace batchstore {
 
@@ -37,6 +39,21 @@ struct ClientCore::State {
         std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...), deadline);
   }
 
+  // The nodes enforce `required_role` too, but by closing a connection that other calls share.
+  template <typename CallType, typename... Arguments>
+  CallId start_privileged_call(Role required_role, Duration deadline, Arguments&&... arguments) {
+    Status permission;
+    if (const Role role = context.network.get_role(); role < required_role) {
+      permission = {ErrorCode::kPermissionDenied,
+                    fmt::format("this call requires the {} secret, but {} holds the {} secret",
+                                get_role_name(required_role), context.config.client_secret_file.string(),
+                                get_role_name(role))};
+    }
+    return context.calls.start_call(
+        std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...), deadline,
+        std::move(permission));
+  }
+
   client::ClientContext context;
   client::GroupClients groups;
   client::WriteWindow write_window;
@@ -61,8 +78,8 @@ CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
                               Bytes rows, Version expected_version, std::span<Version> versions,
                               Duration deadline, StatusCallback on_complete) {
-  return state_->start_call<client::WriteCall>(
-      deadline, state_->write_window, state_->get_table(table),
+  return state_->start_privileged_call<client::WriteCall>(
+      Role::kWriter, deadline, state_->write_window, state_->get_table(table),
       client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
 }
 
@@ -85,14 +102,15 @@ CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
 
 CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
                                   absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
-  return state_->start_call<client::CatalogCall>(deadline, action, table, std::move(on_complete));
+  return state_->start_privileged_call<client::CatalogCall>(get_required_role(action), deadline, action,
+                                                            table, std::move(on_complete));
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
                                 ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
-  return state_->start_call<client::ImportCall>(client::CallRegistry::kNoDeadline,
-                                                TableSpec{.name = name, .options = options},
-                                                std::move(source), part, std::move(on_complete));
+  return state_->start_privileged_call<client::ImportCall>(Role::kClient, client::CallRegistry::kNoDeadline,
+                                                           TableSpec{.name = name, .options = options},
+                                                           std::move(source), part, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

@@ -112,6 +112,9 @@ std::string PeerLink::describe_peer() const {
 
 void PeerLink::fail_connection(const absl::Status& cause) {
   last_error_ = cause;
+  if (!absl::IsUnavailable(cause) && !absl::IsDeadlineExceeded(cause)) {
+    context_.calls.record_refusal(describe_peer());
+  }
   const Backoff backoff{kFirstReconnectDelay, max_reconnect_delay_};
   reconnect_time_ = context_.runtime.get_time() + backoff.draw_delay(context_.runtime, failure_count_++);
   close();

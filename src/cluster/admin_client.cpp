@@ -26,11 +26,13 @@ absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::create(const ClusterCo
                                                                  Duration reply_timeout) {
   raise_open_file_limit();
   BATCHSTORE_ASSIGN_OR_RETURN(
-      const Secret secret,
-      read_secret_file(role == Role::kNode ? config.node_secret_file : config.client_secret_file));
+      NetworkIdentity identity,
+      role == Role::kNode ? NetworkIdentity::load_node(config.cluster_id, config.node_secret_file)
+                          : NetworkIdentity::load_client(config.cluster_id, config.client_secret_file));
+  BATCHSTORE_ASSIGN_OR_RETURN(const Encryption encryption, parse_encryption(config.encryption));
   std::unique_ptr<AdminClient> client(new AdminClient(config, reply_timeout));
   BATCHSTORE_ASSIGN_OR_RETURN(client->loop_, EventLoop::create());
-  client->network_ = create_tcp_network(*client->loop_, role, secret);
+  client->network_ = create_tcp_network(*client->loop_, std::move(identity), {.encryption = encryption});
   client->timer_ = client->loop_->create_timer([loop = client->loop_.get()] { loop->stop(); });
   return client;
 }

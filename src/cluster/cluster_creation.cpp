@@ -4,10 +4,12 @@
 
 #include <random>
 
+#include "cluster/cluster_secrets.h"
 #include "cluster/etcd_certificates.h"
+#include "cluster/node.h"
+#include "cluster/port_reservation.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
-#include "io/secret.h"
 
 namespace batchstore {
 namespace {
@@ -24,9 +26,7 @@ void set_credential_paths(const std::filesystem::path& secrets, ClusterConfig& c
 }
 
 absl::Status write_cluster_files(const std::filesystem::path& directory, const ClusterConfig& config) {
-  const Secret node_secret = generate_node_secret();
-  BATCHSTORE_RETURN_IF_ERROR(write_secret_file(config.node_secret_file, node_secret));
-  BATCHSTORE_RETURN_IF_ERROR(write_secret_file(config.client_secret_file, derive_client_secret(node_secret)));
+  BATCHSTORE_RETURN_IF_ERROR(create_cluster_secrets(config));
   if (!config.etcd.members.empty()) {
     BATCHSTORE_RETURN_IF_ERROR(write_etcd_certificates(config.etcd));
   }
@@ -56,6 +56,9 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
   topology.position_count = layout->get_parameters().position_count;
   topology.coordinators_per_group = options.coordinators_per_group.value_or(topology.coordinators_per_group);
   BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, config));
+  if (options.encrypts || list_hosts(config) != std::vector<std::string>{kLoopbackHost}) {
+    config.encryption = "always";
+  }
   set_credential_paths(directory / kSecretsDirectoryName, config);
   return config;
 }

@@ -18,7 +18,7 @@ struct ClusterOptions {
   std::optional<uint32_t> read_budget;
   std::optional<uint32_t> coordinators_per_group;
   bool audit_log = false;
-  std::optional<bool> encrypts;
+  bool encrypts = false;               // Implied by any host other than 127.0.0.1.
   std::vector<std::string> overrides;  // See apply_config_override.
 };
 

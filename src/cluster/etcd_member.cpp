@@ -12,15 +12,17 @@
 namespace batchstore {
 
 absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::string client_address, resolve_listen_address(member.address));
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::string peer_address, resolve_listen_address(member.peer_address));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto client_addresses,
+                              list_bind_addresses(config, member, member.address));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto peer_addresses,
+                              list_bind_addresses(config, member, member.peer_address));
   const EtcdConfig& etcd = config.etcd;
   std::vector<std::string> peers;
   for (const NodeConfig& peer : etcd.members) peers.push_back(peer.name + "=https://" + peer.peer_address);
   Command command = {"etcd", "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
-                     "--listen-client-urls=https://" + client_address,
+                     fmt::format("--listen-client-urls=https://{}", fmt::join(client_addresses, ",https://")),
                      "--advertise-client-urls=https://" + member.address,
-                     "--listen-peer-urls=https://" + peer_address,
+                     fmt::format("--listen-peer-urls=https://{}", fmt::join(peer_addresses, ",https://")),
                      "--initial-advertise-peer-urls=https://" + member.peer_address,
                      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                      "--initial-cluster-token=" + config.cluster_id,

@@ -1,14 +1,19 @@
-// The local address to which a node binds.
+// The local addresses to which a node binds.
 #pragma once
 
 #include <absl/status/statusor.h>
 
-#include <string>
+#include "config/cluster_config.h"
 
 namespace batchstore {
 
-// Replaces the host name of "host:port" with its first IP address. Debian maps a machine's own name to
-// 127.0.1.1, which other hosts cannot reach, so a name with that address yields 0.0.0.0.
-absl::StatusOr<std::string> resolve_listen_address(const std::string& address);
+// Returns the IP addresses and ports to bind for `address`, which is one of the addresses of `node`.
+//
+// NodeConfig::listen_address replaces the host of each address, and the port of NodeConfig::address. Debian
+// maps a machine's own name to 127.0.1.1, where only the machine's own nodes find it. Such a name also yields
+// the address from which the machine reaches the cluster's other hosts.
+absl::StatusOr<std::vector<std::string>> list_bind_addresses(const ClusterConfig& config,
+                                                             const NodeConfig& node,
+                                                             const std::string& address);
 
 }  // namespace batchstore

@@ -47,6 +47,9 @@ absl::Status check_options(const LocalClusterOptions& options, const ClusterConf
                              static_cast<uint32_t>(config.coordinators.size() / config.group_count)));
   if (options.cluster.audit_log)
     status.Update(check_option("--audit-log", std::optional(true), config.audit_log));
+  if (options.cluster.encrypts) {
+    status.Update(check_option("--encrypt", std::optional(true), config.encryption == "always"));
+  }
   if (options.has_metrics) {
     status.Update(
         check_option("--metrics", std::optional(true), !config.servers.front().metrics_address.empty()));

@@ -57,6 +57,7 @@ struct Limits {
   uint64_t checkpoint_log_bytes = 16 << 20;
   uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
   uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.
+  uint32_t open_symbol_files = 512;        // Not in the file: a server derives it from its descriptor limit.
 };
 
 struct ClusterConfig {

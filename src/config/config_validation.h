@@ -5,14 +5,10 @@
 
 #include <string_view>
 
+#include "common/host_and_port.h"
 #include "config/cluster_config.h"
 
 namespace batchstore {
-
-struct HostAndPort {
-  std::string host;  // Without the brackets of an IPv6 literal.
-  uint16_t port = 0;
-};
 
 // Parses "host:port" or "[IPv6]:port". Does not resolve the host.
 absl::StatusOr<HostAndPort> parse_node_address(std::string_view address);

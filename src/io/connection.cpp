@@ -7,17 +7,16 @@
 #include <cerrno>
 #include <cstring>
 
+#include "io/fork_guard.h"
+
 namespace batchstore {
 namespace {
 
 constexpr Duration kWarningInterval = std::chrono::seconds(1);
 
-Nonce generate_nonce() { return generate_node_secret().bytes; }
-
 }  // namespace
 
 struct Connection::Setup {
-  Handshake handshake;
   std::string address;  // Of an outgoing connection, for error messages.
   std::unique_ptr<Timer> timeout_timer;
 };
@@ -29,7 +28,7 @@ Connection::~Connection() { close_socket(); }
 
 void Connection::prepare_outgoing(const std::string& address, SentByteCounter sent_bytes) {
   sent_bytes_ = std::move(sent_bytes);
-  begin_setup(Handshake::create_initiator(context_.role, context_.secret, generate_nonce()), address);
+  begin_setup(address);
 }
 
 void Connection::start_outgoing(absl::StatusOr<FileDescriptor> socket) {
@@ -43,17 +42,18 @@ void Connection::start_accepted(FileDescriptor socket, SentByteCounter sent_byte
   is_known_to_handler_ = sent_bytes != nullptr;
   sent_bytes_ = std::move(sent_bytes);
   state_ = State::kAuthenticating;
-  begin_setup(Handshake::create_acceptor(context_.secret, generate_nonce()), "");
+  context_.anonymous_connections.insert(id_);
+  begin_setup("");
   attach_socket(std::move(socket), EPOLLIN);
 }
 
-void Connection::begin_setup(const Handshake& handshake, std::string address) {
+void Connection::begin_setup(std::string address) {
   auto timer = context_.loop.create_timer([this] {
     abort_connection(absl::UnavailableError(fmt::format(
         "no handshake within {} ms", context_.options.handshake_timeout / std::chrono::milliseconds(1))));
   });
   timer->set_deadline(context_.loop.get_time() + context_.options.handshake_timeout);
-  setup_ = std::make_unique<Setup>(Setup{handshake, std::move(address), std::move(timer)});
+  setup_ = std::make_unique<Setup>(Setup{std::move(address), std::move(timer)});
 }
 
 void Connection::attach_socket(FileDescriptor socket, uint32_t events) {
@@ -68,67 +68,123 @@ void Connection::on_ready(uint32_t events) {
   if (events != EPOLLOUT) read_input();
 }
 
-// If the connection attempt failed, so does the send, with the same errno.
+void Connection::create_stream() {
+  const Encryption encryption = context_.options.encryption;
+  const bool allows_cleartext =
+      encryption == Encryption::kNever ||
+      (encryption == Encryption::kExceptLoopback && has_loopback_peer(socket_.get()));
+  stream_ = std::make_unique<SecureStream>(context_.tls, context_.pool,
+                                           TlsParameters{.key_ring = context_.shared.keys.get_key_ring(),
+                                                         .is_acceptor = is_accepted_,
+                                                         .allows_cleartext = allows_cleartext,
+                                                         .wire_versions = context_.options.wire_versions});
+}
+
 void Connection::send_hello() {
-  const absl::Status status = send_immediately(socket_.get(), encode_frame(setup_->handshake.encode_hello()));
-  if (!status.ok()) return report_failure(status);
+  if (const uint32_t error_number = get_socket_option(socket_.get(), SOL_SOCKET, SO_ERROR)) {
+    return report_failure(make_socket_error("cannot connect", static_cast<int>(error_number)));
+  }
   state_ = State::kAuthenticating;
   context_.loop.set_watched_events(socket_.get(), EPOLLIN, *this);
+  Bytes no_input;
+  advance_handshake(no_input);
 }
 
 void Connection::read_input() {
   std::byte* buffer = context_.read_buffer->get_data();
   const ssize_t size = recv(socket_.get(), buffer, ConnectionContext::kReadBufferBytes, 0);
-  if (size > 0) {
-    dispatch_frames({buffer, static_cast<size_t>(size)});
-  } else if (size == 0) {
-    report_failure(absl::UnavailableError("closed by the peer"));
-  } else if (errno != EAGAIN) {
-    report_failure(make_socket_error("connection lost", errno));
+  if (size == 0) return report_failure(absl::UnavailableError("closed by the peer"));
+  if (size < 0) {
+    if (errno != EAGAIN) report_failure(make_socket_error("connection lost", errno));
+    return;
+  }
+  Bytes input(buffer, static_cast<size_t>(size));
+  if (state_ == State::kAuthenticating) advance_handshake(input);
+  const MutableBytes plaintext_buffer(context_.plaintext_buffer->get_data(),
+                                      ConnectionContext::kPlaintextBufferBytes);
+  while (state_ == State::kOpen) {
+    const absl::StatusOr<Bytes> plaintext = stream_->receive_bytes(input, plaintext_buffer);
+    if (!plaintext.ok()) return abort_connection(plaintext.status());
+    if (plaintext->empty()) break;
+    dispatch_frames(*plaintext);
   }
 }
 
 void Connection::dispatch_frames(Bytes input) {
   while (!is_closed()) {
-    const size_t max_size = state_ == State::kOpen ? kMaxFrameBytes : kMaxControlFrameBytes;
     context_.buffered_input_bytes -= reader_.get_buffered_bytes();
-    const absl::StatusOr<Bytes> frame = reader_.read_frame(input, max_size, context_.pool);
+    const absl::StatusOr<Bytes> frame = reader_.read_frame(input, kMaxFrameBytes, context_.pool);
     context_.buffered_input_bytes += reader_.get_buffered_bytes();
     if (!frame.ok()) {
       return reader_.has_error_frame() ? report_failure(frame.status()) : abort_connection(frame.status());
     }
     if (frame->empty()) break;
-    if (state_ == State::kOpen) {
-      is_known_to_handler_ = true;
-      has_more_input_ = !input.empty();
-      handler_.on_frame(id_, peer_role_, *frame);
-      has_more_input_ = false;
-    } else {
-      advance_handshake(*frame);
+    if (reader_.has_renewal_frame()) {
+      if (is_accepted_) stream_->accept_renewal(*context_.shared.keys.get_key_ring(), *frame);
+      continue;
     }
+    is_known_to_handler_ = true;
+    has_more_input_ = !input.empty();
+    handler_.on_frame(id_, peer_role_, *frame);
+    has_more_input_ = false;
   }
   if (context_.buffered_input_bytes > context_.options.max_buffered_input_bytes) {
     context_.flush_timer->set_deadline({});
   }
 }
 
-void Connection::advance_handshake(Bytes payload) {
-  const absl::StatusOr<Buffer> reply = setup_->handshake.handle_payload(payload);
-  if (!reply.ok()) return abort_connection(reply.status());
-  if (!reply->empty()) {
-    const absl::Status status = send_immediately(socket_.get(), encode_frame(*reply));
-    if (!status.ok()) return report_failure(status);
-  }
-  if (!setup_->handshake.is_complete()) return;
-  if (is_accepted_) peer_role_ = setup_->handshake.get_initiator_role();
+void Connection::advance_handshake(Bytes& input) {
+  if (!stream_) create_stream();
+  absl::Status status = stream_->receive_handshake(input);
+  if (status.ok() && is_accepted_) status = admit_initiator();
+  if (status.ok()) status = stream_->send_handshake(socket_.get());
+  if (!status.ok()) return abort_connection(status);
+  const std::optional<ExportedKeys> keys = stream_->try_finish_handshake();
+  if (!keys) return;
   context_.datagrams.add_channel(
-      {id_, &handler_, setup_->handshake.derive_datagram_keys(), socket_.get(), peer_role_, is_accepted_});
+      {id_, &handler_, socket_.get(), peer_role_, is_accepted_, stream_->is_encrypted()}, *keys);
   setup_.reset();
   state_ = State::kOpen;
   if (!output_.empty()) schedule_flush();
+  // The secrets may have changed during the handshake.
+  const std::shared_ptr<const KeyRing> key_ring = context_.shared.keys.get_key_ring();
+  is_accepted_ ? check_credential(*key_ring) : renew_credential(*key_ring);
 }
 
-std::byte* Connection::append_frame(size_t size) {
+absl::Status Connection::admit_initiator() {
+  const std::optional<Role> role = stream_->get_initiator_role();
+  if (!role) return absl::OkStatus();
+  peer_role_ = *role;
+  context_.anonymous_connections.erase(id_);
+  const size_t limit = context_.options.max_client_connections;
+  if (peer_role_ == Role::kNode || std::exchange(is_counted_as_client_, true) ||
+      ++context_.shared.client_count <= limit) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("the node has reached its limit of {} client connections; its hard limit on open file "
+                  "descriptors (ulimit -Hn) is {}",
+                  limit, raise_open_file_limit()));
+}
+
+void Connection::renew_credential(const KeyRing& key_ring) {
+  const PresharedKey& key = key_ring.get_outgoing_key();
+  if (state_ != State::kOpen || stream_->get_credential_id() == key.credential_id) return;
+  const Buffer payload = stream_->create_renewal(key);
+  std::byte* frame = append_frame(payload.size(), kRenewalFrameFlag);
+  if (frame == nullptr) return;
+  std::ranges::copy(payload, frame);
+  // The counter's reader did not append this frame.
+  if (sent_bytes_) sent_bytes_->fetch_sub(sizeof(FrameHeader) + payload.size(), std::memory_order_relaxed);
+}
+
+void Connection::check_credential(const KeyRing& key_ring) {
+  if (state_ == State::kOpen && !key_ring.accepts_credential(stream_->get_credential_id())) {
+    abort_connection(absl::PermissionDeniedError("authentication failed: the secret was retired"));
+  }
+}
+
+std::byte* Connection::append_frame(size_t size, FrameHeader flags) {
   if (is_closed()) return nullptr;
   const size_t framed_size = sizeof(FrameHeader) + size;
   if (absl::Status status = check_output_limits(size, output_.size(), context_.options); !status.ok()) {
@@ -142,14 +198,14 @@ std::byte* Connection::append_frame(size_t size) {
     context_.flush_timer->set_deadline({});
   }
   std::byte* frame = output_.append_bytes(context_.pool, framed_size);
-  const auto header = static_cast<FrameHeader>(size);
+  const FrameHeader header = flags | static_cast<FrameHeader>(size);
   std::memcpy(frame, &header, sizeof header);
   return frame + sizeof header;
 }
 
 size_t Connection::try_send_frames(std::span<const SplitFrame> frames) {
   // Merging with the replies to the remaining input saves more than avoiding the copy.
-  if (state_ != State::kOpen || !output_.empty() || has_more_input_) return 0;
+  if (state_ != State::kOpen || !output_.empty() || has_more_input_ || stream_->is_encrypted()) return 0;
   GatheredFrames gathered;
   for (const SplitFrame& frame : frames.first(std::min(frames.size(), kMaxFramesPerSend))) {
     if (!check_output_limits(frame.size(), 0, context_.options).ok()) break;
@@ -183,8 +239,9 @@ void Connection::schedule_flush() {
 void Connection::flush_output() {
   is_flush_scheduled_ = false;
   if (state_ != State::kOpen) return;
-  if (!output_.empty()) {
-    if (const ssize_t size = output_.send_bytes(socket_.get()); size >= 0) {
+  for (ssize_t size = 1; size > 0 && !output_.empty();) {
+    size = stream_->send_bytes(socket_.get(), output_);
+    if (size >= 0) {
       discard_output(static_cast<size_t>(size));
     } else if (errno != EAGAIN) {
       // The read path reports the failure, after the input that may hold the peer's reason for closing.
@@ -209,8 +266,13 @@ void Connection::abort_connection(const absl::Status& cause) {
   if (is_closed()) return;
   flush_output();
   // Behind unsent output, the error frame could land inside another frame.
-  if (state_ == State::kAuthenticating || (state_ == State::kOpen && output_.empty())) {
-    send_immediately(socket_.get(), encode_error_frame(cause)).IgnoreError();
+  if (state_ == State::kOpen && output_.empty()) {
+    const Buffer frame = encode_error_frame(cause);
+    OutputQueue last_output;
+    std::ranges::copy(frame, last_output.append_bytes(context_.pool, frame.size()));
+    stream_->send_bytes(socket_.get(), last_output);
+  } else if (state_ == State::kAuthenticating && is_accepted_) {
+    send_refusal(socket_.get(), cause, !stream_ || stream_->has_tls_peer());
   }
   if (const Duration now = context_.loop.get_time(); is_accepted_ && now >= context_.next_warning_time) {
     context_.next_warning_time = now + kWarningInterval;
@@ -231,12 +293,16 @@ void Connection::close_socket() {
   if (is_closed()) return;
   state_ = State::kClosed;
   context_.datagrams.remove_channel(id_);
+  context_.anonymous_connections.erase(id_);
+  if (is_counted_as_client_) --context_.shared.client_count;
+  stream_.reset();
   setup_.reset();
   discard_output(output_.size());
   context_.buffered_input_bytes -= reader_.get_buffered_bytes();  // A handler may still be reading them.
   if (!socket_.is_open()) return;
+  const ForkGuard guard;
   context_.loop.unwatch_descriptor(socket_.get(), *this);
-  shutdown(socket_.get(), SHUT_WR);  // A forked child may hold a copy of the descriptor.
+  shutdown(socket_.get(), SHUT_WR);  // A child between vfork and exec holds a copy of the descriptor.
   socket_ = {};
 }
 

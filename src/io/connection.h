@@ -1,14 +1,16 @@
 // One TCP connection: its handshake, its incomplete input frame and its output queue.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <atomic>
 #include <memory>
 #include <vector>
 
 #include "io/datagram_channels.h"
 #include "io/frame.h"
-#include "io/handshake.h"
 #include "io/output_queue.h"
+#include "io/secure_stream.h"
 #include "io/socket.h"
 #include "io/tcp_network.h"
 
@@ -19,19 +21,29 @@ class Connection;
 // Counts the bytes that a connection has sent, for another thread to read.
 using SentByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 
+// What the threads of one network share.
+struct SharedNetworkState {
+  const TcpOptions options;
+  KeyStore keys;
+  std::atomic<size_t> client_count = 0;  // Against TcpOptions::max_client_connections.
+};
+
 // What the connections of one thread share.
 struct ConnectionContext {
   static constexpr size_t kReadBufferBytes = DatagramSocket::kReadBufferBytes;
+  static constexpr size_t kPlaintextBufferBytes = size_t{64} << 10U;
 
   EventLoop& loop;
-  const Role role;
-  const Secret secret;
-  const TcpOptions options;
+  SharedNetworkState& shared;
+  const TcpOptions& options = shared.options;
   std::unique_ptr<Timer> flush_timer;  // Set whenever one of the two lists below grows.
   std::vector<Connection*> unflushed_connections;
   std::vector<std::pair<ConnectionId, absl::Status>> failures;
+  absl::btree_set<ConnectionId> anonymous_connections;  // Accepted, with no valid ClientHello yet.
+  TlsContext tls;
   ChunkPool pool;
   ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
+  ChunkPointer plaintext_buffer = pool.allocate_chunk(kPlaintextBufferBytes);
   DatagramChannels datagrams{loop, read_buffer->get_data()};
   size_t buffered_input_bytes = 0;
   size_t output_bytes = 0;
@@ -53,12 +65,16 @@ class Connection final : private DescriptorHandler {
   void start_accepted(FileDescriptor socket, SentByteCounter sent_bytes);
 
   // Returns null if the frame is to be discarded.
-  std::byte* append_frame(size_t size);
-  // If no output is queued, offers a prefix of `frames` to the socket, without a copy. Returns the number of
-  // frames that it has taken; the unsent end of the last one is queued.
+  std::byte* append_frame(size_t size, FrameHeader flags = 0);
+  // If the stream is cleartext and no output is queued, offers a prefix of `frames` to the socket, without a
+  // copy. Returns the number of frames that it has taken; the unsent end of the last one is queued.
   size_t try_send_frames(std::span<const SplitFrame> frames);
-  // Makes one attempt to send the queued output, if the connection is authenticated.
+  // Sends as much of the queued output as the socket takes, if the connection is authenticated.
   void flush_output();
+  // Proves the outgoing key of `key_ring` to the acceptor, unless the handshake did.
+  void renew_credential(const KeyRing& key_ring);
+  // Aborts an accepted connection whose credential `key_ring` no longer accepts.
+  void check_credential(const KeyRing& key_ring);
   // Also tries to tell the peer the cause.
   void abort_connection(const absl::Status& cause);
   void close_socket();
@@ -74,13 +90,15 @@ class Connection final : private DescriptorHandler {
   enum class State : uint8_t { kConnecting, kAuthenticating, kOpen, kClosed };
   struct Setup;
 
-  void begin_setup(const Handshake& handshake, std::string address);
+  void begin_setup(std::string address);
   void attach_socket(FileDescriptor socket, uint32_t events);
   void on_ready(uint32_t events) override;
+  void create_stream();
   void send_hello();
   void read_input();
   void dispatch_frames(Bytes input);
-  void advance_handshake(Bytes payload);
+  void advance_handshake(Bytes& input);
+  absl::Status admit_initiator();
   void schedule_flush();
   void discard_output(size_t size);
   void report_failure(const absl::Status& cause);
@@ -92,10 +110,12 @@ class Connection final : private DescriptorHandler {
   State state_ = State::kConnecting;
   Role peer_role_ = Role::kNode;
   bool is_accepted_ = false;
+  bool is_counted_as_client_ = false;
   bool is_known_to_handler_ = true;
   bool is_flush_scheduled_ = false;
   bool is_awaiting_writable_ = false;
-  bool has_more_input_ = false;  // Behind the frame that is being dispatched.
+  bool has_more_input_ = false;           // Behind the frame that is being dispatched.
+  std::unique_ptr<SecureStream> stream_;  // Null until the first bytes are sent or received.
   FrameReader reader_;
   OutputQueue output_;
   std::unique_ptr<Setup> setup_;  // Null once authenticated.

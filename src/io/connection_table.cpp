@@ -5,15 +5,24 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "io/fork_guard.h"
 
 namespace batchstore {
+namespace {
 
-ConnectionTable::ConnectionTable(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options)
-    : context_{.loop = loop,
-               .role = role,
-               .secret = secret,
-               .options = options,
-               .flush_timer = loop.create_flush_timer([this] { finish_turn(); })} {}
+// Peers notice the change of their own files at other times, so renewals are repeated and closing waits.
+constexpr int kRotationCheckCount = 4;
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(EventLoop& loop, SharedNetworkState& shared)
+    : context_{.loop = loop, .shared = shared, .flush_timer = loop.create_flush_timer([this] {
+                 finish_turn();
+               })},
+      key_ring_(shared.keys.get_key_ring()),
+      rotation_timer_(loop.create_timer([this] { follow_key_rotation(); })) {
+  follow_key_rotation();
+}
 
 Connection& ConnectionTable::add_connection(ConnectionId id, NetworkHandler& handler) {
   return *(connections_[id] = std::make_unique<Connection>(context_, id, handler));
@@ -35,6 +44,7 @@ void ConnectionTable::start_outgoing(ConnectionId id, const absl::StatusOr<IpAdd
   Connection* connection = find_connection(id);
   if (connection == nullptr) return;
   if (!address.ok()) return connection->start_outgoing(address.status());
+  const ForkGuard guard;  // Until the loop watches the socket.
   connection->start_outgoing(open_connecting_socket(*address, port, context_.options.dead_peer_timeout));
 }
 
@@ -57,6 +67,31 @@ void ConnectionTable::close_connection(ConnectionId id) {
   connection.flush_output();
   connection.close_socket();
   context_.flush_timer->set_deadline({});
+}
+
+void ConnectionTable::evict_anonymous_connection() {
+  if (context_.anonymous_connections.empty()) return;
+  find_connection(*context_.anonymous_connections.begin())
+      ->abort_connection(absl::ResourceExhaustedError(
+          fmt::format("too many connections await their handshake; the limit is {} connections",
+                      context_.options.max_accepted_connections)));
+}
+
+void ConnectionTable::follow_key_rotation() {
+  rotation_timer_->set_deadline(context_.loop.get_time() + kSecretReloadInterval);
+  if (auto key_ring = context_.shared.keys.get_key_ring(); key_ring != key_ring_) {
+    key_ring_ = std::move(key_ring);
+    remaining_rotation_checks_ = kRotationCheckCount;
+  }
+  if (remaining_rotation_checks_ == 0) return;
+  --remaining_rotation_checks_;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_accepted()) {
+      connection->renew_credential(*key_ring_);
+    } else if (remaining_rotation_checks_ == 0) {
+      connection->check_credential(*key_ring_);
+    }
+  }
 }
 
 size_t ConnectionTable::get_queued_bytes(ConnectionId id) {

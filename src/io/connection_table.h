@@ -10,7 +10,7 @@ namespace batchstore {
 
 class ConnectionTable {
  public:
-  ConnectionTable(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options);
+  ConnectionTable(EventLoop& loop, SharedNetworkState& shared);
 
   // `id` must be new. `sent_bytes` may be null.
   void add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address,
@@ -21,6 +21,8 @@ class ConnectionTable {
   Connection* find_connection(ConnectionId id);
   // Has the contract of Network::close.
   void close_connection(ConnectionId id);
+  // Closes the oldest accepted connection that has shown no secret yet, if there is one.
+  void evict_anonymous_connection();
   size_t get_queued_bytes(ConnectionId id);
 
   size_t get_accepted_count() const { return accepted_count_; }
@@ -31,6 +33,7 @@ class ConnectionTable {
 
   Connection& add_connection(ConnectionId id, NetworkHandler& handler);
   void start_outgoing(ConnectionId id, const absl::StatusOr<IpAddress>& address, uint16_t port);
+  void follow_key_rotation();
   void finish_turn();
   void report_failures();
   void enforce_limit(const size_t& total, size_t limit, std::string_view name, MemoryGetter get_bytes);
@@ -39,6 +42,9 @@ class ConnectionTable {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::vector<std::unique_ptr<Connection>> closed_connections_;  // Destroyed at the end of the turn.
   size_t accepted_count_ = 0;
+  std::shared_ptr<const KeyRing> key_ring_;  // As of the last rotation check.
+  int remaining_rotation_checks_ = 0;        // Until the connections with a retired secret are closed.
+  std::unique_ptr<Timer> rotation_timer_;
   Resolver resolver_{context_.loop};
 };
 

@@ -8,10 +8,12 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
-constexpr uint32_t kUrgencyOffset = sizeof(DatagramKeys::outgoing);
-constexpr uint32_t kHeaderBytes = kUrgencyOffset + sizeof(Urgency);
+constexpr uint32_t kUrgencyOffset = sizeof(uint64_t);
+constexpr uint32_t kHeaderBytes = kUrgencyOffset + sizeof(Urgency) + sizeof(uint64_t);
 
-uint32_t get_capacity(const NetworkPath& path) { return path.max_datagram_bytes - kHeaderBytes; }
+uint32_t get_capacity(const NetworkPath& path) {
+  return path.max_datagram_bytes - kHeaderBytes - DatagramCipher::kTagBytes;
+}
 
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
 size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
@@ -30,15 +32,17 @@ absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_
   return absl::OkStatus();
 }
 
-void DatagramChannels::add_channel(const Endpoint& endpoint) {
+void DatagramChannels::add_channel(const Endpoint& endpoint, const ExportedKeys& keys) {
   last_channel_ = nullptr;
-  if (channels_.emplace(endpoint.keys.incoming, Channel{endpoint}).second) {
-    incoming_keys_.emplace(endpoint.id, endpoint.keys.incoming);
+  const Channel channel{endpoint, DatagramKey(keys.incoming.secret), DatagramKey(keys.outgoing.secret),
+                        keys.outgoing.channel_id};
+  if (channels_.emplace(keys.incoming.channel_id, channel).second) {
+    incoming_ids_.emplace(endpoint.id, keys.incoming.channel_id);
   }
 }
 
 void DatagramChannels::remove_channel(ConnectionId id) {
-  const auto key = incoming_keys_.extract(id);
+  const auto key = incoming_ids_.extract(id);
   if (key.empty()) return;
   last_channel_ = nullptr;
   const Channel channel = channels_.extract(key.mapped()).mapped();
@@ -51,8 +55,8 @@ void DatagramChannels::remove_channel(ConnectionId id) {
 
 DatagramChannels::Channel* DatagramChannels::find_channel(ConnectionId id) {
   if (last_channel_ != nullptr && last_channel_->endpoint.id == id) return last_channel_;
-  const auto key = incoming_keys_.find(id);
-  return last_channel_ = key == incoming_keys_.end() ? nullptr : &channels_.at(key->second);
+  const auto key = incoming_ids_.find(id);
+  return last_channel_ = key == incoming_ids_.end() ? nullptr : &channels_.at(key->second);
 }
 
 size_t DatagramChannels::get_datagram_capacity(ConnectionId id) {
@@ -65,7 +69,7 @@ size_t DatagramChannels::get_datagram_capacity(ConnectionId id) {
 
 bool DatagramChannels::try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames,
                                          Urgency urgency) {
-  const Channel* channel = find_channel(id);
+  Channel* channel = find_channel(id);
   return channel != nullptr && channel->is_confirmed && send_frames(*channel, frames, urgency);
 }
 
@@ -113,33 +117,54 @@ DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_
   return outgoing->socket.get();
 }
 
-bool DatagramChannels::send_frames(const Channel& channel, std::span<const SplitFrame> frames,
-                                   Urgency urgency) {
-  if (frames.size() > kMaxFramesPerSend) return false;
-  GatheredFrames datagram;
-  std::array<std::byte, kHeaderBytes> header{};
-  wire::encode_into(header.data(), channel.endpoint.keys.outgoing, urgency);
-  datagram.append_prefix(header);
+bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency) {
   size_t size = 0;
-  for (const SplitFrame& frame : frames) {
-    datagram.append_frame(frame);
-    size += kFrameOverheadBytes + frame.size();
+  for (const SplitFrame& frame : frames) size += kFrameOverheadBytes + frame.size();
+  if (frames.size() > kMaxFramesPerSend || size > channel.capacity) return false;
+  const uint64_t counter = channel.sent_count++;
+  std::array<std::byte, kHeaderBytes> header{};
+  wire::encode_into(header.data(), channel.outgoing_id, urgency, counter);
+  GatheredFrames datagram;
+  datagram.append_prefix(header);
+  for (const SplitFrame& frame : frames) datagram.append_frame(frame);
+  if (!channel.endpoint.is_encrypted) {
+    return channel.socket->try_send_datagram(channel.peer, datagram.get_pieces());
   }
-  return size <= channel.capacity && channel.socket->try_send_datagram(channel.peer, datagram.get_pieces());
+  sealed_datagram_.clear();
+  for (const iovec& piece : datagram.get_pieces()) {
+    const auto* data = static_cast<const std::byte*>(piece.iov_base);
+    sealed_datagram_.insert(sealed_datagram_.end(), data, data + piece.iov_len);
+  }
+  sealed_datagram_.resize(sealed_datagram_.size() + DatagramCipher::kTagBytes);
+  cipher_.seal_datagram(channel.outgoing_key, counter, header,
+                        MutableBytes(sealed_datagram_).subspan(kHeaderBytes));
+  iovec piece{sealed_datagram_.data(), sealed_datagram_.size()};
+  return channel.socket->try_send_datagram(channel.peer, {&piece, 1});
 }
 
-// Anyone can send to the port, so whatever is unknown or malformed is dropped without an answer.
-void DatagramChannels::on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) {
-  uint64_t key = 0;
+// Anyone can send to the port, so whatever is unknown, forged or replayed is dropped without an answer.
+void DatagramChannels::on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) {
+  uint64_t channel_id = 0;
   Urgency urgency{};
-  if (!wire::consume_value(datagram, key) || !wire::consume_value(datagram, urgency)) return;
-  const auto entry = channels_.find(key);
+  uint64_t counter = 0;
+  const Bytes header = datagram.first(std::min<size_t>(datagram.size(), kHeaderBytes));
+  if (!wire::decode(header, channel_id, urgency, counter)) return;
+  const auto entry = channels_.find(channel_id);
   if (entry == channels_.end()) return;
-  last_channel_ = &entry->second;
-  if (datagram.empty()) return handle_probe(entry->second, socket, source);
-  const Endpoint endpoint = entry->second.endpoint;
+  Channel& channel = entry->second;
+  MutableBytes body = datagram.subspan(kHeaderBytes);
+  if (channel.endpoint.is_encrypted) {
+    if (!cipher_.open_datagram(channel.incoming_key, counter, header, body)) return;
+    body = body.first(body.size() - DatagramCipher::kTagBytes);
+  }
+  if (!channel.replay_window.record_counter(counter)) return;
+  last_channel_ = &channel;
+  if (body.empty()) return handle_probe(channel, socket, source);
+  const Endpoint endpoint = channel.endpoint;
   // The handler may close the connection.
-  for (Bytes frame; wire::consume_value(datagram, frame) && !frame.empty() && find_channel(endpoint.id);) {
+  Bytes frame;
+  for (Bytes input = body;
+       wire::consume_value(input, frame) && !frame.empty() && find_channel(endpoint.id);) {
     endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
   }
 }

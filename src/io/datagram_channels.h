@@ -3,8 +3,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "io/datagram_cipher.h"
 #include "io/datagram_socket.h"
-#include "io/handshake.h"
+#include "io/replay_window.h"
+#include "io/tls_session.h"
 
 namespace batchstore {
 
@@ -14,17 +16,17 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   struct Endpoint {
     ConnectionId id = 0;
     NetworkHandler* handler = nullptr;
-    DatagramKeys keys;
     int stream_socket = -1;
     Role peer_role = Role::kNode;
     bool is_accepted = false;
+    bool is_encrypted = true;
   };
 
   // See DatagramSocket for `read_buffer`.
   DatagramChannels(EventLoop& loop, std::byte* read_buffer) : loop_(loop), read_buffer_(read_buffer) {}
 
   absl::Status start_listening(const IpAddress& address, uint16_t port);
-  void add_channel(const Endpoint& endpoint);
+  void add_channel(const Endpoint& endpoint, const ExportedKeys& keys);
   // Must precede closing the stream socket. Unknown ids are ignored.
   void remove_channel(ConnectionId id);
 
@@ -38,6 +40,11 @@ class DatagramChannels final : private DatagramSocket::Receiver {
 
   struct Channel {
     Endpoint endpoint;
+    DatagramKey incoming_key;
+    DatagramKey outgoing_key;
+    uint64_t outgoing_id = 0;
+    uint64_t sent_count = 0;
+    ReplayWindow replay_window;
     DatagramSocket* socket = nullptr;  // Null until the first probe.
     IpAddress peer{};
     uint32_t capacity = 0;
@@ -56,14 +63,16 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   void send_probe(Channel& channel);
   void postpone_probe(Channel& channel);
   DatagramSocket* reserve_socket(const IpAddress& address, size_t buffer_bytes);
-  static bool send_frames(const Channel& channel, std::span<const SplitFrame> frames, Urgency urgency);
-  void on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) override;
-  static void handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source);
+  bool send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency);
+  void on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) override;
+  void handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source);
 
   EventLoop& loop_;
   std::byte* read_buffer_;
-  absl::flat_hash_map<uint64_t, Channel> channels_;  // By DatagramKeys::incoming.
-  absl::flat_hash_map<ConnectionId, uint64_t> incoming_keys_;
+  DatagramCipher cipher_;
+  Buffer sealed_datagram_;
+  absl::flat_hash_map<uint64_t, Channel> channels_;  // By the incoming channel id.
+  absl::flat_hash_map<ConnectionId, uint64_t> incoming_ids_;
   Channel* last_channel_ = nullptr;  // Saves the lookups for a reply. Null once channels_ has changed.
   std::vector<std::unique_ptr<DatagramSocket>> listening_sockets_;
   std::vector<OutgoingSocket> outgoing_sockets_;

@@ -60,7 +60,7 @@ size_t DatagramSocket::receive_datagrams() {
     }
     const int count = recvmmsg(socket_.get(), messages.data(), kDatagramsPerRead, 0, nullptr);
     for (int index = 0; index < count; ++index, ++total_count) {
-      const auto* data = static_cast<const std::byte*>(buffers[index].iov_base);
+      auto* data = static_cast<std::byte*>(buffers[index].iov_base);
       receiver_.on_datagram(*this, sources[index], {data, messages[index].msg_len});
     }
     if (count != kDatagramsPerRead) break;

@@ -19,7 +19,7 @@ class DatagramSocket final : private DescriptorHandler {
    public:
     virtual ~Receiver() = default;
     // `datagram` is valid until the call returns. The call must not destroy `socket`.
-    virtual void on_datagram(DatagramSocket& socket, const IpAddress& source, Bytes datagram) = 0;
+    virtual void on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) = 0;
   };
 
   // `read_buffer` has kReadBufferBytes, and is used only while the loop dispatches this socket.

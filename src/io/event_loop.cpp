@@ -12,6 +12,7 @@
 
 #include "common/check.h"
 #include "io/file_descriptor.h"
+#include "io/fork_guard.h"
 #include "io/timer_queue.h"
 
 namespace batchstore {
@@ -26,6 +27,9 @@ timespec make_timespec(Duration time) {
 
 class EpollLoop final : public EventLoop {
  public:
+  EpollLoop() { set_own_close_on_fork(true); }
+  ~EpollLoop() override { set_own_close_on_fork(false); }
+
   absl::Status initialize() {
     // Edge-triggered, so that neither descriptor ever needs a read.
     if (!epoll_.is_open() || !wakeup_.is_open() || !alarm_.is_open() ||
@@ -81,8 +85,11 @@ class EpollLoop final : public EventLoop {
   }
 
   absl::Status watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override {
-    if (control_descriptor(EPOLL_CTL_ADD, descriptor, events, &handler)) return absl::OkStatus();
-    return absl::ErrnoToStatus(errno, "cannot watch a file descriptor");
+    if (!control_descriptor(EPOLL_CTL_ADD, descriptor, events, &handler)) {
+      return absl::ErrnoToStatus(errno, "cannot watch a file descriptor");
+    }
+    set_close_on_fork(descriptor, true);
+    return absl::OkStatus();
   }
 
   void set_watched_events(int descriptor, uint32_t events, DescriptorHandler& handler) override {
@@ -91,12 +98,19 @@ class EpollLoop final : public EventLoop {
 
   void unwatch_descriptor(int descriptor, DescriptorHandler& handler) override {
     BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr));
+    set_close_on_fork(descriptor, false);
     for (epoll_event& event : ready_events_) {
       if (event.data.ptr == &handler) event.data.ptr = nullptr;
     }
   }
 
  private:
+  void set_own_close_on_fork(bool is_enabled) const {
+    for (const int descriptor : {epoll_.get(), wakeup_.get(), alarm_.get()}) {
+      set_close_on_fork(descriptor, is_enabled);
+    }
+  }
+
   bool control_descriptor(int operation, int descriptor, uint32_t events, DescriptorHandler* handler) {
     epoll_event event{.events = events, .data = {.ptr = handler}};
     return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;

@@ -20,7 +20,8 @@ class DescriptorHandler {
 //
 // Only stop, post and get_time are thread-safe. Everything else belongs to the thread inside run, or to any
 // one thread while the loop is not running. Timers, networks and stores must be destroyed before their loop.
-// After fork, the child must neither use nor destroy the parent's loop or anything on it.
+// In a forked child, the loop's descriptors and those that it watches are closed. The child must neither use
+// nor destroy the parent's loop or anything on it.
 class EventLoop : public Runtime {
  public:
   // Fails if the process has no file descriptors left.

@@ -10,14 +10,6 @@
 namespace batchstore {
 namespace {
 
-Buffer prepend_header(FrameHeader flags, Bytes payload) {
-  const FrameHeader header = flags | static_cast<FrameHeader>(payload.size());
-  Buffer frame(sizeof header + payload.size());
-  std::memcpy(frame.data(), &header, sizeof header);
-  std::ranges::copy(payload, frame.begin() + sizeof header);
-  return frame;
-}
-
 // The peer may be unauthenticated, so its text is escaped and its code is range-checked.
 absl::Status decode_error_payload(Bytes payload) {
   auto code = static_cast<absl::StatusCode>(payload[0]);
@@ -43,12 +35,18 @@ absl::Status make_frame_size_error(size_t size, size_t max_size) {
       fmt::format("frame size {} is outside the limits of 1 to {} bytes", size, max_size));
 }
 
-Buffer encode_frame(Bytes payload) { return prepend_header(0, payload); }
+Buffer encode_frame(Bytes payload, FrameHeader flags) {
+  const FrameHeader header = flags | static_cast<FrameHeader>(payload.size());
+  Buffer frame(sizeof header + payload.size());
+  std::memcpy(frame.data(), &header, sizeof header);
+  std::ranges::copy(payload, frame.begin() + sizeof header);
+  return frame;
+}
 
 Buffer encode_error_frame(const absl::Status& cause) {
   const std::string payload =
       static_cast<char>(cause.code()) + std::string(cause.message().substr(0, kMaxControlFrameBytes - 1));
-  return prepend_header(kErrorFrameFlag, std::as_bytes(std::span(payload)));
+  return encode_frame(std::as_bytes(std::span(payload)), kErrorFrameFlag);
 }
 
 void GatheredFrames::append_frame(const SplitFrame& frame) {
@@ -82,8 +80,8 @@ absl::StatusOr<Bytes> FrameReader::read_frame(Bytes& input, size_t max_size, Chu
         input, reinterpret_cast<std::byte*>(&header_) + header_size_, sizeof header_ - header_size_));
     if (header_size_ < sizeof header_) return Bytes();
   }
-  const size_t size = header_ & ~kErrorFrameFlag;
-  if (has_error_frame()) max_size = kMaxControlFrameBytes;
+  const size_t size = header_ & ~(kErrorFrameFlag | kRenewalFrameFlag);
+  if (size != header_) max_size = kMaxControlFrameBytes;
   if (size == 0 || size > max_size) {
     header_ = 0;
     return make_frame_size_error(size, max_size);

@@ -11,24 +11,25 @@
 
 namespace batchstore {
 
-// The payload's size, plus kErrorFrameFlag if the frame carries the cause for closing the connection.
+// The payload's size, plus a flag for the frames that the transport handles itself.
 using FrameHeader = uint32_t;
-inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;
+inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;    // The cause for closing the connection.
+inline constexpr FrameHeader kRenewalFrameFlag = 1U << 30U;  // The proof of a rotated secret.
 static_assert(sizeof(FrameHeader) == kFrameOverheadBytes);
 
-// The payload limit of error frames, and of all frames before authentication.
+// The payload limit of the frames with a flag.
 inline constexpr size_t kMaxControlFrameBytes = 256;
 
 absl::Status make_frame_size_error(size_t size, size_t max_size);
 
-Buffer encode_frame(Bytes payload);
+Buffer encode_frame(Bytes payload, FrameHeader flags = 0);
 // Truncates the message of `cause` to fit.
 Buffer encode_error_frame(const absl::Status& cause);
 
 // The argument of one sendmsg: at most kMaxFramesPerSend frames, whose memory must outlive this object.
 class GatheredFrames {
  public:
-  // Copies `bytes`, which must be the first piece and at most kMaxCopiedBytes.
+  // Copies `bytes`, which must be the first piece and at most twice kMaxCopiedBytes.
   void append_prefix(Bytes bytes) { copy_bytes(bytes); }
   void append_frame(const SplitFrame& frame);
   std::span<iovec> get_pieces() { return {pieces_.data(), piece_count_}; }
@@ -42,7 +43,7 @@ class GatheredFrames {
 
   size_t piece_count_ = 0;
   size_t copied_size_ = 0;
-  std::array<std::byte, (kMaxFramesPerSend + 1) * (kFrameOverheadBytes + kMaxCopiedBytes)> copies_;
+  std::array<std::byte, (kMaxFramesPerSend + 2) * (kFrameOverheadBytes + kMaxCopiedBytes)> copies_;
   std::array<iovec, 3 * kMaxFramesPerSend + 1> pieces_;
 };
 
@@ -57,6 +58,8 @@ class FrameReader {
   size_t get_buffered_bytes() const { return partial_payload_ ? partial_payload_->capacity : 0; }
   // Whether the failure of read_frame was an error frame.
   bool has_error_frame() const { return (header_ & kErrorFrameFlag) != 0; }
+  // Whether the last payload of read_frame was that of a renewal frame.
+  bool has_renewal_frame() const { return (header_ & kRenewalFrameFlag) != 0; }
 
  private:
   Bytes read_payload(Bytes& input, size_t size, ChunkPool& pool);

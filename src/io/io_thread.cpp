@@ -15,11 +15,10 @@ constexpr size_t kMinUncopiedFrameBytes = size_t{32} << 10U;
 }  // namespace
 
 // The main thread never blocks on outbound_; append_frame bounds it per connection.
-IoThread::IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, Role role, const Secret& secret,
-                   const TcpOptions& options)
-    : options_(options),
+IoThread::IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, SharedNetworkState& shared)
+    : options_(shared.options),
       io_loop_(std::move(io_loop)),
-      connections_(*io_loop_, role, secret, options),
+      connections_(*io_loop_, shared),
       inbound_(*io_loop_, main_loop, kMaxPendingInputBytes,
                [this](const Mailbox::Event& event, Bytes payload) { handle_inbound_event(event, payload); }),
       outbound_(
@@ -33,11 +32,13 @@ IoThread::~IoThread() {
   thread_.join();
 }
 
-void IoThread::add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket) {
+void IoThread::add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket,
+                            bool should_evict) {
   auto sent_bytes = std::make_shared<std::atomic<uint64_t>>(0);
   proxies_[id] = {.handler = &handler, .sent_bytes = sent_bytes, .is_accepted = true};
   ++accepted_count_;
-  io_loop_->post([this, id, socket = std::move(socket), sent_bytes]() mutable {
+  io_loop_->post([this, id, socket = std::move(socket), sent_bytes, should_evict]() mutable {
+    if (should_evict) connections_.evict_anonymous_connection();
     connections_.add_accepted(id, *this, std::move(socket), std::move(sent_bytes));
   });
 }

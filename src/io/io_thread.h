@@ -11,11 +11,11 @@ namespace batchstore {
 // All public methods, and the connections' handlers, run on the thread of `main_loop`.
 class IoThread final : private NetworkHandler {
  public:
-  IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, Role role, const Secret& secret,
-           const TcpOptions& options);
+  IoThread(EventLoop& main_loop, std::unique_ptr<EventLoop> io_loop, SharedNetworkState& shared);
   ~IoThread() override;
 
-  void add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket);
+  // With `should_evict`, the connection takes the place of an anonymous one.
+  void add_accepted(ConnectionId id, NetworkHandler& handler, FileDescriptor socket, bool should_evict);
   void add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address);
   // Returns null if the frame is to be discarded.
   std::byte* append_frame(ConnectionId id, size_t size);
@@ -45,7 +45,7 @@ class IoThread final : private NetworkHandler {
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
-  const TcpOptions options_;
+  const TcpOptions& options_;
   std::unique_ptr<EventLoop> io_loop_;
   ConnectionTable connections_;  // The I/O thread's.
   absl::flat_hash_map<ConnectionId, Proxy> proxies_;

@@ -10,7 +10,8 @@
 namespace batchstore {
 namespace {
 
-constexpr int kMaxAcceptsPerTurn = 64;
+// Bounds the handshakes of a turn, so that a crowd of new clients delays other input by a few milliseconds.
+constexpr int kMaxAcceptsPerTurn = 8;
 constexpr Duration kExhaustionPause = std::chrono::milliseconds(100);
 
 }  // namespace

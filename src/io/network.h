@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <string>
 
@@ -22,6 +23,11 @@ inline constexpr size_t kMaxFramesPerSend = 64;
 // Which secret the connecting side proved. Each role has the rights of those before it; kClient, the
 // administrator, has all rights of a client. On an outgoing connection, the peer is reported as kNode.
 enum class Role : uint8_t { kReader, kWriter, kClient, kNode };
+
+constexpr std::string_view get_role_name(Role role) {
+  constexpr std::array<std::string_view, 4> kNames{"reader", "writer", "administrator", "node"};
+  return kNames[static_cast<size_t>(role)];
+}
 
 // A busy receiver may leave a kDeferrable datagram unread for kMaxDatagramDeferral, to handle several per
 // wake-up. That delays no other input.
@@ -46,13 +52,16 @@ class NetworkHandler {
   // `frame` is not empty, and is valid until the handler returns.
   virtual void on_frame(ConnectionId connection, Role peer_role, Bytes frame) = 0;
   // The connection failed or the peer closed it; frames in transit may be lost. `cause` is
-  // PermissionDenied if authentication failed. Not called after Network::close.
+  // PermissionDenied if authentication failed, FailedPrecondition if the peer's release is incompatible, and
+  // ResourceExhausted if either end has reached a limit. Not called after Network::close.
   virtual void on_disconnect(ConnectionId connection, const absl::Status& cause) = 0;
 };
 
 class Network {
  public:
   virtual ~Network() = default;
+  // The role that this process proves on its outgoing connections.
+  virtual Role get_role() const { return Role::kNode; }
   // `address` is "host:port". An accepted connection is first seen in on_frame.
   virtual absl::Status listen(const std::string& address, NetworkHandler& handler) = 0;
   // Returns at once. Frames may be sent right away; a failure is reported through on_disconnect.

@@ -36,6 +36,14 @@ ssize_t OutputQueue::send_bytes(int socket) const {
   return sendmsg(socket, &message, MSG_NOSIGNAL);
 }
 
+void OutputQueue::visit_prefix(size_t size, absl::FunctionRef<void(Bytes)> visit) const {
+  for (Chunk* chunk = head_; size > 0; chunk = chunk->next) {
+    const size_t piece_size = std::min<size_t>(size, chunk->end - chunk->begin);
+    visit({chunk->get_data() + chunk->begin, piece_size});
+    size -= piece_size;
+  }
+}
+
 void OutputQueue::discard_bytes(size_t size) {
   size_ -= size;
   while (head_ != nullptr && size >= head_->end - head_->begin) {

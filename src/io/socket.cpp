@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "common/errors.h"
+#include "io/open_file_limit.h"
 
 namespace batchstore {
 namespace {
@@ -48,11 +49,21 @@ void set_port(IpAddress& address, uint16_t port) {
   (address.generic.sa_family == AF_INET ? address.ipv4.sin_port : address.ipv6.sin6_port) = htons(port);
 }
 
+// A client has a connection to every server, which the usual soft limit of 1,024 does not foresee. The limit
+// is raised once half of it is in use, so that the application does not run out either.
+FileDescriptor create_socket(int family, int type) {
+  const int flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+  FileDescriptor result(socket(family, type | flags, 0));
+  if (!result.is_open() || result.get() >= getdtablesize() / 2) raise_open_file_limit();
+  if (result.is_open()) return result;
+  return FileDescriptor(socket(family, type | flags, 0));
+}
+
 // Also stores `port` in `address`.
 absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Duration dead_peer_timeout) {
   set_port(address, port);
   const auto timeout_ms = static_cast<int>(dead_peer_timeout / std::chrono::milliseconds(1));
-  FileDescriptor result(socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor result = create_socket(address.generic.sa_family, SOCK_STREAM);
   if (result.is_open() && set_option(result, IPPROTO_TCP, TCP_NODELAY, 1) &&
       set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms) &&
       set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
@@ -66,7 +77,7 @@ absl::StatusOr<FileDescriptor> open_socket(IpAddress& address, uint16_t port, Du
 absl::StatusOr<FileDescriptor> bind_datagram_socket(IpAddress address, uint16_t port, bool shares_port) {
   set_port(address, port);
   const int family = address.generic.sa_family;
-  FileDescriptor result(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor result = create_socket(family, SOCK_DGRAM);
   // An IPv6 socket may also have IPv4 peers.
   if (result.is_open() && set_option(result, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) &&
       (family == AF_INET || set_option(result, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)) &&
@@ -79,6 +90,12 @@ absl::StatusOr<FileDescriptor> bind_datagram_socket(IpAddress address, uint16_t 
   return make_socket_error("cannot bind the UDP port", errno);
 }
 
+std::optional<IpAddress> get_peer_address(int socket) {
+  IpAddress address{};
+  socklen_t size = sizeof address;
+  return getpeername(socket, &address.generic, &size) == 0 ? std::optional(address) : std::nullopt;
+}
+
 }  // namespace
 
 bool is_same_host(const IpAddress& left, const IpAddress& right) {
@@ -86,6 +103,19 @@ bool is_same_host(const IpAddress& left, const IpAddress& right) {
   return left.generic.sa_family == AF_INET
              ? left.ipv4.sin_addr.s_addr == right.ipv4.sin_addr.s_addr
              : std::ranges::equal(left.ipv6.sin6_addr.s6_addr, right.ipv6.sin6_addr.s6_addr);
+}
+
+bool is_loopback(const IpAddress& address) {
+  if (address.generic.sa_family == AF_INET)
+    return ntohl(address.ipv4.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
+  const in6_addr& ipv6 = address.ipv6.sin6_addr;
+  return IN6_IS_ADDR_LOOPBACK(&ipv6) || (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr[12] == IN_LOOPBACKNET);
+}
+
+std::string format_ip_address(const IpAddress& address) {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(&address.generic, sizeof address, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
 }
 
 absl::StatusOr<HostAndPort> parse_address(const std::string& address) {
@@ -106,6 +136,19 @@ std::optional<IpAddress> parse_ip_address(const std::string& host) {
 }
 
 absl::StatusOr<IpAddress> resolve_host(const std::string& host) { return look_up_address(host, 0); }
+
+absl::StatusOr<IpAddress> find_source_address(IpAddress destination) {
+  set_port(destination, 1);
+  const FileDescriptor socket = create_socket(destination.generic.sa_family, SOCK_DGRAM);
+  IpAddress source{};
+  socklen_t size = sizeof source;
+  if (connect(socket.get(), &destination.generic, sizeof destination) == 0 &&
+      getsockname(socket.get(), &source.generic, &size) == 0) {
+    return source;
+  }
+  const int error_number = errno;
+  return make_socket_error("no route to " + format_ip_address(destination), error_number);
+}
 
 absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t port,
                                                      Duration dead_peer_timeout) {
@@ -169,14 +212,14 @@ std::optional<NetworkPath> get_network_path(int socket) {
   return path;
 }
 
+bool has_loopback_peer(int socket) {
+  const std::optional<IpAddress> address = get_peer_address(socket);
+  return address && is_loopback(*address);
+}
+
 std::string get_peer_host(int socket) {
-  IpAddress address{};
-  socklen_t size = sizeof address;
-  std::array<char, NI_MAXHOST> host{};
-  const bool is_known =
-      getpeername(socket, &address.generic, &size) == 0 &&
-      getnameinfo(&address.generic, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) == 0;
-  return is_known ? host.data() : "an unknown host";
+  const std::optional<IpAddress> address = get_peer_address(socket);
+  return address ? format_ip_address(*address) : "an unknown host";
 }
 
 absl::Status send_immediately(int socket, Bytes data) {
@@ -186,7 +229,11 @@ absl::Status send_immediately(int socket, Bytes data) {
 }
 
 absl::Status make_socket_error(std::string_view action, int error_number) {
-  return absl::UnavailableError(fmt::format("{}: {}", action, std::generic_category().message(error_number)));
+  const std::string text = fmt::format("{}: {}", action, std::generic_category().message(error_number));
+  if (error_number == ENFILE) return absl::ResourceExhaustedError(text);
+  if (error_number != EMFILE) return absl::UnavailableError(text);
+  return absl::ResourceExhaustedError(
+      fmt::format("{}; this process is limited to {} file descriptors (ulimit -n)", text, getdtablesize()));
 }
 
 absl::Status prefix_with_address(const std::string& address, const absl::Status& error) {

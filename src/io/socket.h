@@ -7,15 +7,11 @@
 #include <optional>
 #include <string>
 
+#include "common/host_and_port.h"
 #include "common/types.h"
 #include "io/file_descriptor.h"
 
 namespace batchstore {
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
 
 // An IPv4 or IPv6 address. Functions with a `port` parameter ignore the port in it.
 union IpAddress {
@@ -33,6 +29,8 @@ struct NetworkPath {
 
 // Ignores the ports.
 bool is_same_host(const IpAddress& left, const IpAddress& right);
+bool is_loopback(const IpAddress& address);
+std::string format_ip_address(const IpAddress& address);
 
 // Accepts "host:port" and "[IPv6 address]:port".
 absl::StatusOr<HostAndPort> parse_address(const std::string& address);
@@ -40,6 +38,8 @@ absl::StatusOr<HostAndPort> parse_address(const std::string& address);
 std::optional<IpAddress> parse_ip_address(const std::string& host);
 // May block. Returns the first IPv4 address of `host` if it has one, so that all processes choose alike.
 absl::StatusOr<IpAddress> resolve_host(const std::string& host);
+// Returns the local address of the route to `destination`. Sends nothing.
+absl::StatusOr<IpAddress> find_source_address(IpAddress destination);
 
 // Accepted sockets inherit the options of the listening socket.
 absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t port,
@@ -61,14 +61,15 @@ absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const 
 uint32_t get_socket_option(int socket, int level, int name);
 // Returns nothing if `socket` is no longer connected.
 std::optional<NetworkPath> get_network_path(int socket);
+bool has_loopback_peer(int socket);
 // Returns the IP address of the peer as text, or "an unknown host".
 std::string get_peer_host(int socket);
 
 // Sends a few bytes past any output queue. Fails unless the kernel takes all of them.
 absl::Status send_immediately(int socket, Bytes data);
 
-// Returns Unavailable with the text of `error_number`. A mapping by errno would turn a firewall's EACCES into
-// PermissionDenied, which is reserved for failed authentication.
+// Returns ResourceExhausted for a lack of descriptors, and otherwise Unavailable. A mapping by errno would
+// turn a firewall's EACCES into PermissionDenied, which is reserved for failed authentication.
 absl::Status make_socket_error(std::string_view action, int error_number);
 absl::Status prefix_with_address(const std::string& address, const absl::Status& error);
 

@@ -1,7 +1,6 @@
 #include "io/tcp_network.h"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include "common/errors.h"
 #include "io/connection_table.h"
@@ -14,27 +13,30 @@ namespace {
 // The top byte of a ConnectionId is 0 for the loop's own connections, and i + 1 for those of I/O thread i.
 constexpr unsigned kThreadShift = 56;
 constexpr uint32_t kMaxIoThreadCount = 64;
+// An evicted connection is counted until its thread reports it, so eviction starts this far below the limit.
+constexpr size_t kEvictionMargin = 32;
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, Role role, const Secret& secret, const TcpOptions& options)
-      : loop_(loop),
-        role_(role),
-        secret_(secret),
-        options_(options),
-        connections_(loop, role, secret, options) {}
+  TcpNetwork(EventLoop& loop, NetworkIdentity identity, const TcpOptions& options)
+      : loop_(loop), shared_{options, KeyStore(std::move(identity))}, connections_(loop, shared_) {}
 
   absl::Status listen(const std::string& address, NetworkHandler& handler) override {
-    if (role_ != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
-    if (absl::Status status = start_io_threads(); !status.ok()) return status;
-    const absl::Status status = start_listening(address, handler);
-    return status.ok() ? status : prefix_with_address(address, status);
+    if (get_role() != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
+    BATCHSTORE_RETURN_IF_ERROR(start_io_threads());
+    for (const std::string& local_address :
+         options_.bind_addresses.empty() ? std::vector{address} : options_.bind_addresses) {
+      BATCHSTORE_RETURN_IF_ERROR(add_error_context(local_address, start_listening(local_address, handler)));
+    }
+    return absl::OkStatus();
   }
+
+  Role get_role() const override { return shared_.keys.get_role(); }
 
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
     start_io_threads().IgnoreError();  // The loop's thread serves the connection if no I/O thread starts.
     // A node's heartbeats must not queue behind the requests of its clients.
-    const ConnectionId id = role_ == Role::kNode ? ++last_id_ : allocate_id();
+    const ConnectionId id = get_role() == Role::kNode ? ++last_id_ : allocate_id();
     if (IoThread* thread = find_io_thread(id)) {
       thread->add_outgoing(id, handler, address);
     } else {
@@ -117,7 +119,7 @@ class TcpNetwork final : public Network {
     while (io_threads_.size() < options_.io_thread_count) {
       absl::StatusOr<std::unique_ptr<EventLoop>> io_loop = EventLoop::create();
       if (!io_loop.ok()) return io_loop.status();
-      io_threads_.push_back(std::make_unique<IoThread>(loop_, *std::move(io_loop), role_, secret_, options_));
+      io_threads_.push_back(std::make_unique<IoThread>(loop_, *std::move(io_loop), shared_));
     }
     return absl::OkStatus();
   }
@@ -132,23 +134,23 @@ class TcpNetwork final : public Network {
     size_t accepted_count = connections_.get_accepted_count();
     for (const auto& thread : io_threads_) accepted_count += thread->get_accepted_count();
     if (accepted_count >= options_.max_accepted_connections) {
-      const absl::Status cause = absl::ResourceExhaustedError(
-          fmt::format("the limit of {} connections is reached", options_.max_accepted_connections));
-      send_immediately(socket.get(), encode_error_frame(cause)).IgnoreError();
-      return;
+      return send_refusal(socket.get(),
+                          absl::ResourceExhaustedError(fmt::format("the limit of {} connections is reached",
+                                                                   options_.max_accepted_connections)));
     }
+    const bool should_evict = accepted_count + kEvictionMargin >= options_.max_accepted_connections;
     const ConnectionId id = allocate_id();
     if (IoThread* thread = find_io_thread(id)) {
-      thread->add_accepted(id, handler, std::move(socket));
+      thread->add_accepted(id, handler, std::move(socket), should_evict);
     } else {
+      if (should_evict) connections_.evict_anonymous_connection();
       connections_.add_accepted(id, handler, std::move(socket), nullptr);
     }
   }
 
   EventLoop& loop_;
-  const Role role_;
-  const Secret secret_;
-  const TcpOptions options_;
+  SharedNetworkState shared_;
+  const TcpOptions& options_ = shared_.options;
   ConnectionTable connections_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;
   std::vector<std::unique_ptr<Listener>> listeners_;
@@ -158,16 +160,16 @@ class TcpNetwork final : public Network {
 
 }  // namespace
 
-std::unique_ptr<Network> create_tcp_network(EventLoop& loop, Role role, const Secret& secret,
-                                            const TcpOptions& options) {
-  return std::make_unique<TcpNetwork>(loop, role, secret, options);
+absl::StatusOr<Encryption> parse_encryption(std::string_view text) {
+  if (text == "always") return Encryption::kAlways;
+  if (text == "remote") return Encryption::kExceptLoopback;
+  if (text == "never") return Encryption::kNever;
+  return make_invalid_argument(R"(encryption must be "always", "remote" or "never", not "{}")", text);
 }
 
-uint64_t raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised{limit.rlim_max, limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop, NetworkIdentity identity,
+                                            const TcpOptions& options) {
+  return std::make_unique<TcpNetwork>(loop, std::move(identity), options);
 }
 
 }  // namespace batchstore

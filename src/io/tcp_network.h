@@ -1,16 +1,24 @@
-// The production Network: TCP with a mutual challenge-response handshake, and UDP beside it. See
-// docs/formats/wire.md.
+// The production Network: TLS over TCP, and UDP beside it. See docs/formats/wire.md.
 #pragma once
 
 #include <memory>
 
 #include "io/event_loop.h"
+#include "io/key_store.h"
 #include "io/network.h"
-#include "io/secret.h"
+#include "io/open_file_limit.h"
+#include "io/wire_version.h"
 
 namespace batchstore {
 
+// Every connection is authenticated by a TLS handshake. It stays encrypted unless both ends waive that.
+enum class Encryption : uint8_t { kAlways, kExceptLoopback, kNever };
+// Accepts the values of the key `encryption` in cluster.toml.
+absl::StatusOr<Encryption> parse_encryption(std::string_view text);
+
 struct TcpOptions {
+  Encryption encryption = Encryption::kAlways;
+  WireVersionRange wire_versions = kWireVersions;
   // From connect or accept until the peer is authenticated, name resolution included.
   Duration handshake_timeout = std::chrono::seconds(10);
   // A connection closes when output stays unacknowledged, or the peer's window closed, for this long. An
@@ -18,6 +26,8 @@ struct TcpOptions {
   Duration dead_peer_timeout = std::chrono::seconds(10);
   // Accepted connections, authenticated or not. Further ones are refused with ResourceExhausted.
   size_t max_accepted_connections = 16384;
+  // Those of them with a role other than kNode. The difference stays available to nodes.
+  size_t max_client_connections = 16384;
   // Output of one connection that the kernel has not accepted.
   size_t max_queued_bytes = 4 * kMaxFrameBytes;
   // Totals of the output of accepted connections, and of the incomplete input frames of all connections.
@@ -31,14 +41,13 @@ struct TcpOptions {
   uint32_t io_thread_count = 0;
   // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
   bool accepts_datagrams = false;
+  // If not empty, listen binds these instead of its argument, which is then the advertised address.
+  std::vector<std::string> bind_addresses;
 };
 
-// `secret` is the secret of `role`. Only Role::kNode can listen; it accepts both roles. The network must be
+// Only Role::kNode can listen; it accepts every role. The network must be
 // used on the thread of `loop`, and destroyed before `loop` but not from inside one of its own handlers.
-std::unique_ptr<Network> create_tcp_network(EventLoop& loop, Role role, const Secret& secret,
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop, NetworkIdentity identity,
                                             const TcpOptions& options = {});
-
-// Raises the soft limit on open files to the hard limit, and returns the limit now in force.
-uint64_t raise_open_file_limit();
 
 }  // namespace batchstore

@@ -7,7 +7,7 @@
 namespace batchstore {
 
 enum class MessageType : uint8_t {
-  // Accepted from any authenticated peer.
+  // Accepted from the clients that required_role.h names.
   kPlanRequest = 1,
   kPlanReply,
   kReadRequest,
@@ -91,10 +91,14 @@ void send_message(Network& network, ConnectionId connection, const Message& mess
   }
 }
 
-// Bytes members of `message` alias `frame`.
+// Bytes members of `message` alias `frame`. A later release may append one byte string with added fields,
+// which is ignored.
 template <typename Message>
 [[nodiscard]] bool decode_message(Bytes frame, Message& message) {
-  return get_message_type(frame) == Message::kType && wire::decode(frame.subspan(1), message);
+  Bytes fields = frame.subspan(1);
+  if (get_message_type(frame) != Message::kType || !wire::consume_value(fields, message)) return false;
+  Bytes extension;
+  return fields.empty() || wire::decode(fields, extension);
 }
 
 // Passes the decoded frame to `handler`. Returns false if the frame is malformed or `handler` returns false.

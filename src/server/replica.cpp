@@ -14,6 +14,7 @@ Replica::Replica(const ServerEnvironment& environment,
 absl::Status Replica::open() {
   const Limits& limits = environment_.config.limits;
   const StoreOptions options{.checkpoint_log_bytes = limits.checkpoint_log_bytes,
+                             .max_open_files = limits.open_symbol_files,
                              .cache_bytes = limits.symbol_cache_bytes,
                              .index_cache_bytes = limits.symbol_cache_bytes / 2,
                              .replaces_damaged_store = true};

@@ -2,57 +2,64 @@
 
 import hmac
 import http.client
-import os
 import random
 import re
 import socket
 import ssl
 import struct
+import subprocess
 
 import pytest
 from support.workload import assert_table_equals, import_random_table
 
-WIRE_VERSION = 3
 ERROR_FLAG = 1 << 31
 MAX_FRAME_BYTES = 16 << 20
+WRITE_REQUEST = 5
+CATALOG_REQUEST = 9
+IMPORT_REQUEST = 11
 STATUS_REQUEST = 13
 PROTOCOL_ERROR = 16
 DRAIN_REQUEST = 76
-ROLES = {"client": 2, "node": 3}
+DROP_ACTION = b"\x10\x03"
 
 
 class Connection:
-    """The framing and handshake of docs/formats/wire.md."""
+    """The handshake and framing of docs/formats/wire.md, through `openssl s_client`."""
 
-    def __init__(self, node):
-        host, port = node["address"].rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), timeout=60)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.input = self.socket.makefile("rb")
+    def __init__(self, cluster, node, role):
+        fields = (cluster.directory / f"secrets/{role}.secret").read_text().split(":")
+        secret = bytes.fromhex(fields[0 if role == "node" else 2])
+        cluster_id = re.search(r'^cluster_id = "(.*)"', cluster.cluster_file.read_text(), re.MULTILINE)[1]
+        secret = hmac.digest(secret, struct.pack("<I", len(cluster_id)) + cluster_id.encode(), "sha256")
+        self.process = subprocess.Popen(
+            [
+                *("timeout", "60", "openssl", "s_client", "-quiet", "-tls1_3", "-alpn", "batchstore/4"),
+                *("-connect", node["address"], "-psk", hmac.digest(secret, bytes(32), "sha256").hex()),
+                *("-psk_identity", hmac.digest(secret, b"", "sha256")[:8].hex()),
+                *("-no-CAfile", "-no-CApath", "-no-CAstore"),
+            ],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+        )
 
     def __enter__(self):
         return self
 
     def __exit__(self, *exception):
-        self.input.close()
-        self.socket.close()
+        self.process.terminate()
+        self.process.communicate()
+
+    def send_bytes(self, data):
+        self.process.stdin.write(data)
+        self.process.stdin.flush()
 
     def send_frame(self, payload):
-        self.socket.sendall(struct.pack("<I", len(payload)) + payload)
+        self.send_bytes(struct.pack("<I", len(payload)) + payload)
 
     def receive_frame(self):
-        (header,) = struct.unpack("<I", self.input.read(4))
-        return self.input.read(header & ~ERROR_FLAG)
-
-    def authenticate(self, role, secret):
-        hello = b"BSTR" + struct.pack("<HH", WIRE_VERSION, ROLES[role]) + os.urandom(32)
-        self.send_frame(hello)
-        nonce = self.receive_frame()[:32]
-        self.send_frame(hmac.digest(secret, b"I" + hello + nonce + bytes(32), "sha256"))
-
-
-def read_secret(cluster, role):
-    return bytes.fromhex((cluster.directory / f"secrets/{role}.secret").read_text())
+        (header,) = struct.unpack("<I", self.process.stdout.read(4))
+        return self.process.stdout.read(header & ~ERROR_FLAG)
 
 
 @pytest.fixture(scope="module")
@@ -69,50 +76,50 @@ def node(request, shared_cluster, expected_rows):
     assert_table_equals(shared_cluster.cluster_file, expected_rows)
 
 
-def test_bad_frames_before_authentication_get_an_error(node):
+def test_bad_input_before_authentication_gets_an_error(node):
+    host, port = node["address"].rsplit(":", 1)
     for data, expected_message in [
-        (struct.pack("<I", 257), b"257"),
-        (struct.pack("<I", 0), b"frame"),
-        (b"GET / HTTP/1.0\r\n\r\n", b"frame"),
-        (struct.pack("<I", 3) + b"abc", b"malformed hello"),
-        (struct.pack("<I", 6) + b"BSTR\xff\xff", b"wire version 65535"),
+        (b"\x16\x03\x01\xff\xff", b"TLS failure"),
+        (b"\x16\x03\x01\x00\x05\x01\x00\x00\x01x", b"TLS failure"),
+        (b"GET / HTTP/1.0\r\n\r\n", b"does not speak TLS"),
+        (struct.pack("<I", 6) + b"BSTR\x03\x00", b"wire version 3"),
     ]:
-        with Connection(node) as connection:
-            connection.socket.sendall(data)
-            assert expected_message in connection.receive_frame()
+        with socket.create_connection((host, int(port)), timeout=60) as connection:
+            connection.sendall(data)
+            assert expected_message in connection.recv(1024)
 
 
-def test_the_client_secret_gives_no_node_access(shared_cluster, node):
-    secret = read_secret(shared_cluster, "client")
-    with Connection(node) as connection:
-        connection.authenticate("node", secret)
-        assert b"authentication failed" in connection.receive_frame()
-    with Connection(node) as connection:
-        connection.authenticate("client", secret)
-        connection.send_frame(bytes([STATUS_REQUEST]))
+@pytest.mark.parametrize(
+    ("role", "message", "required_role"),
+    [
+        ("reader", bytes([WRITE_REQUEST]), "writer"),
+        ("writer", bytes([CATALOG_REQUEST]) + struct.pack("<I", 2) + DROP_ACTION, "administrator"),
+        ("writer", bytes([IMPORT_REQUEST]), "administrator"),
+        ("client", bytes([DRAIN_REQUEST]), "node"),
+    ],
+)
+def test_nodes_enforce_the_role(shared_cluster, node, role, message, required_role):
+    with Connection(shared_cluster, node, role) as connection:
+        connection.send_frame(bytes([STATUS_REQUEST]) + struct.pack("<I", 11) + b"added field")
         assert connection.receive_frame()[0] in (STATUS_REQUEST + 1, STATUS_REQUEST + 2)
-        connection.send_frame(struct.pack("<BI?", DRAIN_REQUEST, 0, True))
-        assert b"requires the node secret" in connection.receive_frame()
-        assert connection.input.read() == b""
+        connection.send_frame(message)
+        assert f"requires the {required_role} secret".encode() in connection.receive_frame()
+        assert connection.process.stdout.read() == b""
 
 
 def test_oversized_and_truncated_frames_close_only_their_connection(shared_cluster, node):
-    secret = read_secret(shared_cluster, "client")
-    with Connection(node) as connection:
-        connection.authenticate("client", secret)
-        connection.socket.sendall(struct.pack("<I", MAX_FRAME_BYTES + 1))
+    with Connection(shared_cluster, node, "client") as connection:
+        connection.send_bytes(struct.pack("<I", MAX_FRAME_BYTES + 1))
         assert str(MAX_FRAME_BYTES + 1).encode() in connection.receive_frame()
-    with Connection(node) as connection:
-        connection.authenticate("client", secret)
-        connection.socket.sendall(struct.pack("<I", MAX_FRAME_BYTES) + b"partial")
+    with Connection(shared_cluster, node, "client") as connection:
+        connection.send_bytes(struct.pack("<IBII", 5, STATUS_REQUEST, 0, MAX_FRAME_BYTES) + b"partial")
+        connection.receive_frame()
 
 
 def test_a_malformed_body_of_every_message_type_gets_a_protocol_error(shared_cluster, node):
-    secret = read_secret(shared_cluster, "node")
     generator = random.Random(1)
     for message_type in range(256):
-        with Connection(node) as connection:
-            connection.authenticate("node", secret)
+        with Connection(shared_cluster, node, "node") as connection:
             connection.send_frame(bytes([message_type]) + generator.randbytes(3))
             assert connection.receive_frame()[0] == PROTOCOL_ERROR, message_type
 

@@ -61,7 +61,7 @@ def test_secrets_are_private(shared_cluster):
     secrets = shared_cluster.directory / "secrets"
     assert stat.S_IMODE(secrets.stat().st_mode) == 0o700
     modes = [stat.S_IMODE(path.stat().st_mode) for path in secrets.iterdir() if path.suffix != ".pem"]
-    assert modes == [0o600] * 4
+    assert modes == [0o600] * 6
 
 
 def test_up_on_a_running_cluster_prints_the_code_and_restarts_nothing(shared_cluster):

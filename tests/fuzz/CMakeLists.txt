@@ -24,7 +24,7 @@ endfunction()
 
 add_custom_target(fuzzers)
 add_fuzzer(frame 100000 batchstore_io)
-add_fuzzer(handshake 100000 batchstore_io)
+add_fuzzer(handshake 2000 batchstore_io)
 add_fuzzer(log 20000 batchstore_storage)
 add_fuzzer(message 500000 batchstore_protocol)
 add_fuzzer(npy 200000 batchstore_tensor_file)

@@ -25,7 +25,7 @@ ParsedStream parse_stream(Bytes stream, size_t read_size) {
     absl::StatusOr<Bytes> frame;
     while ((frame = reader.read_frame(input, kMaxPayloadBytes, pool)).ok() && !frame->empty()) {
       BATCHSTORE_CHECK(frame->size() <= kMaxPayloadBytes);
-      const Buffer encoded = encode_frame(*frame);
+      const Buffer encoded = encode_frame(*frame, reader.has_renewal_frame() ? kRenewalFrameFlag : 0);
       result.reencoded_frames.insert(result.reencoded_frames.end(), encoded.begin(), encoded.end());
     }
     result.status = frame.status();

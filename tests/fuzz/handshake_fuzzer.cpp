@@ -1,48 +1,44 @@
-// XORs the input into the payloads of a genuine handshake. The acceptor must authenticate the initiator if
-// and only if no payload changed.
+// XORs the input into the flights of a genuine handshake. It must succeed if nothing changed. Whenever it
+// succeeds, it must have the genuine role, encryption and keys; TLS ignores a few bytes of record headers.
 #include <algorithm>
 
 #include "common/bytes.h"
 #include "common/wire.h"
 #include "fuzz/fuzz_target.h"
-#include "io/handshake.h"
+#include "support/tls_pair.h"
 
 namespace batchstore {
 namespace {
 
-// Consumes an edit from `input` and applies it. Returns whether `payload` changed.
-bool edit_payload(Bytes& input, Buffer& payload) {
+// Consumes an edit from `input` and applies it. Returns whether `flight` changed.
+bool edit_flight(Bytes& input, Buffer& flight) {
   int8_t size_change = 0;
-  uint8_t mask_size = 0;
+  uint16_t mask_size = 0;
   if (!wire::consume_value(input, size_change) || !wire::consume_value(input, mask_size)) return false;
-  const Buffer original = payload;
-  payload.resize(static_cast<size_t>(std::max<ptrdiff_t>(1, std::ssize(payload) + size_change)));
-  const size_t size = std::min({size_t{mask_size}, input.size(), payload.size()});
-  xor_bytes(MutableBytes(payload).first(size), input.first(size));
+  const Buffer original = flight;
+  flight.resize(static_cast<size_t>(std::max<ptrdiff_t>(1, std::ssize(flight) + size_change)));
+  const size_t size = std::min({size_t{mask_size}, input.size(), flight.size()});
+  xor_bytes(MutableBytes(flight).first(size), input.first(size));
   input = input.subspan(size);
-  return payload != original;
+  return flight != original;
 }
 
 }  // namespace
 
 void check_input(Bytes input) {
-  bool is_node = false;
-  if (!wire::consume_value(input, is_node)) return;
   const Secret node_secret{{1, 2, 3}};
-  const Role role = is_node ? Role::kNode : Role::kClient;
-  Handshake initiator =
-      Handshake::create_initiator(role, is_node ? node_secret : derive_client_secret(node_secret), {4});
-  Handshake acceptor = Handshake::create_acceptor(node_secret, {5});
+  TlsPair pair({.key_ring = make_key_ring(derive_client_credential(node_secret, Role::kReader))},
+               {make_key_ring({Role::kNode, node_secret}), /*is_acceptor=*/true, /*allows_cleartext=*/true});
   bool is_changed = false;
-  absl::StatusOr<Buffer> payload = initiator.encode_hello();
-  for (Handshake* receiver : {&acceptor, &initiator, &acceptor}) {
-    is_changed |= edit_payload(input, *payload);
-    payload = receiver->handle_payload(*payload);
-    if (is_changed) BATCHSTORE_CHECK(!receiver->is_complete());
-    if (!payload.ok()) break;
-  }
-  BATCHSTORE_CHECK(acceptor.is_complete() == !is_changed);
-  BATCHSTORE_CHECK(is_changed || acceptor.get_initiator_role() == role);
+  const bool has_succeeded =
+      pair.run_handshake([&](Buffer& flight) { is_changed |= edit_flight(input, flight); }).ok() &&
+      pair.acceptor.is_established();
+  BATCHSTORE_CHECK(has_succeeded || is_changed);
+  if (!has_succeeded) return;
+  const std::optional<PresharedKey>& key = pair.acceptor.get_key();
+  BATCHSTORE_CHECK(key && key->role == Role::kReader && !pair.acceptor.is_cleartext());
+  BATCHSTORE_CHECK(pair.acceptor.export_keys().channel_binding ==
+                   pair.initiator.export_keys().channel_binding);
 }
 
 }  // namespace batchstore

@@ -1,5 +1,5 @@
-// Whatever decodes as a message must encode to the same frame again. Protocol Buffers have several encodings
-// of one value, so for them this holds from the second round trip on.
+// Whatever decodes as a message must encode to a prefix of the same frame again. Protocol Buffers have
+// several encodings of one value, so for them this holds from the second round trip on.
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"

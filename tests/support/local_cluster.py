@@ -63,10 +63,10 @@ class Cluster:
         self, command: str, *arguments: object, **options: Any
     ) -> subprocess.CompletedProcess[str]:
         """Runs `batchstore cluster COMMAND --dir DIRECTORY ARGUMENTS`."""
-        return run_batchstore("cluster", command, "--dir", self.directory, *arguments, **options)
+        return run_batchstore("cluster", *command.split(), "--dir", self.directory, *arguments, **options)
 
     def get_error(self, command: str, *arguments: object, **options: Any) -> str:
-        return get_error("cluster", command, "--dir", self.directory, *arguments, **options)
+        return get_error("cluster", *command.split(), "--dir", self.directory, *arguments, **options)
 
     def create(self, server_count: int, *options: object) -> subprocess.CompletedProcess[str]:
         """A `--set` in `options` overrides TOLERANT_TIMING."""

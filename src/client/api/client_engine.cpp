@@ -17,9 +17,12 @@ Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::file
   if (!config.ok()) return convert_status(ErrorCode::kInvalidArgument, config.status());
   const auto layout = make_layout(config->code, config->layout_server_count);
   if (!layout.ok()) return convert_status(ErrorCode::kInvalidArgument, layout.status());
-  const absl::StatusOr<Secret> secret = read_secret_file(config->client_secret_file);
-  if (!secret.ok()) return convert_status(ErrorCode::kPermissionDenied, secret.status());
-  return std::make_shared<const ClusterAccess>(ClusterAccess{*std::move(config), *layout, *secret});
+  const absl::StatusOr<Encryption> encryption = parse_encryption(config->encryption);
+  if (!encryption.ok()) return convert_status(ErrorCode::kInvalidArgument, encryption.status());
+  const auto identity = NetworkIdentity::load_client(config->cluster_id, config->client_secret_file);
+  if (!identity.ok()) return convert_status(ErrorCode::kPermissionDenied, identity.status());
+  return std::make_shared<const ClusterAccess>(
+      ClusterAccess{*std::move(config), *layout, *identity, *encryption});
 }
 
 Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const ClusterAccess> access,
@@ -30,8 +33,9 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
   auto engine = std::make_unique<ClientEngine>();
   engine->access = std::move(access);
   engine->loop = *std::move(loop);
-  engine->network = create_tcp_network(*engine->loop, Role::kClient, engine->access->secret,
-                                       {.io_thread_count = io_thread_count});
+  engine->network =
+      create_tcp_network(*engine->loop, engine->access->identity,
+                         {.encryption = engine->access->encryption, .io_thread_count = io_thread_count});
   engine->core = std::make_unique<ClientCore>(engine->access->config, engine->access->layout, *engine->loop,
                                               *engine->network, options);
   return engine;

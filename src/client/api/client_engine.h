@@ -3,7 +3,7 @@
 
 #include "client/client_core.h"
 #include "io/event_loop.h"
-#include "io/secret.h"
+#include "io/tcp_network.h"
 
 namespace batchstore::client {
 
@@ -11,7 +11,8 @@ namespace batchstore::client {
 struct ClusterAccess {
   ClusterConfig config;
   std::shared_ptr<const Layout> layout;
-  Secret secret;
+  NetworkIdentity identity;
+  Encryption encryption = Encryption::kAlways;
 };
 
 Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::filesystem::path& cluster_file);

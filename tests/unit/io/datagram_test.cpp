@@ -30,7 +30,7 @@ class DatagramTest : public NetworkTest {
   ConnectionId accepted_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(NoIoThreads, DatagramTest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(NoIoThreads, DatagramTest, combine_with_encryptions(0));
 
 TEST_P(DatagramTest, CarriesFramesOfTheConnectionUpToTheCapacity) {
   open_channel();
@@ -104,13 +104,40 @@ TEST_P(DatagramTest, LosesNothingIfEveryChannelReceivesAFullDatagramAtOnce) {
 // One accepted channel with known keys, whose peer is played by plain sockets.
 class DatagramInputTest : public LoopTest {
  protected:
-  static constexpr DatagramKeys kKeys{.incoming = 7, .outgoing = 8};
+  static constexpr ExportedKeys kKeys{.incoming = {7, {{1}}}, .outgoing = {8, {{2}}}};
 
   void SetUp() override {
     port_.start_listening();
     stream_ = port_.connect_socket();
     ASSERT_TRUE(channels_.start_listening(resolve_host("127.0.0.1").value(), port_.get_port()).ok());
-    channels_.add_channel({1, &handler_, kKeys, stream_.get(), Role::kClient, true});
+    channels_.add_channel({1, &handler_, stream_.get(), Role::kClient, true}, kKeys);
+  }
+
+  static Buffer seal_body(uint64_t counter, const Buffer& body,
+                          const DatagramSecret& secret = kKeys.incoming) {
+    const Buffer header = wire::encode(secret.channel_id, Urgency::kImmediate, counter);
+    Buffer datagram = header;
+    datagram.insert(datagram.end(), body.begin(), body.end());
+    datagram.resize(datagram.size() + DatagramCipher::kTagBytes);
+    DatagramKey key(secret.secret);
+    DatagramCipher().seal_datagram(key, counter, header, MutableBytes(datagram).subspan(header.size()));
+    return datagram;
+  }
+
+  static Buffer seal_text(uint64_t counter, const std::string& text) {
+    return seal_body(counter, wire::encode(text));
+  }
+
+  // Returns the texts that the handler receives from `datagrams`.
+  std::vector<std::string> deliver_datagrams(const std::vector<Buffer>& datagrams) {
+    for (const Buffer& datagram : datagrams) send_from("127.0.0.1", datagram);
+    send_from("127.0.0.1", seal_text(UINT64_MAX, "end"));
+    EXPECT_TRUE(run_until([&] { return !handler_.frames.empty() && handler_.frames.back().text == "end"; }));
+    std::vector<std::string> texts;
+    for (const ReceivedFrame& frame : handler_.frames) {
+      if (frame.text != "end") texts.push_back(frame.text);
+    }
+    return texts;
   }
 
   FileDescriptor send_from(const std::string& host, const Buffer& datagram) const {
@@ -129,26 +156,43 @@ class DatagramInputTest : public LoopTest {
 };
 
 TEST_F(DatagramInputTest, DropsUnknownAndMalformedDatagrams) {
-  const std::string text = "text";
-  for (const Buffer& datagram : {Buffer(), Buffer(3), wire::encode(kKeys.outgoing, Urgency::kImmediate, text),
-                                 wire::encode(kKeys.incoming, Urgency::kImmediate, uint32_t{0}),
-                                 wire::encode(kKeys.incoming, Urgency::kImmediate, uint32_t{100}, text),
-                                 wire::encode(kKeys.incoming, Urgency::kImmediate, std::string("valid"))}) {
-    send_from("127.0.0.1", datagram);
+  const Buffer frame = wire::encode(std::string("text"));
+  EXPECT_THAT(deliver_datagrams({Buffer(), Buffer(3), seal_body(0, frame, kKeys.outgoing),
+                                 seal_body(1, frame, {kKeys.incoming.channel_id, kKeys.outgoing.secret}),
+                                 seal_body(2, wire::encode(uint32_t{0})),
+                                 seal_body(3, wire::encode(uint32_t{100}, 'x')), seal_text(4, "valid")}),
+              ElementsAre("valid"));
+}
+
+TEST_F(DatagramInputTest, DropsEveryChangedOrTruncatedCopyAndThenAcceptsTheOriginal) {
+  const Buffer original = seal_text(5, "original");
+  std::vector<Buffer> datagrams;
+  for (size_t index = 0; index < original.size(); ++index) {
+    datagrams.emplace_back(original)[index] ^= std::byte{0x40};
+    datagrams.emplace_back(original).resize(index);
   }
-  ASSERT_TRUE(run_until([&] { return !handler_.frames.empty(); }));
-  EXPECT_THAT(handler_.frames, ElementsAre(Field(&ReceivedFrame::text, "valid")));
+  datagrams.insert(datagrams.end(), {seal_text(4, "marker"), original});
+  EXPECT_THAT(deliver_datagrams(datagrams), ElementsAre("marker", "original"));
+}
+
+TEST_F(DatagramInputTest, AcceptsReorderingAcrossKeysButNoReplay) {
+  constexpr uint64_t kNextKey = uint64_t{1} << DatagramKey::kEpochShift;
+  EXPECT_THAT(deliver_datagrams({seal_text(0, "a"), seal_text(0, "a"), seal_text(kNextKey, "b"),
+                                 seal_text(kNextKey - ReplayWindow::kSize + 1, "c"), seal_text(0, "a"),
+                                 seal_text(kNextKey - ReplayWindow::kSize, "too old"),
+                                 seal_text(kNextKey + 1, "d"), seal_text(kNextKey, "b")}),
+              ElementsAre("a", "b", "c", "d"));
 }
 
 TEST_F(DatagramInputTest, IsSteeredToASocketByItsSelectorByte) {
   const ReservedPort port;
   IpAddress address = resolve_host("127.0.0.1").value();
-  const auto sockets = open_steered_datagram_sockets(address, port.get_port(), sizeof kKeys.incoming).value();
+  const auto sockets = open_steered_datagram_sockets(address, port.get_port(), sizeof(uint64_t)).value();
   if (sockets.size() == 1) GTEST_SKIP() << "the kernel lacks SO_ATTACH_REUSEPORT_CBPF";
   socklen_t size = sizeof address;
   ASSERT_EQ(getsockname(sockets[0].get(), &address.generic, &size), 0);
   for (const uint8_t selector : {1, 0, 1}) {
-    Buffer datagram = wire::encode(kKeys.incoming, selector);
+    Buffer datagram = wire::encode(kKeys.incoming.channel_id, selector);
     ASSERT_GT(sendto(sockets[0].get(), datagram.data(), datagram.size(), 0, &address.generic, size), 0);
     EXPECT_TRUE(
         run_until([&] { return recv(sockets[selector].get(), datagram.data(), datagram.size(), 0) > 0; }));
@@ -156,11 +200,11 @@ TEST_F(DatagramInputTest, IsSteeredToASocketByItsSelectorByte) {
 }
 
 TEST_F(DatagramInputTest, AnswersProbesOnlyFromTheHostOfTheConnection) {
-  const FileDescriptor other_host = send_from("127.0.0.2", wire::encode(kKeys.incoming, Urgency::kImmediate));
-  const FileDescriptor same_host = send_from("127.0.0.1", wire::encode(kKeys.incoming, Urgency::kImmediate));
+  const FileDescriptor other_host = send_from("127.0.0.2", seal_body(0, {}));
+  const FileDescriptor same_host = send_from("127.0.0.1", seal_body(1, {}));
   uint64_t key = 0;
   ASSERT_TRUE(run_until([&] { return recv(same_host.get(), &key, sizeof key, 0) > 0; }));
-  EXPECT_EQ(key, kKeys.outgoing);
+  EXPECT_EQ(key, kKeys.outgoing.channel_id);
   EXPECT_EQ(recv(other_host.get(), &key, sizeof key, 0), -1);
 }
 

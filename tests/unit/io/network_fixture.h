@@ -1,4 +1,4 @@
-// A listening node and a client on one event loop. The parameter is the io_thread_count of both.
+// A listening node and a client on one event loop.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -40,12 +40,29 @@ MATCHER_P2(is_error, code, text, "") {
   return arg.code() == code && arg.ToString().find(text) != std::string::npos;
 }
 
-class NetworkTest : public LoopTest, public testing::WithParamInterface<uint32_t> {
+// The io_thread_count of both sides, and the client's encryption. The node leaves that choice to the client.
+using NetworkParameters = std::tuple<uint32_t, Encryption>;
+
+inline auto combine_with_encryptions(auto... io_thread_counts) {
+  return testing::Combine(testing::Values(io_thread_counts...),
+                          testing::Values(Encryption::kAlways, Encryption::kExceptLoopback));
+}
+
+inline NetworkIdentity make_identity(const Credential& credential) { return {"cluster", {credential}}; }
+
+class NetworkTest : public LoopTest, public testing::WithParamInterface<NetworkParameters> {
  protected:
   void start_node(TcpOptions options = {}) {
-    options.io_thread_count = GetParam();
-    node_ = create_tcp_network(*loop_, Role::kNode, node_secret_, options);
+    options.io_thread_count = std::get<uint32_t>(GetParam());
+    options.encryption = Encryption::kExceptLoopback;
+    node_ = create_tcp_network(*loop_, node_identity_, options);
     ASSERT_EQ(node_->listen(port_.get_address(), node_handler_), absl::OkStatus());
+  }
+
+  std::unique_ptr<Network> create_client(NetworkIdentity identity, TcpOptions options = {}) {
+    std::tie(options.io_thread_count, options.encryption) = GetParam();
+    client_handler_.disconnects.clear();
+    return create_tcp_network(*loop_, std::move(identity), options);
   }
 
   ConnectionId connect_client() { return client_->connect(port_.get_address(), client_handler_); }
@@ -63,14 +80,14 @@ class NetworkTest : public LoopTest, public testing::WithParamInterface<uint32_t
     return handler.disconnects[connection];
   }
 
-  const Secret node_secret_ = generate_node_secret();
-  const Secret client_secret_ = derive_client_secret(node_secret_);
+  const Secret node_secret_ = generate_secret();
+  NetworkIdentity node_identity_ = make_identity({Role::kNode, node_secret_});
+  NetworkIdentity client_identity_ = make_identity(derive_client_credential(node_secret_, Role::kClient));
   const ReservedPort port_;
   RecordingHandler node_handler_;
   RecordingHandler client_handler_;
   std::unique_ptr<Network> node_;
-  std::unique_ptr<Network> client_ =
-      create_tcp_network(*loop_, Role::kClient, client_secret_, {.io_thread_count = GetParam()});
+  std::unique_ptr<Network> client_ = create_client(client_identity_);
 };
 
 }  // namespace batchstore

@@ -4,9 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "common/errors.h"
 #include "common/wire.h"
 #include "io/frame.h"
-#include "io/handshake.h"
+#include "io/secure_stream.h"
 #include "io/socket.h"
 #include "unit/io/network_fixture.h"
 
@@ -36,12 +37,41 @@ class TcpLimitsTest : public NetworkTest {
     return Buffer(frame->begin(), frame->end());
   }
 
+  Buffer receive_bytes(const FileDescriptor& socket, size_t max_size) {
+    Buffer data(max_size);
+    ssize_t size = 0;
+    BATCHSTORE_CHECK(
+        run_until([&] { return (size = recv(socket.get(), data.data(), max_size, MSG_DONTWAIT)) > 0; }));
+    data.resize(size);
+    return data;
+  }
+
+  absl::Status receive_refusal(const FileDescriptor& socket) {
+    constexpr size_t kAlertRecordBytes = 7;
+    EXPECT_EQ(receive_bytes(socket, kAlertRecordBytes)[0], std::byte{21});
+    return receive_frame(socket).status();
+  }
+
+  // Negotiates cleartext, so that the tests can send any bytes afterwards.
+  absl::Status run_handshake(const FileDescriptor& socket) {
+    ChunkPool pool;
+    const TlsContext context;
+    SecureStream stream(
+        context, pool,
+        {.key_ring = std::make_shared<KeyRing>(client_identity_.cluster_id, client_identity_.credentials),
+         .allows_cleartext = true});
+    for (Buffer data;; data = receive_bytes(socket, 4096)) {
+      Bytes input = data;
+      BATCHSTORE_RETURN_IF_ERROR(stream.receive_handshake(input));
+      BATCHSTORE_RETURN_IF_ERROR(stream.send_handshake(socket.get()));
+      if (stream.try_finish_handshake()) return absl::OkStatus();
+    }
+  }
+
   // Returns an authenticated socket whose first frame the node has handled.
   FileDescriptor open_authenticated_socket() {
     FileDescriptor socket = port_.connect_socket();
-    Handshake handshake = Handshake::create_initiator(Role::kClient, client_secret_, {});
-    send_bytes(socket, encode_frame(handshake.encode_hello()));
-    send_bytes(socket, encode_frame(handshake.handle_payload(receive_frame(socket).value()).value()));
+    BATCHSTORE_CHECK(run_handshake(socket).ok());
     const size_t frame_count = node_handler_.frames.size();
     send_bytes(socket, encode_frame(Buffer(1)));
     BATCHSTORE_CHECK(run_until([&] { return node_handler_.frames.size() > frame_count; }));
@@ -50,20 +80,33 @@ class TcpLimitsTest : public NetworkTest {
 
   ConnectionId get_last_accepted() const { return node_handler_.frames.back().connection; }
 };
-INSTANTIATE_TEST_SUITE_P(IoThreads, TcpLimitsTest, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(IoThreads, TcpLimitsTest, combine_with_encryptions(0, 1));
 
-TEST_P(TcpLimitsTest, WrongVersionIsExplainedToThePeer) {
+TEST_P(TcpLimitsTest, PeerWithoutTlsIsToldTheCause) {
   start_node();
   const FileDescriptor socket = port_.connect_socket();
-  send_bytes(socket, encode_frame(wire::encode(Hello{.version = 999})));
-  EXPECT_THAT(receive_frame(socket).status(), is_error(StatusCode::kFailedPrecondition, "wire version 999"));
+  send_bytes(socket, encode_frame(wire::encode('B', 'S', 'T', 'R', uint16_t{3})));
+  EXPECT_THAT(receive_frame(socket).status(), is_error(StatusCode::kFailedPrecondition, "wire version 3"));
 }
 
-TEST_P(TcpLimitsTest, LargeFrameBeforeAuthenticationIsRefusedOnItsHeader) {
+TEST_P(TcpLimitsTest, ListenerWithoutTlsIsReported) {
+  const int listener = port_.start_listening();
+  ASSERT_EQ(fcntl(listener, F_SETFL, O_NONBLOCK), 0);
+  const ConnectionId connection = connect_client();
+  FileDescriptor socket;
+  ASSERT_TRUE(run_until([&] {
+    return (socket = FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC))).is_open();
+  }));
+  send_bytes(socket, encode_error_frame(make_frame_size_error(66326, 256)));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kFailedPrecondition, "the listening side does not speak TLS"));
+}
+
+TEST_P(TcpLimitsTest, LargeRecordBeforeAuthenticationIsRefusedOnItsHeader) {
   start_node();
   const FileDescriptor socket = port_.connect_socket();
-  send_bytes(socket, wire::encode(FrameHeader{257}));
-  EXPECT_THAT(receive_frame(socket).status(), is_error(StatusCode::kInvalidArgument, "1 to 256 bytes"));
+  send_bytes(socket, wire::encode('\x16', '\x03', '\x01', uint16_t{0xffff}));
+  EXPECT_THAT(receive_refusal(socket), is_error(StatusCode::kUnavailable, "TLS failure"));
 }
 
 TEST_P(TcpLimitsTest, EmptyOrOversizedFrameIsRefusedOnItsHeader) {
@@ -88,7 +131,7 @@ TEST_P(TcpLimitsTest, SendingAnOversizedFrameDisconnects) {
 
 TEST_P(TcpLimitsTest, HandshakeTimesOutOnBothSides) {
   start_node({.handshake_timeout = milliseconds(20)});
-  EXPECT_THAT(receive_frame(port_.connect_socket()).status(), is_error(StatusCode::kUnavailable, "20 ms"));
+  EXPECT_THAT(receive_refusal(port_.connect_socket()), is_error(StatusCode::kUnavailable, "20 ms"));
   const ReservedPort silent_port;
   silent_port.start_listening();
   EXPECT_THAT(
@@ -105,6 +148,34 @@ TEST_P(TcpLimitsTest, ConnectionLimitRefusesUntilOneCloses) {
   client_->close(first);
   EXPECT_FALSE(wait_for_disconnect(node_handler_, accepted).ok());
   introduce_connection(connect_client());
+}
+
+TEST_P(TcpLimitsTest, ClientLimitLeavesRoomForNodes) {
+  start_node({.max_client_connections = 1});
+  const ConnectionId first = connect_client();
+  const ConnectionId accepted = introduce_connection(first);
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connect_client()),
+              is_error(StatusCode::kResourceExhausted, "limit of 1 client connections"));
+  send_text(*node_, node_->connect(port_.get_address(), node_handler_), "from a node");
+  EXPECT_TRUE(run_until([&] { return node_handler_.frames.back().text == "from a node"; }));
+  client_->close(first);
+  EXPECT_FALSE(wait_for_disconnect(node_handler_, accepted).ok());
+  introduce_connection(connect_client());
+}
+
+TEST_P(TcpLimitsTest, SilentConnectionsGiveWayToAuthenticatedOnes) {
+  start_node({.max_accepted_connections = 40});
+  const ConnectionId established = connect_client();
+  introduce_connection(established);
+  std::vector<FileDescriptor> silent_sockets;
+  while (silent_sockets.size() < 100) {
+    for (int index = 0; index < 10; ++index) silent_sockets.push_back(port_.connect_socket());
+    const ConnectionId connection = connect_client();
+    introduce_connection(connection);
+    client_->close(connection);
+  }
+  EXPECT_THAT(receive_refusal(silent_sockets[0]), is_error(StatusCode::kResourceExhausted, "handshake"));
+  introduce_connection(established);
 }
 
 TEST_P(TcpLimitsTest, PeerThatDoesNotReadIsDisconnected) {
@@ -142,7 +213,6 @@ TEST_P(TcpLimitsTest, AcceptPausesWithoutDescriptorsAndResumes) {
   start_node();
   introduce_connection(connect_client());
   const FileDescriptor socket = port_.connect_socket();
-  send_bytes(socket, encode_frame(wire::encode(Hello{})));
   const std::atomic<uint64_t>& pause_count = get_probe_counter("accept_paused");
   const uint64_t initial_pause_count = pause_count;
   const Duration start_time = loop_->get_time();
@@ -155,7 +225,7 @@ TEST_P(TcpLimitsTest, AcceptPausesWithoutDescriptorsAndResumes) {
   EXPECT_TRUE(run_until([&] { return pause_count >= initial_pause_count + 3; }));
   raise_open_file_limit();
   EXPECT_GE(loop_->get_time() - start_time, milliseconds(200));
-  EXPECT_TRUE(receive_frame(socket).ok());
+  EXPECT_EQ(run_handshake(socket), absl::OkStatus());
 }
 
 TEST(SocketTest, AcceptedSocketInheritsTheOptions) {

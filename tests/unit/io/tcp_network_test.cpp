@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <random>
 
@@ -11,7 +13,7 @@ using absl::StatusCode;
 using testing::IsEmpty;
 
 using TcpNetworkTest = NetworkTest;
-INSTANTIATE_TEST_SUITE_P(IoThreads, TcpNetworkTest, testing::Values(0, 2));
+INSTANTIATE_TEST_SUITE_P(IoThreads, TcpNetworkTest, combine_with_encryptions(0, 2));
 
 std::string generate_text(std::mt19937_64& random, size_t size) {
   std::string text(size, 'x');
@@ -70,32 +72,6 @@ TEST_P(TcpNetworkTest, SplitFramesStayInOrderAndDoNotAliasTheCallersMemory) {
   EXPECT_TRUE(run_until([&] { return node_->get_queued_bytes(connection) == 0; }));
 }
 
-TEST_P(TcpNetworkTest, ReportsTheProvenRole) {
-  start_node();
-  send_text(*node_, introduce_connection(connect_client()), "reply");
-  send_text(*node_, node_->connect(port_.get_address(), client_handler_), "from a node");
-  ASSERT_TRUE(run_until([&] { return node_handler_.frames.size() == 2 && !client_handler_.frames.empty(); }));
-  EXPECT_EQ(node_handler_.frames[0].peer_role, Role::kClient);
-  EXPECT_EQ(node_handler_.frames[1].peer_role, Role::kNode);
-  EXPECT_EQ(client_handler_.frames[0].peer_role, Role::kNode);
-}
-
-TEST_P(TcpNetworkTest, WrongSecretIsDeniedAndInvisibleToTheNode) {
-  start_node();
-  for (const auto& [role, secret] :
-       {std::pair(Role::kNode, client_secret_), std::pair(Role::kClient, generate_node_secret())}) {
-    client_ = create_tcp_network(*loop_, role, secret);
-    client_handler_.disconnects.clear();
-    const ConnectionId connection = connect_client();
-    send_text(*client_, connection, "request");
-    EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
-                is_error(StatusCode::kPermissionDenied, port_.get_address() + ": authentication failed"));
-  }
-  run_for(std::chrono::milliseconds(20));
-  EXPECT_THAT(node_handler_.frames, IsEmpty());
-  EXPECT_THAT(node_handler_.disconnects, IsEmpty());
-}
-
 TEST_P(TcpNetworkTest, CloseInsideTheHandlerSendsTheReplyAndDropsLaterFrames) {
   start_node();
   node_handler_.after_frame = [&](const auto& frame) {
@@ -145,7 +121,7 @@ TEST_P(TcpNetworkTest, ConnectsByHostName) {
   client_->close(client_->connect(address, client_handler_));
   introduce_connection(client_->connect(address, client_handler_));
   introduce_connection(client_->connect(address, client_handler_));
-  create_tcp_network(*loop_, Role::kClient, client_secret_)->connect(address, client_handler_);
+  create_tcp_network(*loop_, client_identity_)->connect(address, client_handler_);
   run_for(std::chrono::milliseconds(20));
   EXPECT_THAT(client_handler_.disconnects, IsEmpty());
 }
@@ -157,6 +133,26 @@ TEST_P(TcpNetworkTest, ListenErrorsNameTheCause) {
   EXPECT_THAT(node_->listen(":80", node_handler_), is_error(StatusCode::kInvalidArgument, "host:port"));
   EXPECT_THAT(client_->listen(port_.get_address(), client_handler_),
               is_error(StatusCode::kFailedPrecondition, "node secret"));
+}
+
+int count_open_descriptors() {
+  int count = 0;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) count += fcntl(descriptor, F_GETFD) >= 0 ? 1 : 0;
+  return count;
+}
+
+TEST_P(TcpNetworkTest, ForkedChildKeepsNoDescriptorOfTheNetwork) {
+  constexpr int kLoopDescriptorCount = 3;
+  const int expected_count = count_open_descriptors() - kLoopDescriptorCount;
+  start_node({.accepts_datagrams = true});
+  const ConnectionId connection = connect_client();
+  introduce_connection(connection);
+  const pid_t child = fork();
+  if (child == 0) _exit(count_open_descriptors());
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(WEXITSTATUS(status), expected_count);
+  introduce_connection(connection);
 }
 
 TEST(OpenFileLimitTest, IsRaisedToTheHardLimit) {

@@ -1,0 +1,50 @@
+// The current keys of a network. They follow the secret file, so that secrets rotate without a restart.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "io/key_ring.h"
+
+namespace batchstore {
+
+inline constexpr Duration kSecretReloadInterval = std::chrono::seconds(1);
+
+// Who a process is in a cluster.
+struct NetworkIdentity {
+  static absl::StatusOr<NetworkIdentity> load_node(std::string cluster_id, std::filesystem::path secret_file);
+  static absl::StatusOr<NetworkIdentity> load_client(std::string cluster_id,
+                                                     std::filesystem::path secret_file);
+
+  Role get_role() const { return credentials.front().role; }
+
+  std::string cluster_id;
+  std::vector<Credential> credentials;
+  std::filesystem::path secret_file;  // Empty if the credentials never change.
+};
+
+// Thread-safe. A thread of its own reads the file, so that a slow file system delays no connection. While the
+// file is unreadable, malformed or of another role, the keys stay as they are.
+class KeyStore {
+ public:
+  explicit KeyStore(NetworkIdentity identity);
+  ~KeyStore();
+
+  Role get_role() const { return identity_.get_role(); }
+  std::shared_ptr<const KeyRing> get_key_ring() const;
+
+ private:
+  void watch_secret_file();
+  absl::Status reload_secret_file();
+
+  const NetworkIdentity identity_;
+  mutable std::mutex mutex_;
+  std::condition_variable stop_requested_;
+  bool is_stopping_ = false;                 // Guarded by mutex_.
+  std::shared_ptr<const KeyRing> key_ring_;  // Guarded by mutex_.
+  std::thread thread_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,51 @@
+// The byte stream of one connection: its TLS handshake, then records or, if both ends allow it, cleartext.
+#pragma once
+
+#include "io/tls_session.h"
+
+namespace batchstore {
+
+// Tells an initiator, in clear, why its handshake ends.
+void send_refusal(int socket, const absl::Status& cause, bool speaks_tls = true);
+
+class SecureStream {
+ public:
+  SecureStream(const TlsContext& context, ChunkPool& pool, TlsParameters parameters)
+      : session_(std::make_unique<TlsSession>(context, pool, std::move(parameters))) {}
+
+  // Consumes `input` up to the end of the handshake. Its answer waits for send_handshake. If the peer sent a
+  // refusal, that is the error.
+  absl::Status receive_handshake(Bytes& input);
+  absl::Status send_handshake(int socket);
+  // False if the peer's first bytes are of another protocol.
+  bool has_tls_peer() const { return has_tls_peer_; }
+  // An acceptor learns it from the ClientHello, and only the end of the handshake rules out a replay.
+  std::optional<Role> get_initiator_role() const { return initiator_role_; }
+  // Returns the keys once, when the handshake is complete. The functions below require that.
+  std::optional<ExportedKeys> try_finish_handshake();
+
+  bool is_encrypted() const { return session_ != nullptr; }
+  // As TlsSession::decrypt_bytes. Cleartext is returned without a copy.
+  absl::StatusOr<Bytes> receive_bytes(Bytes& input, MutableBytes buffer);
+  // As OutputQueue::send_bytes, except that a full socket may also yield 0. The caller must discard the sent
+  // bytes of `plaintext`, and no others.
+  ssize_t send_bytes(int socket, const OutputQueue& plaintext);
+
+  // The credential of the handshake, or of the last renewal that this end accepted.
+  CredentialId get_credential_id() const { return credential_id_; }
+  // Returns the payload of a renewal frame, which proves `key` for this connection only.
+  Buffer create_renewal(const PresharedKey& key) const;
+  // Ignores a proof that is invalid, or of another role.
+  void accept_renewal(const KeyRing& key_ring, Bytes payload);
+
+ private:
+  std::unique_ptr<TlsSession> session_;  // Null after the handshake of a cleartext stream.
+  size_t encrypted_size_ = 0;            // The prefix of the plaintext whose records are not yet all sent.
+  size_t handshake_input_size_ = 0;
+  bool has_tls_peer_ = true;
+  std::optional<Role> initiator_role_;
+  CredentialId credential_id_ = 0;
+  Secret channel_binding_;
+};
+
+}  // namespace batchstore

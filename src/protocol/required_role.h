@@ -1,0 +1,32 @@
+// The least role that may send each message. See docs/security.md.
+#pragma once
+
+#include "protocol/metadata_messages.h"
+
+namespace batchstore {
+
+constexpr Role get_required_role(CatalogAction action) {
+  if (action == CatalogAction::kCreateOptimizerState) return Role::kWriter;
+  return action == CatalogAction::kList ? Role::kReader : Role::kClient;
+}
+
+// A client's message that is not listed here is reserved for administrators.
+inline Role get_required_role(Bytes frame) {
+  switch (const MessageType type = get_message_type(frame)) {
+    case MessageType::kPlanRequest:
+    case MessageType::kReadRequest:
+    case MessageType::kViewRequest:
+    case MessageType::kStatusRequest:
+      return Role::kReader;
+    case MessageType::kWriteRequest:
+      return Role::kWriter;
+    case MessageType::kCatalogRequest: {
+      CatalogRequest request;
+      return decode_message(frame, request) ? get_required_role(request.action) : Role::kClient;
+    }
+    default:
+      return requires_node_role(type) ? Role::kNode : Role::kClient;
+  }
+}
+
+}  // namespace batchstore
