@@ -19,9 +19,10 @@ bool ServerParts::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kStatusRequest:
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     case MessageType::kMetadataRequest:
-      context_.send(connection,
-                    MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog()});
-      return true;
+      return dispatch_message<MetadataRequest>(frame, [&](const MetadataRequest&) {
+        context_.send(connection,
+                      MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog()});
+      });
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame,
                                            [&](auto& probe) { guard_.handle_probe(connection, probe); });

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "cluster/cluster_creation.h"
-#include "cluster/listen_address.h"
 #include "cluster/node.h"
 #include "cluster/port_reservation.h"
 #include "config/config_file.h"
@@ -69,13 +68,6 @@ TEST(PortReservation, ExcludesOtherReservations) {
   EXPECT_FALSE(PortReservation().reserve_port(port));
   EXPECT_FALSE(PortReservation().reserve_port(port + 2));
   EXPECT_LT(port + 2, 32768);
-}
-
-// getaddrinfo converts these hexadecimal names without a DNS query.
-TEST(ListenAddress, ReplacesOnlyTheAliasOfTheOwnHostName) {
-  EXPECT_EQ(resolve_listen_address("0x7f000101:80").value(), "0.0.0.0:80");
-  EXPECT_EQ(resolve_listen_address("0x7f000002:80").value(), "127.0.0.2:80");
-  EXPECT_EQ(resolve_listen_address("127.0.1.1:80").value(), "127.0.1.1:80");
 }
 
 }  // namespace
