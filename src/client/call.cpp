@@ -24,10 +24,12 @@ void Call::defer_finish(Status result) {
 CallRegistry::CallRegistry(Runtime& runtime)
     : runtime_(runtime), retire_timer_(runtime.create_timer([this] { retire_finished_calls(); })) {}
 
-CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition) {
+CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition,
+                                uint64_t table_creation_id) {
   Call& started = *call;
   started.registry_ = this;
   started.id_ = next_id_++;
+  started.table_creation_id_ = table_creation_id;
   started.start_time_ = runtime_.get_time();
   started.deadline_ = deadline;
   calls_.emplace_hint(calls_.end(), started.id_, std::move(call));
@@ -56,6 +58,12 @@ std::vector<Call*> CallRegistry::list_calls() const {
 
 void CallRegistry::abort_all_calls(const Status& cause) {
   for (Call* call : list_calls()) call->abort(cause);
+}
+
+void CallRegistry::abort_table_calls(uint64_t table_creation_id, const Status& cause) {
+  for (Call* call : list_calls()) {
+    if (call->table_creation_id_ == table_creation_id) call->abort(cause);
+  }
 }
 
 void CallRegistry::notify_group_change() {

@@ -50,6 +50,7 @@ class Call {
 
   CallRegistry* registry_ = nullptr;
   CallId id_ = 0;
+  uint64_t table_creation_id_ = 0;
   Duration start_time_{};
   Duration deadline_{};
   StatusCallback on_complete_;
@@ -65,10 +66,12 @@ class CallRegistry {
   explicit CallRegistry(Runtime& runtime);
 
   // Unless `precondition` is OK, the call fails with it instead of starting.
-  CallId start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition = {});
+  CallId start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition = {},
+                    uint64_t table_creation_id = 0);
   // Runs the callback before it returns, unless it has run already.
   void cancel_call(CallId id);
   void abort_all_calls(const Status& cause);
+  void abort_table_calls(uint64_t table_creation_id, const Status& cause);
   void notify_group_change();
   // Records why a connection failed although its node may be healthy. The calls that are in progress name
   // `cause` first if they fail for a lack of replies.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/backoff.h"
+#include "client/cluster_finder.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
@@ -23,7 +24,7 @@ CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, Cat
       groups_(groups),
       request_{.action = action, .table = table},
       on_result_(std::move(on_complete)),
-      group_(context.runtime.generate_random() % groups.size()) {}
+      group_(context.runtime.generate_random()) {}
 
 void CatalogCall::start() {
   if (request_.action == CatalogAction::kCreate) {
@@ -34,7 +35,7 @@ void CatalogCall::start() {
   request_.change_id = context_.runtime.generate_random();
   retry_timer_ = context_.runtime.create_timer([this] {
     if (!unconfirmed_groups_.empty()) return poll_unconfirmed_groups();
-    if (is_awaiting_leader_) group_ = (group_ + 1) % groups_.size();
+    if (is_awaiting_leader_) ++group_;
     send_request();
   });
   send_request();
@@ -42,19 +43,27 @@ void CatalogCall::start() {
 
 void CatalogCall::on_group_change() {
   if (!unconfirmed_groups_.empty()) return remove_confirmed_groups();
-  if (is_awaiting_leader_ && groups_[group_]->get_leader().require_leader()) send_request();
+  if (is_awaiting_leader_ && require_leader()) send_request();
+}
+
+bool CatalogCall::require_leader() {
+  if (groups_.empty()) {
+    context_.finder->start_search();
+    return false;
+  }
+  group_ %= groups_.size();
+  return groups_[group_]->get_leader().require_leader();
 }
 
 void CatalogCall::send_request() {
-  LeaderLink& leader = groups_[group_]->get_leader();
-  is_awaiting_leader_ = !leader.require_leader();
+  is_awaiting_leader_ = !require_leader();
   if (is_awaiting_leader_)
     return retry_timer_->set_deadline(context_.runtime.get_time() + kLeaderSearchTimeout);
   retry_timer_->cancel();
   request_.is_retry = doubt_count_ != 0;
   CatalogRequest request = needs_base_version_ ? CatalogRequest{} : request_;
   if (!needs_base_version_) ++doubt_count_;
-  leader.send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
+  groups_[group_]->get_leader().send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
     Call* const call = calls.find_call(id);
     return call == nullptr || static_cast<CatalogCall*>(call)->handle_reply(frame);
   });
@@ -137,8 +146,9 @@ Status CatalogCall::describe_timeout() const {
                         request_.table.name,
                         leader.ok() ? "etcd or too many of its servers may be down" : leader.message)};
   }
-  Status status =
-      is_awaiting_leader_ || retry_count_ == 0 ? groups_[group_]->get_leader().check_leader() : Status{};
+  Status status = groups_.empty() ? context_.finder->describe_search() : Status{};
+  if (status.ok() && (is_awaiting_leader_ || retry_count_ == 0))
+    status = groups_[group_]->get_leader().check_leader();
   if (status.ok()) status = last_failure_;
   status.message = "timed out accessing the table catalog: " + status.message;
   return status;

@@ -20,6 +20,7 @@ class CatalogCall final : public Call {
   void stop() override { retry_timer_.reset(); }
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
+  bool require_leader();
   void send_request();
   bool handle_reply(Bytes frame);
   void begin_confirmation();

@@ -1,6 +1,5 @@
 #include "client/client_core.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include "client/connect_call.h"
@@ -8,6 +7,7 @@
 #include "client/import_call.h"
 #include "client/lookup_call.h"
 #include "client/server_router.h"
+#include "client/table_registry.h"
 #include "client/write_call.h"
 #include "protocol/required_role.h"
 
@@ -16,42 +16,46 @@ namespace batchstore {
 struct ClientCore::State {
   State(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime, Network& network,
         const ClientOptions& options)
-      : context{config, std::move(layout), runtime, network, options} {
-    for (GroupId group = 0; group < config.group_count; ++group) {
-      groups.push_back(std::make_unique<client::GroupClient>(context, group, servers));
-    }
+      : context{{config, std::move(layout), [this] { on_topology_change(); }}, runtime, network, options} {
+    if (!context.layout) context.finder = &finder.emplace(context);
+    on_topology_change();
   }
 
-  std::shared_ptr<const client::TableContext> get_table(const TableSpec& spec) {
-    if (tables.size() > kMaxTableCount) tables.clear();
-    std::shared_ptr<const client::TableContext>& table = tables[spec.id];
-    // A primary reads with other UnwrittenRows than the table's, so that it sees version 0.
-    if (!table || table->spec.state != spec.state ||
-        table->spec.options.unwritten_rows != spec.options.unwritten_rows) {
-      table = std::make_shared<client::TableContext>(spec, context.layout->get_parameters());
+  void on_topology_change() {
+    servers.on_topology_change();
+    context.lookup_queue.set_group_count(context.config.group_count);
+    for (const auto& group : groups) group->get_leader().on_topology_change();
+    for (GroupId group = groups.size(); group < context.config.group_count; ++group) {
+      groups.push_back(std::make_unique<client::GroupClient>(
+          context, group, servers, [this, group] { tables.on_view_change(group); }));
     }
-    return table;
-  }
-
-  template <typename CallType, typename... Arguments>
-  CallId start_call(Duration deadline, Arguments&&... arguments) {
-    return context.calls.start_call(
-        std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...), deadline);
+    context.calls.notify_group_change();
   }
 
   // The nodes enforce `required_role` too, but by closing a connection that other calls share.
+  Status check_role(Role required_role) const {
+    const Role role = context.network.get_role();
+    if (role >= required_role) return {};
+    return {ErrorCode::kPermissionDenied,
+            fmt::format("this call requires the {} secret, but {} holds the {} secret",
+                        get_role_name(required_role), context.config.client_secret_file.string(),
+                        get_role_name(role))};
+  }
+
   template <typename CallType, typename... Arguments>
-  CallId start_privileged_call(Role required_role, Duration deadline, Arguments&&... arguments) {
-    Status permission;
-    if (const Role role = context.network.get_role(); role < required_role) {
-      permission = {ErrorCode::kPermissionDenied,
-                    fmt::format("this call requires the {} secret, but {} holds the {} secret",
-                                get_role_name(required_role), context.config.client_secret_file.string(),
-                                get_role_name(role))};
-    }
-    return context.calls.start_call(
-        std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...), deadline,
-        std::move(permission));
+  CallId start_call(Role required_role, Duration deadline, Arguments&&... arguments) {
+    auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
+    return context.calls.start_call(std::move(call), deadline, check_role(required_role));
+  }
+
+  template <typename CallType, typename... Arguments>
+  CallId start_table_call(Role required_role, Duration deadline, const client::TableContext& table,
+                          Arguments&&... arguments) {
+    Status precondition = check_role(required_role);
+    if (precondition.ok()) precondition = tables.check_table(table);
+    auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
+    return context.calls.start_call(std::move(call), deadline, std::move(precondition),
+                                    table.spec.creation_id);
   }
 
   client::ClientContext context;
@@ -59,7 +63,8 @@ struct ClientCore::State {
   client::WriteWindow write_window;
   client::ServerRouter router{context, groups};
   client::ServerPool servers{context, router};
-  absl::flat_hash_map<TableId, std::shared_ptr<const client::TableContext>> tables;
+  client::TableRegistry tables{context, groups};
+  std::optional<client::ClusterFinder> finder;
 };
 
 ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime,
@@ -70,24 +75,27 @@ ClientCore::~ClientCore() = default;
 
 CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
                             std::span<Version> versions, Duration deadline, StatusCallback on_complete) {
-  return state_->start_call<client::LookupCall>(deadline, state_->get_table(table),
-                                                client::LookupArguments{ids, rows, versions},
-                                                std::move(on_complete));
+  const auto entry = state_->tables.get_table(table);
+  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, *entry, entry,
+                                                      client::LookupArguments{ids, rows, versions},
+                                                      std::move(on_complete));
 }
 
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
                               Bytes rows, Version expected_version, std::span<Version> versions,
                               Duration deadline, StatusCallback on_complete) {
-  return state_->start_privileged_call<client::WriteCall>(
-      Role::kWriter, deadline, state_->write_window, state_->get_table(table),
+  const auto entry = state_->tables.get_table(table);
+  return state_->start_table_call<client::WriteCall>(
+      Role::kWriter, deadline, *entry, state_->write_window, entry,
       client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
 }
 
 CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
                                Bytes inputs, std::span<Version> versions, Duration deadline,
                                StatusCallback on_complete) {
-  return state_->start_call<client::WriteCall>(
-      deadline, state_->write_window, state_->get_table(table),
+  const auto entry = state_->tables.get_table(table);
+  return state_->start_table_call<client::WriteCall>(
+      Role::kWriter, deadline, *entry, state_->write_window, entry,
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update}, std::move(on_complete));
 }
 
@@ -95,26 +103,27 @@ CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
                                   std::span<const StripeId> stripes, Duration deadline,
                                   absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
                                   StatusCallback on_complete) {
-  return state_->start_call<client::DecodeCall>(
-      deadline, state_->get_table(table), client::DecodeArguments{position, stripes, std::move(on_symbol)},
-      std::move(on_complete));
+  const auto entry = state_->tables.get_table(table);
+  return state_->start_table_call<client::DecodeCall>(
+      Role::kReader, deadline, *entry, entry,
+      client::DecodeArguments{position, stripes, std::move(on_symbol)}, std::move(on_complete));
 }
 
 CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
                                   absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
-  return state_->start_privileged_call<client::CatalogCall>(get_required_role(action), deadline, action,
-                                                            table, std::move(on_complete));
+  return state_->start_call<client::CatalogCall>(get_required_role(action), deadline, action, table,
+                                                 std::move(on_complete));
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
                                 ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
-  return state_->start_privileged_call<client::ImportCall>(Role::kClient, client::CallRegistry::kNoDeadline,
-                                                           TableSpec{.name = name, .options = options},
-                                                           std::move(source), part, std::move(on_complete));
+  return state_->start_call<client::ImportCall>(Role::kClient, client::CallRegistry::kNoDeadline,
+                                                TableSpec{.name = name, .options = options},
+                                                std::move(source), part, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {
-  return state_->start_call<client::ConnectCall>(deadline, std::move(on_complete));
+  return state_->start_call<client::ConnectCall>(Role::kReader, deadline, std::move(on_complete));
 }
 
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }

@@ -22,7 +22,8 @@ namespace batchstore {
 // batchstore/client.h.
 class ClientCore final : public PeerReader {
  public:
-  // `config`, `runtime` and `network` must outlive the core.
+  // `runtime` and `network` must outlive the core. With a null `layout`, the core learns it from the
+  // coordinators in `config`, and a catalog call must succeed before any call on a table.
   ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime,
              Network& network, const ClientOptions& options);
   ~ClientCore() override;

@@ -4,13 +4,14 @@
 
 namespace batchstore::client {
 
-GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers)
+GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers, Callback on_view_change)
     : context_(context),
       group_(group),
       leader_(context, group,
-              [this] {
+              [this, on_view_change = std::move(on_view_change)]() mutable {
                 reader_.on_view_change();
                 writer_.on_view_change();
+                on_view_change();
                 context_.calls.notify_group_change();
               }),
       servers_(servers),

@@ -44,8 +44,7 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       suspects_(context.layout->get_parameters()),
       cache_(context, [this](ReadPart& part,
                              std::span<ReadTarget* const> targets) { queue_missed_targets(part, targets); }),
-      batches_(window_, context.runtime, group, context.config.group_count,
-               [this](ReadBatch& batch) { on_batch_timer(batch); }),
+      batches_(window_, context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
       retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
 

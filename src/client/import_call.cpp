@@ -113,7 +113,8 @@ void ImportCall::schedule_step() { step_timer_->set_deadline(Duration{}); }
 // Returns whether every group's view was requested in the current phase.
 bool ImportCall::refresh_views() {
   bool are_current = true;
-  for (const auto& group : groups_) {
+  if (spec_.get_group_count() > groups_.size()) return false;
+  for (const auto& group : std::span(groups_).first(spec_.get_group_count())) {
     if (group->get_leader().get_view_time() >= phase_time_) continue;
     group->get_leader().refresh_view();
     are_current = false;
@@ -169,7 +170,7 @@ Status ImportCall::compare_rows() {
 
 void ImportCall::start_streams() {
   const TableContext& table = table_.emplace(spec_, context_.layout->get_parameters());
-  for (GroupId group = 0; group < groups_.size(); ++group) {
+  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
     imports_.emplace_back(context_, table, source_, part_, group, groups_[group]->get_leader().get_view(),
                           [this] {
                             record_progress();
@@ -197,7 +198,7 @@ Status ImportCall::stream_symbols() {
 }
 
 Status ImportCall::seal_table() {
-  for (GroupId group = 0; group < groups_.size(); ++group) {
+  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
     imports_[group].apply_view(groups_[group]->get_leader().get_view());
     if (Status status = imports_[group].check_durability(); !status.ok()) return status;
   }

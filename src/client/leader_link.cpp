@@ -6,6 +6,7 @@
 
 #include "client/backoff.h"
 #include "common/check.h"
+#include "common/errors.h"
 #include "protocol/leader_announcement.h"
 
 namespace batchstore::client {
@@ -29,16 +30,23 @@ LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change
       group_(group),
       on_change_(std::move(on_change)),
       check_timer_(context.runtime.create_timer([this] { run_check(); })) {
-  Observer& observer = *this;
-  for (const NodeConfig& node : context.config.coordinators) {
-    if (node.group == group) coordinators_.emplace_back(context, node, coordinators_.size(), observer);
-  }
+  on_topology_change();
   const uint32_t position_count = context.layout->get_parameters().position_count;
   for (ServerId server = 0; server < context.config.servers.size(); ++server) {
     if (context.config.servers[server].group != group || view_.members.size() == position_count) continue;
     view_.members.push_back({.server = server});
   }
   BATCHSTORE_CHECK(view_.members.size() == position_count);
+}
+
+void LeaderLink::on_topology_change() {
+  uint32_t index = 0;
+  for (const NodeConfig& node : context_.config.coordinators) {
+    if (node.group != group_) continue;
+    if (index == coordinators_.size())
+      coordinators_.emplace_back(context_, node, index, static_cast<Observer&>(*this));
+    coordinators_[index++].peer.set_address(node.address);
+  }
 }
 
 bool LeaderLink::require_leader() {
@@ -96,7 +104,7 @@ void LeaderLink::send_probe(Coordinator& coordinator) {
   const Duration now = context_.runtime.get_time();
   if (!is_awaiting_leader()) silence_start_ = now;
   coordinator.probe_time = now;
-  coordinator.peer.send(ViewRequest{});
+  coordinator.peer.send(ViewRequest{.topology_hash = coordinator.topology_hash});
 }
 
 void LeaderLink::schedule_check(Duration delay) {
@@ -123,6 +131,7 @@ void LeaderLink::run_check() {
 void LeaderLink::replace_leader(Coordinator* leader) {
   leader_ = nullptr;
   is_leader_recovering_ = false;
+  catalog_progress_ = {};
   for (auto& [request_id, on_reply] : std::exchange(requests_, {})) on_reply({});
   leader_ = leader;
   silence_start_ = context_.runtime.get_time();
@@ -139,7 +148,9 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
     if (is_new) on_change_();
     return true;
   }
-  if (reply.code != ReplyCode::kOk || reply.view.term < view_.term) {
+  // Terms go back if the cluster is restored from a copy, so they order only the replies to concurrent
+  // probes.
+  if (reply.code != ReplyCode::kOk || (reply.view.term < view_.term && *probe_time <= view_arrival_time_)) {
     if (leader_ == &coordinator) replace_leader(nullptr);
     return true;
   }
@@ -155,7 +166,9 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
     if (leader_ != nullptr) BATCHSTORE_PROBE("client.abandoned_silent_leader");
     replace_leader(&coordinator);
   }
-  if (reply.view.epoch >= view_.epoch) view_ = reply.view;
+  if (reply.view.leader_id != view_.leader_id) commit_index_ = {};
+  view_ = reply.view;
+  view_arrival_time_ = context_.runtime.get_time();
   view_time_ = *probe_time;
   catalog_progress_ = reply.catalog_progress;
   record_commit_index(reply.commit_index);
@@ -163,6 +176,14 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
   probe_count_ = 0;
   on_change_();
   return true;
+}
+
+void LeaderLink::handle_topology(Coordinator& coordinator, const Topology& topology) {
+  absl::Status status = context_.topology.merge_topology(topology);
+  if (topology.sender_group != group_)
+    status.Update(make_failed_precondition("it is in group {}", topology.sender_group));
+  if (!status.ok()) return coordinator.peer.fail_connection(status);
+  coordinator.topology_hash = topology.hash;
 }
 
 void LeaderLink::handle_announcement(Coordinator& coordinator, Epoch term) {
@@ -205,6 +226,10 @@ bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
     return dispatch_message<LeaderAnnouncement>(frame, [&](const LeaderAnnouncement& announcement) {
       handle_announcement(coordinator, announcement.term);
     });
+  }
+  if (get_message_type(frame) == MessageType::kTopology) {
+    return dispatch_message<Topology>(
+        frame, [&](const Topology& topology) { handle_topology(coordinator, topology); });
   }
   if (get_message_type(frame) != MessageType::kViewReply) return handle_leader_reply(frame);
   ViewReply reply;

@@ -20,6 +20,8 @@ class LeaderLink final : private PeerLink::Observer {
   // `on_change` runs when a leader is found or a view arrives.
   LeaderLink(ClientContext& context, GroupId group, Callback on_change);
 
+  void on_topology_change();
+
   // Returns whether requests can be sent. If not, searches for a leader while any call is in progress.
   bool require_leader();
 
@@ -52,6 +54,7 @@ class LeaderLink final : private PeerLink::Observer {
 
     PeerLink peer;
     std::optional<Duration> probe_time;  // Of the unanswered ViewRequest.
+    uint64_t topology_hash = 0;
   };
 
   uint64_t register_request(ReplyHandler on_reply);
@@ -62,6 +65,7 @@ class LeaderLink final : private PeerLink::Observer {
   void run_check();
   void replace_leader(Coordinator* leader);
   bool handle_view_reply(Coordinator& coordinator, const ViewReply& reply);
+  void handle_topology(Coordinator& coordinator, const Topology& topology);
   void handle_announcement(Coordinator& coordinator, Epoch term);
   bool handle_leader_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
@@ -80,6 +84,7 @@ class LeaderLink final : private PeerLink::Observer {
   absl::btree_map<uint64_t, ReplyHandler> requests_;
   GroupView view_;
   Duration view_time_ = Duration::min();
+  Duration view_arrival_time_ = Duration::min();
   CatalogProgress catalog_progress_;
   CommitIndex commit_index_ = 0;
   Duration commit_index_time_ = Duration::min();

@@ -12,10 +12,12 @@ constexpr size_t kMaxSkippedCalls = 64;
 
 }  // namespace
 
-LookupQueue::LookupQueue(Runtime& runtime, size_t group_count)
+LookupQueue::LookupQueue(Runtime& runtime)
     : runtime_(runtime), timer_(runtime.create_timer([this] {
         for (SizeClass& size_class : size_classes_) start_held_calls(size_class);
-      })) {
+      })) {}
+
+void LookupQueue::set_group_count(size_t group_count) {
   for (SizeClass& size_class : size_classes_) size_class.groups.resize(group_count);
 }
 

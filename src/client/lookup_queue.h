@@ -23,7 +23,9 @@ class LookupQueue {
     absl::AnyInvocable<bool()> is_cached;
   };
 
-  LookupQueue(Runtime& runtime, size_t group_count);
+  explicit LookupQueue(Runtime& runtime);
+
+  void set_group_count(size_t group_count);
 
   // Runs Entry::start_parts, at once unless a group of `call` is at its limit.
   void add_call(Entry& call);

@@ -30,12 +30,13 @@ PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t inde
     : context_(context),
       observer_(observer),
       index_(index),
-      node_(node),
+      name_(node.name),
+      address_(node.address),
       max_reconnect_delay_(max_reconnect_delay) {}
 
 bool PeerLink::connect() {
   if (context_.runtime.get_time() < reconnect_time_) return false;
-  connection_ = context_.network.connect(node_.address, *this);
+  connection_ = context_.network.connect(address_, *this);
   return true;
 }
 
@@ -106,7 +107,7 @@ void PeerLink::report_silence() {
 }
 
 std::string PeerLink::describe_peer() const {
-  const std::string peer = fmt::format("{} at {}", node_.name, node_.address);
+  const std::string peer = name_.empty() ? address_ : fmt::format("{} at {}", name_, address_);
   return last_error_.ok() ? peer : fmt::format("{} ({})", peer, std::string(last_error_.message()));
 }
 

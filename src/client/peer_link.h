@@ -28,6 +28,12 @@ class PeerLink final : private NetworkHandler {
   // Connects if necessary. Returns false during the backoff after a failure.
   bool open() { return connection_ != 0 || connect(); }
   void close();
+  // Closes the connection, starts the backoff and notifies the observer. May be called from
+  // Observer::on_peer_frame.
+  void fail_connection(const absl::Status& cause);
+  // Applies to the next connection.
+  void set_address(const std::string& address) { address_ = address; }
+  const std::string& get_address() const { return address_; }
 
   // Requires a successful open().
   template <typename Message>
@@ -69,7 +75,6 @@ class PeerLink final : private NetworkHandler {
  private:
   void send_datagram(ReadRequest& request, Urgency urgency);
   bool connect();
-  void fail_connection(const absl::Status& cause);
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
@@ -80,7 +85,8 @@ class PeerLink final : private NetworkHandler {
   uint32_t failure_count_ = 0;
   size_t unanswered_read_count_ = 0;      // Approximate after losses and duplicates.
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
-  const NodeConfig& node_;
+  std::string name_;
+  std::string address_;
   Duration max_reconnect_delay_;
   Duration reconnect_time_ = Duration::min();
   absl::Status last_error_;

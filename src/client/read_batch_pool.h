@@ -9,13 +9,9 @@ namespace batchstore::client {
 
 class ReadBatchPool {
  public:
-  ReadBatchPool(ReadWindow& window, Runtime& runtime, GroupId group, uint32_t group_count,
+  ReadBatchPool(ReadWindow& window, Runtime& runtime, GroupId group,
                 absl::AnyInvocable<void(ReadBatch&)> on_timer)
-      : window_(window),
-        runtime_(runtime),
-        on_timer_(std::move(on_timer)),
-        next_id_(group),
-        id_step_(group_count) {}
+      : window_(window), runtime_(runtime), on_timer_(std::move(on_timer)), next_id_(group) {}
 
   ReadBatch& create_batch(ReadPart& part, const RetryState& retry = {}, bool is_hedge = false);
   // Returns nullptr if the batch has been released.
@@ -28,8 +24,7 @@ class ReadBatchPool {
   ReadWindow& window_;
   Runtime& runtime_;
   absl::AnyInvocable<void(ReadBatch&)> on_timer_;
-  BatchId next_id_;
-  uint32_t id_step_;
+  BatchId next_id_;  // Modulo kMaxGroupCount, the group.
   absl::btree_map<BatchId, std::unique_ptr<ReadBatch>> batches_;
   std::vector<std::unique_ptr<ReadBatch>> free_batches_;
 };

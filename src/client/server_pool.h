@@ -8,8 +8,14 @@ namespace batchstore::client {
 // PeerLink::get_index() is the ServerId.
 class ServerPool {
  public:
-  ServerPool(ClientContext& context, PeerLink::Observer& observer)
-      : context_(context), observer_(observer), links_(context.config.servers.size()) {}
+  ServerPool(ClientContext& context, PeerLink::Observer& observer) : context_(context), observer_(observer) {}
+
+  void on_topology_change() {
+    links_.resize(context_.config.servers.size());
+    for (ServerId server = 0; server < links_.size(); ++server) {
+      if (links_[server]) links_[server]->set_address(context_.config.servers[server].address);
+    }
+  }
 
   bool contains(ServerId server) const { return server < links_.size(); }
 

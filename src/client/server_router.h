@@ -18,8 +18,9 @@ class ServerRouter final : public PeerLink::Observer {
       return groups_[context_.config.servers[server].group]->handle_frame(server, frame);
     }
     SymbolReply reply;
-    return decode_message(frame, reply) &&
-           groups_[get_tag_batch(reply.tag) % groups_.size()]->get_reader().handle_symbol(server, reply);
+    if (!decode_message(frame, reply)) return false;
+    const size_t group = get_tag_batch(reply.tag) % kMaxGroupCount;
+    return group < groups_.size() && groups_[group]->get_reader().handle_symbol(server, reply);
   }
 
   void on_peer_failure(PeerLink& peer) override {

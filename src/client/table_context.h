@@ -13,6 +13,7 @@ struct TableContext {
   TableSpec spec;
   Placement placement;
   size_t row_bytes;
+  uint32_t group_count = spec.get_group_count();
 };
 
 }  // namespace batchstore::client

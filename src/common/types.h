@@ -33,6 +33,7 @@ using Version = uint64_t;
 using CommitIndex = uint64_t;
 
 inline constexpr Version kImportedVersion = 1;
+inline constexpr uint32_t kMaxGroupCount = 4096;
 inline constexpr size_t kMaxPositions = 512;
 inline constexpr size_t kMaxSlots = 128;
 

@@ -13,6 +13,9 @@ namespace batchstore {
 // in the result is absolute. The files that it names need not exist.
 absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 
+// As load_cluster_config, but requires only the keys with which a client finds the cluster.
+absl::StatusOr<ClusterConfig> load_client_config(const std::filesystem::path& path);
+
 // As load_cluster_config, for the text of a file in `base_directory`.
 absl::StatusOr<ClusterConfig> parse_cluster_config(std::string_view text,
                                                    const std::filesystem::path& base_directory);

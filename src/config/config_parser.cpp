@@ -14,11 +14,17 @@ namespace {
 
 constexpr size_t kMaxConfigBytes = size_t{32} << 20U;
 
+enum class FileUse : uint8_t { kNode, kClient };
+
+constexpr std::array<std::string_view, 4> kRequiredClientKeys = {"cluster_id", "client_secret_file",
+                                                                 "coordinators", "address"};
+
 // Reads the keys of one TOML table. The first error is kept in `status`.
 class TableReader {
  public:
-  TableReader(const toml::table& table, const std::filesystem::path& base_directory, absl::Status& status)
-      : table_(table), base_directory_(base_directory), status_(status) {}
+  TableReader(const toml::table& table, const std::filesystem::path& base_directory, absl::Status& status,
+              FileUse use = FileUse::kNode)
+      : table_(table), base_directory_(base_directory), status_(status), use_(use) {}
 
   template <typename Value>
   void visit_value(std::string_view key, Value& value, Presence presence) {
@@ -69,13 +75,15 @@ class TableReader {
   const toml::node* find_node(std::string_view key, Presence presence) {
     known_keys_.push_back(key);
     const toml::node* node = table_.get(key);
-    if (node == nullptr && presence == Presence::kRequired && missing_key_.empty()) missing_key_ = key;
+    const bool is_required = presence == Presence::kRequired &&
+                             (use_ == FileUse::kNode || std::ranges::count(kRequiredClientKeys, key) != 0);
+    if (node == nullptr && is_required && missing_key_.empty()) missing_key_ = key;
     return node;
   }
 
   void read_child(std::string_view key, const toml::node& node, const auto& visit_keys) {
     if (!node.is_table()) return report_error(node, fmt::format("expected a table for {}", key));
-    TableReader child(*node.as_table(), base_directory_, status_);
+    TableReader child(*node.as_table(), base_directory_, status_, use_);
     visit_keys(child);
     child.check_keys();
   }
@@ -110,6 +118,7 @@ class TableReader {
   const toml::table& table_;
   const std::filesystem::path& base_directory_;
   absl::Status& status_;
+  FileUse use_;
   std::vector<std::string_view> known_keys_;
   std::string_view missing_key_;
 };
@@ -130,10 +139,8 @@ void read_tuning_tables(TableReader& reader, ClusterConfig& config) {
                     [&](TableReader& child) { visit_limit_keys(child, config.limits); });
 }
 
-}  // namespace
-
-absl::StatusOr<ClusterConfig> parse_cluster_config(std::string_view text,
-                                                   const std::filesystem::path& base_directory) {
+absl::StatusOr<ClusterConfig> parse_config(std::string_view text, const std::filesystem::path& base_directory,
+                                           FileUse use) {
   absl::StatusOr<toml::table> table = parse_toml(text);
   if (!table.ok()) return table.status();
   const std::optional<int64_t> version = (*table)["format_version"].value_exact<int64_t>();
@@ -146,7 +153,7 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(std::string_view text,
 
   ClusterConfig config;
   absl::Status status;
-  TableReader reader(*table, base_directory, status);
+  TableReader reader(*table, base_directory, status, use);
   visit_cluster_keys(reader, config);
   read_tuning_tables(reader, config);
   reader.read_table("etcd", Presence::kRequired, [&](TableReader& child) {
@@ -156,17 +163,33 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(std::string_view text,
   reader.read_nodes("coordinators", Presence::kRequired, NodeRole::kCoordinator, config.coordinators);
   reader.read_nodes("servers", Presence::kRequired, NodeRole::kServer, config.servers);
   reader.check_keys();
-  if (status.ok()) status = validate_cluster_config(config);
+  if (status.ok())
+    status = use == FileUse::kNode ? validate_cluster_config(config) : validate_client_config(config);
   if (!status.ok()) return status;
   return config;
 }
 
-absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+absl::StatusOr<ClusterConfig> load_config(const std::filesystem::path& path, FileUse use) {
   const absl::StatusOr<std::string> text = read_text_file(path, kMaxConfigBytes);
   if (!text.ok()) return text.status();
-  absl::StatusOr<ClusterConfig> config = parse_cluster_config(*text, get_parent_directory(path));
+  absl::StatusOr<ClusterConfig> config = parse_config(*text, get_parent_directory(path), use);
   if (!config.ok()) return add_error_context(path.string(), config.status());
   return config;
+}
+
+}  // namespace
+
+absl::StatusOr<ClusterConfig> parse_cluster_config(std::string_view text,
+                                                   const std::filesystem::path& base_directory) {
+  return parse_config(text, base_directory, FileUse::kNode);
+}
+
+absl::StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
+  return load_config(path, FileUse::kNode);
+}
+
+absl::StatusOr<ClusterConfig> load_client_config(const std::filesystem::path& path) {
+  return load_config(path, FileUse::kClient);
 }
 
 absl::Status apply_config_override(std::string_view assignment, ClusterConfig& config) {

@@ -22,7 +22,7 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_number("read_budget", config.read_budget, {0, kMaxReadBudget}, Presence::kRequired);
   visitor.visit_number("layout_server_count", config.layout_server_count, {1, kMaxServerCount},
                        Presence::kRequired);
-  visitor.visit_number("group_count", config.group_count, {1, kMaxServerCount}, Presence::kRequired);
+  visitor.visit_number("group_count", config.group_count, {1, kMaxGroupCount}, Presence::kRequired);
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
   visitor.visit_value("encryption", config.encryption, Presence::kOptional);

@@ -147,16 +147,24 @@ std::string format_node_address(std::string_view host, uint16_t port) {
 }
 
 absl::Status validate_cluster_config(const ClusterConfig& config) {
-  if (!is_valid_name(config.cluster_id)) {
-    return make_invalid_argument("cluster_id '{}' must be {}", config.cluster_id, kNameRule);
-  }
   if (config.node_secret_file == config.client_secret_file) {
     return make_invalid_argument("node_secret_file and client_secret_file must be different files");
   }
   BATCHSTORE_RETURN_IF_ERROR(validate_timing(config.timing));
   BATCHSTORE_RETURN_IF_ERROR(validate_etcd(config.etcd));
   BATCHSTORE_RETURN_IF_ERROR(validate_nodes(config));
-  return validate_groups(config);
+  BATCHSTORE_RETURN_IF_ERROR(validate_groups(config));
+  return validate_client_config(config);
+}
+
+absl::Status validate_client_config(const ClusterConfig& config) {
+  if (!is_valid_name(config.cluster_id)) {
+    return make_invalid_argument("cluster_id '{}' must be {}", config.cluster_id, kNameRule);
+  }
+  if (config.coordinators.empty()) return make_invalid_argument("coordinators is empty");
+  for (const NodeConfig& node : config.coordinators)
+    BATCHSTORE_RETURN_IF_ERROR(parse_node_address(node.address).status());
+  return absl::OkStatus();
 }
 
 }  // namespace batchstore

@@ -21,5 +21,6 @@ bool is_valid_host(std::string_view host);
 bool is_valid_name(std::string_view name);
 
 absl::Status validate_cluster_config(const ClusterConfig& config);
+absl::Status validate_client_config(const ClusterConfig& config);
 
 }  // namespace batchstore

@@ -141,7 +141,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
-  LeaderAnnouncer announcer_{environment_.network};
+  LeaderAnnouncer announcer_{
+      environment_.network,
+      make_topology(environment_.config, environment_.config.coordinators[environment_.index].group)};
   std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> deposed_leader_;

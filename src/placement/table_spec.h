@@ -1,6 +1,7 @@
 // A table's metadata, as stored in the catalog.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,8 @@ struct TableSpec {
   bool operator==(const TableSpec&) const = default;
 
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
+  // The table's rows are in the groups below this number.
+  uint32_t get_group_count() const { return shard_groups.empty() ? 0 : std::ranges::max(shard_groups) + 1; }
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
 BATCHSTORE_DECLARE_PROTOBUF(TableSpec);

@@ -25,6 +25,7 @@ BATCHSTORE_DECLARE_PROTOBUF(ReplyHeader);
 struct ViewRequest {
   static constexpr MessageType kType = MessageType::kViewRequest;
   uint64_t request_id = 0;
+  uint64_t topology_hash = 0;  // Of the last Topology from this coordinator.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 

@@ -4,6 +4,7 @@
 #include "protocol/import_part_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/status_messages.h"
+#include "protocol/topology.h"
 
 namespace batchstore {
 
@@ -21,7 +22,7 @@ BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_ch
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id)
+BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, durable_generation)
 
@@ -34,6 +35,11 @@ BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
+
+BATCHSTORE_DEFINE_PROTOBUF(TopologyNode, name, address, group)
+
+BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
+                           servers, coordinators, queued_reads, datagram_bytes)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
 

@@ -11,6 +11,7 @@
 #include "protocol/read_messages.h"
 #include "protocol/replication_messages.h"
 #include "protocol/status_messages.h"
+#include "protocol/topology.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore {
@@ -46,6 +47,7 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(WriteInvitation)
     BATCHSTORE_MESSAGE_CASE(ViewRequest)
     BATCHSTORE_MESSAGE_CASE(ViewReply)
+    BATCHSTORE_MESSAGE_CASE(Topology)
     BATCHSTORE_MESSAGE_CASE(LeaderAnnouncement)
     BATCHSTORE_MESSAGE_CASE(CatalogRequest)
     BATCHSTORE_MESSAGE_CASE(CatalogReply)

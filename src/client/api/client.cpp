@@ -92,7 +92,12 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
     loop.stop();
   });
   loop.run();
-  return make_table(state_, *spec);
+  if (!spec->ok()) return spec->get_status();
+  // The handle uses the client's own core, which learns the cluster's layout in this call.
+  const Status status = update_catalog(*state_, CatalogAction::kList, {}).get_status();
+  if (status.ok()) return make_table(state_, *spec);
+  return Status{status.code,
+                fmt::format("table '{}' was imported, but cannot be opened: {}", name, status.message)};
 }
 
 Result<Table> Client::open_table(const std::string& name) const {

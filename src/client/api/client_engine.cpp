@@ -13,16 +13,13 @@ Status convert_status(ErrorCode code, const absl::Status& status) {
 }  // namespace
 
 Result<std::shared_ptr<const ClusterAccess>> load_cluster_access(const std::filesystem::path& cluster_file) {
-  absl::StatusOr<ClusterConfig> config = load_cluster_config(cluster_file);
+  absl::StatusOr<ClusterConfig> config = load_client_config(cluster_file);
   if (!config.ok()) return convert_status(ErrorCode::kInvalidArgument, config.status());
-  const auto layout = make_layout(config->code, config->layout_server_count);
-  if (!layout.ok()) return convert_status(ErrorCode::kInvalidArgument, layout.status());
   const absl::StatusOr<Encryption> encryption = parse_encryption(config->encryption);
   if (!encryption.ok()) return convert_status(ErrorCode::kInvalidArgument, encryption.status());
   const auto identity = NetworkIdentity::load_client(config->cluster_id, config->client_secret_file);
   if (!identity.ok()) return convert_status(ErrorCode::kPermissionDenied, identity.status());
-  return std::make_shared<const ClusterAccess>(
-      ClusterAccess{*std::move(config), *layout, *identity, *encryption});
+  return std::make_shared<const ClusterAccess>(ClusterAccess{*std::move(config), *identity, *encryption});
 }
 
 Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const ClusterAccess> access,
@@ -36,7 +33,7 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
   engine->network =
       create_tcp_network(*engine->loop, engine->access->identity,
                          {.encryption = engine->access->encryption, .io_thread_count = io_thread_count});
-  engine->core = std::make_unique<ClientCore>(engine->access->config, engine->access->layout, *engine->loop,
+  engine->core = std::make_unique<ClientCore>(engine->access->config, /*layout=*/nullptr, *engine->loop,
                                               *engine->network, options);
   return engine;
 }

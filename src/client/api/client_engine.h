@@ -10,7 +10,6 @@ namespace batchstore::client {
 // Immutable.
 struct ClusterAccess {
   ClusterConfig config;
-  std::shared_ptr<const Layout> layout;
   NetworkIdentity identity;
   Encryption encryption = Encryption::kAlways;
 };

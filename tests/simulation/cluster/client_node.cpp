@@ -23,7 +23,8 @@ Outcome get_failure_outcome(ErrorCode code) {
 }  // namespace
 
 absl::Status ClientNode::start_program(Process& process) {
-  core_ = std::make_unique<ClientCore>(get_context().config, get_context().layout, process.get_runtime(),
+  core_ = std::make_unique<ClientCore>(own_config_ ? *own_config_ : get_context().config,
+                                       own_config_ ? nullptr : get_context().layout, process.get_runtime(),
                                        process.get_network(), options_);
   return absl::OkStatus();
 }

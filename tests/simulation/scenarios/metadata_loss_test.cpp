@@ -2,31 +2,14 @@
 #include <gmock/gmock.h>
 
 #include "metadata/metadata_format.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
 namespace {
 
-class MetadataLoss : public Scenario {
+class MetadataLoss : public CatalogScenario {
  protected:
   void SetUp() override { start_cluster({.layout_server_count = 14}); }
-
-  Result<TableSpec> create_table(const std::string& name, Duration timeout = kCallTimeout) {
-    return cluster_->run_call<Result<TableSpec>>(
-        [&](TableCallback on_complete) {
-          cluster_->clients[0].start_creation(name, {.row_count = 100, .dimension = 16}, timeout,
-                                              std::move(on_complete));
-        },
-        2 * timeout);
-  }
-
-  Result<Catalog> run_action(CatalogAction action, const TableSpec& table = {}) {
-    return cluster_->run_call<Result<Catalog>>(
-        [&](auto on_complete) {
-          cluster_->clients[0].start_catalog_action(action, table, kCallTimeout, std::move(on_complete));
-        },
-        2 * kCallTimeout);
-  }
 
   void create_tables(size_t count) {
     for (size_t index = 0; index < count; ++index)
@@ -65,12 +48,7 @@ TEST_F(MetadataLoss, ADeposedLeaderListsNoOldCatalogWhileEtcdIsDown) {
   cluster_->world.metadata.request_timeout = 1us;
   intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold);
   std::ranges::for_each(leaders, &Node::resume);
-  const auto catalog = cluster_->run_call<Result<Catalog>>(
-      [&](auto on_complete) {
-        cluster_->clients[1].start_catalog_action(CatalogAction::kList, {}, kCallTimeout,
-                                                  std::move(on_complete));
-      },
-      2 * kCallTimeout);
+  const Result<Catalog> catalog = run_action(CatalogAction::kList, {}, 1);
   cluster_->world.metadata.is_available = true;
   ASSERT_TRUE(catalog.ok()) << catalog.get_status().message;
   EXPECT_EQ(catalog->tables.size(), 2U);

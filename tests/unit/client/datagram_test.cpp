@@ -104,6 +104,8 @@ TEST_F(DatagramRead, IsHedgedOnTheStream) {
 
 TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
   config_.limits.datagram_bytes = 0;
+  core_ = std::make_unique<ClientCore>(config_, layout_, process_.get_runtime(), network_,
+                                       ClientOptions{.cache_bytes = 0});
   EXPECT_FALSE(request_row().message.is_datagram);
 }
 

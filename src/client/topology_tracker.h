@@ -1,0 +1,30 @@
+// A client's copy of the cluster's configuration, kept up to date from the coordinators' Topology messages.
+#pragma once
+
+#include "code/layout.h"
+#include "io/runtime.h"
+#include "protocol/topology.h"
+
+namespace batchstore::client {
+
+// Invariant: once the layout is known it stays, and nodes and groups are only appended.
+class TopologyTracker {
+ public:
+  // With a null `layout`, only the coordinators' addresses in `config` are used until the first merge.
+  TopologyTracker(ClusterConfig config, std::shared_ptr<const Layout> layout, Callback on_change);
+
+  // Both references stay valid. A merge invalidates references to nodes.
+  const ClusterConfig& get_config() const { return config_; }
+  const std::shared_ptr<const Layout>& get_layout() const { return layout_; }
+
+  // Calls `on_change`. Fails, with no effect, if `topology` is inconsistent or contradicts an earlier one.
+  absl::Status merge_topology(const Topology& topology);
+
+ private:
+  ClusterConfig config_;
+  std::shared_ptr<const Layout> layout_;
+  Callback on_change_;
+  uint32_t max_datagram_bytes_ = config_.limits.datagram_bytes;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,30 @@
+#include "protocol/topology.h"
+
+#include "common/bytes.h"
+
+namespace batchstore {
+namespace {
+
+std::vector<TopologyNode> convert_nodes(const std::vector<NodeConfig>& configs) {
+  std::vector<TopologyNode> nodes;
+  for (const NodeConfig& node : configs) nodes.push_back({node.name, node.address, node.group});
+  return nodes;
+}
+
+}  // namespace
+
+Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
+  Topology topology{.sender_group = sender_group,
+                    .code = config.code,
+                    .layout_server_count = config.layout_server_count,
+                    .group_count = config.group_count,
+                    .read_budget = config.read_budget,
+                    .servers = convert_nodes(config.servers),
+                    .coordinators = convert_nodes(config.coordinators),
+                    .queued_reads = config.limits.queued_reads,
+                    .datagram_bytes = config.limits.datagram_bytes};
+  topology.hash = hash_bytes(encode_protobuf(topology)) | 1U;
+  return topology;
+}
+
+}  // namespace batchstore
