@@ -34,7 +34,7 @@ SCALING_FACTOR = 4
 # SCALING_FACTOR times the defaults, so that the larger cluster's heartbeats need no more CPU time.
 SCALING_SETTINGS = (
     "timing.heartbeat_interval_ms=200",
-    "timing.eviction_timeout_ms=1000",
+    "timing.lag_timeout_ms=500",
     "timing.lease_duration_ms=1600",
     "timing.delta_retention_ms=4000",
 )

@@ -39,7 +39,7 @@ SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& op
 void SimulatedBench::kill_servers(size_t count) {
   const RowPermutation servers(cluster_.servers.size(), options_.seed);
   for (size_t index = 0; index < count; ++index) cluster_.servers[servers.get_id(index)].crash();
-  if (count != 0) events_.run_for(4 * cluster_.config.timing.eviction_timeout);
+  if (count != 0) events_.run_for(cluster_.config.timing.eviction_timeout * 5 / 4);
 }
 
 TrialReport SimulatedBench::run_trial(const LoadOptions& load) {

@@ -126,6 +126,10 @@ CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complet
   return state_->start_call<client::ConnectCall>(Role::kReader, deadline, std::move(on_complete));
 }
 
+CommitIndex ClientCore::get_commit_index(GroupId group) {
+  return state_->groups[group]->get_leader().get_commit_index();
+}
+
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }
 
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }

@@ -54,6 +54,7 @@ class ClientCore final : public PeerReader {
 
   CallId open_connections(Duration deadline, StatusCallback on_complete);
 
+  CommitIndex get_commit_index(GroupId group) override;
   void cancel_call(CallId call) override;
 
   const ClientStatistics& get_statistics() const;

@@ -13,7 +13,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Backoff kRetryBackoff{milliseconds(4), milliseconds(128)};
-constexpr Duration kSilenceCheckInterval = milliseconds(125);
+constexpr Duration kSilenceCheckInterval = milliseconds(25);
 // An older WriteRequest::since could be past a primary's history, which makes a lost reply unknowable.
 constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
 
@@ -60,8 +60,8 @@ std::optional<Status> GroupWriter::describe_delay(const WriteCall& call) const {
 }
 
 std::optional<ServerId> GroupWriter::find_primary_server(const Write& write) const {
-  const std::optional<Position> position =
-      find_primary(*context_.layout, write.location.pattern, write.location.slot, primary_candidates_);
+  const std::optional<Position> position = find_primary(*context_.layout, write.location.pattern,
+                                                        write.location.slot, primary_candidates_, lagging_);
   if (!position) return std::nullopt;
   const Member& member = leader_.get_view().members[*position];
   if (member.state == MemberState::kUnreachable) return std::nullopt;
@@ -183,9 +183,10 @@ void GroupWriter::on_server_failure(ServerId server) {
 
 void GroupWriter::on_view_change() {
   const GroupView& view = leader_.get_view();
-  const PositionSet candidates =
-      view.get_positions(MemberState::kInSync) | view.get_positions(MemberState::kUnreachable);
-  const bool has_changed = std::exchange(primary_candidates_, candidates) != candidates;
+  const bool has_changed =
+      primary_candidates_ != view.get_copy_positions() || lagging_ != view.get_lagging_positions();
+  primary_candidates_ = view.get_copy_positions();
+  lagging_ = view.get_lagging_positions();
   for (auto& [request_id, write] : writes_) {
     if (write.server) {
       if (find_primary_server(write) == write.server) continue;

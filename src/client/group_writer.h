@@ -51,6 +51,7 @@ class GroupWriter {
   LeaderLink& leader_;
   ServerPool& servers_;
   PositionSet primary_candidates_;
+  PositionSet lagging_;
   uint64_t next_request_id_;
   Writes writes_;
   absl::btree_map<ServerId, Epoch> contact_epochs_;  // Of the last write or probe sent to each server.

@@ -37,6 +37,9 @@ class PeerReader {
                                 Duration deadline, absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
                                 StatusCallback on_complete) = 0;
 
+  // Returns an index that is at least the snapshot of every plan so far in `group`.
+  virtual CommitIndex get_commit_index(GroupId group) = 0;
+
   // Runs the callback of a call in progress before it returns. Unknown ids are ignored.
   virtual void cancel_call(CallId call) = 0;
 };

@@ -34,7 +34,7 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
   // A takeover waits for the election if etcd's leader failed together with the group's. A single member has
   // no peer to hear from, so its timeout only delays the start.
   const int64_t election_milliseconds =
-      std::clamp<int64_t>(config.timing.eviction_timeout / std::chrono::milliseconds(1), 100,
+      std::clamp<int64_t>(config.timing.lease_duration * 5 / 8 / std::chrono::milliseconds(1), 100,
                           etcd.members.size() == 1 ? 100 : 5000);
   command.push_back(fmt::format("--election-timeout={}", election_milliseconds));
   command.push_back(fmt::format("--heartbeat-interval={}", election_milliseconds / 10));

@@ -71,13 +71,16 @@ absl::StatusOr<std::string> choose_default_spec(uint32_t server_count) {
 }
 
 std::optional<Position> find_primary(const Layout& layout, Pattern pattern, Slot slot,
-                                     const PositionSet& in_sync) {
+                                     const PositionSet& in_sync, const PositionSet& lagging) {
   const Position plain = layout.get_plain_position(pattern, slot);
-  if (in_sync.contains(plain)) return plain;
+  if (in_sync.contains(plain) && !lagging.contains(plain)) return plain;
+  PositionSet candidates = layout.get_holders(pattern, slot) & in_sync;
+  if (!(candidates - lagging).empty()) candidates -= lagging;
+  if (candidates.contains(plain)) return plain;
   // Rendezvous hashing: the order of the other holders does not depend on `in_sync`.
   std::optional<Position> primary;
   uint64_t highest_rank = 0;
-  for (const Position holder : layout.get_holders(pattern, slot) & in_sync) {
+  for (const Position holder : candidates) {
     const uint64_t rank = mix_bits(uint64_t{pattern} << 32U | uint64_t{slot} << 16U | holder);
     if (rank < highest_rank) continue;
     highest_rank = rank;

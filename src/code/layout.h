@@ -78,8 +78,8 @@ absl::StatusOr<std::shared_ptr<const Layout>> make_layout(std::string_view spec,
 absl::StatusOr<std::string> choose_default_spec(uint32_t server_count);
 
 // Returns the first of the row's holders that is in `in_sync`, in a fixed order that starts at the plain
-// position and spreads the rows of a failed server over the others.
+// position and spreads the rows of a failed server over the others. Skips `lagging` holders if it can.
 std::optional<Position> find_primary(const Layout& layout, Pattern pattern, Slot slot,
-                                     const PositionSet& in_sync);
+                                     const PositionSet& in_sync, const PositionSet& lagging = {});
 
 }  // namespace batchstore

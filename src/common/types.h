@@ -23,7 +23,9 @@ using Position = uint16_t;  // Code position within a group.
 using Slot = uint16_t;      // Index of a row within its stripe.
 using StripeId = uint64_t;
 using Pattern = uint32_t;  // Selects a stripe's information set or replica set; see Layout.
-using Round = uint64_t;    // The leader's monotonic clock divided by the round duration.
+// The rows in one slot of the stripes with one pattern, which have the same holders: pattern * k + slot.
+using RowClass = uint32_t;
+using Round = uint64_t;  // The leader's monotonic clock divided by the round duration.
 
 // Increases with each change of a group's view. A term is the first epoch of a leader.
 using Epoch = uint32_t;
@@ -34,6 +36,7 @@ using CommitIndex = uint64_t;
 
 inline constexpr Version kImportedVersion = 1;
 inline constexpr uint32_t kMaxGroupCount = 4096;
+inline constexpr CommitIndex kMaxCommitIndex = UINT64_MAX;
 inline constexpr size_t kMaxPositions = 512;
 inline constexpr size_t kMaxSlots = 128;
 

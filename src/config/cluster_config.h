@@ -1,6 +1,7 @@
 // The static description of a cluster: the content of cluster.toml.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -35,8 +36,11 @@ struct EtcdConfig {
 
 struct Timing {
   Duration heartbeat_interval = std::chrono::milliseconds(50);
-  Duration eviction_timeout = std::chrono::milliseconds(250);
-  // A server promises to follow no other leader for this long after each heartbeat.
+  // A member that owes a reply, a sync or a fetch for this long loses its reads and its primaries.
+  Duration lag_timeout = std::chrono::milliseconds(100);
+  // After this long it is evicted, even if no write waits for it.
+  Duration eviction_timeout = std::chrono::milliseconds(2000);
+  // A successor that cannot reach the witnesses waits this long after the last heartbeat.
   Duration lease_duration = std::chrono::milliseconds(400);
   // Committed deltas stay unfolded at least this long, so that planned reads find their snapshot.
   Duration delta_retention = std::chrono::milliseconds(1000);
@@ -44,6 +48,15 @@ struct Timing {
   Duration replacement_delay = std::chrono::seconds(60);
   // Target duration of one pass of the scrubber over a server's symbols.
   Duration scrub_period = std::chrono::hours(24 * 7);
+
+  // A lagging member that writes wait for is evicted after this long.
+  Duration get_blocking_timeout() const { return lag_timeout * 5 / 2; }
+  // A Prepare is sent again, or a delta fetched, after this long.
+  Duration get_retry_delay() const { return heartbeat_interval / 5; }
+  // A request to a peer is abandoned, an epoch settled, or a member trusted again after this long.
+  Duration get_settle_timeout() const { return 10 * lag_timeout; }
+  // A standby replaces a leader that has been silent for this long.
+  Duration get_takeover_timeout() const { return std::max(lease_duration * 3 / 8, 3 * heartbeat_interval); }
 };
 
 struct Limits {
@@ -54,6 +67,7 @@ struct Limits {
   uint32_t remembered_writes = 65536;        // Request ids per server.
   uint32_t unstable_commits = 65536;         // Per group; writes pause above it.
   uint32_t remembered_changes = 65536;       // Cache invalidations per group.
+  uint32_t skipped_holder_percent = 50;      // Of f: the most holders that a commit may skip.
   uint64_t checkpoint_log_bytes = 16 << 20;
   uint64_t symbol_cache_bytes = 32 << 20;  // Per server.
   uint32_t datagram_bytes = 65535;         // Of the replies that a server may owe a client over UDP.

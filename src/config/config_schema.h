@@ -43,6 +43,7 @@ void visit_timing_keys(auto& visitor, auto& timing) {
   constexpr int64_t kMinute = 60'000;
   constexpr int64_t kYear = kMinute * 60 * 24 * 365;
   visitor.visit_number("heartbeat_interval_ms", timing.heartbeat_interval, {1, kMinute});
+  visitor.visit_number("lag_timeout_ms", timing.lag_timeout, {1, 10 * kMinute});
   visitor.visit_number("eviction_timeout_ms", timing.eviction_timeout, {2, 60 * kMinute});
   visitor.visit_number("lease_duration_ms", timing.lease_duration, {2, 10 * kMinute});
   visitor.visit_number("delta_retention_ms", timing.delta_retention, {1, 10 * kMinute});
@@ -60,6 +61,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
   visitor.visit_number("remembered_writes", limits.remembered_writes, kCountRange);
   visitor.visit_number("unstable_commits", limits.unstable_commits, kCountRange);
   visitor.visit_number("remembered_changes", limits.remembered_changes, kCountRange);
+  visitor.visit_number("skipped_holder_percent", limits.skipped_holder_percent, {0, 100});
   visitor.visit_number("checkpoint_log_bytes", limits.checkpoint_log_bytes, kByteRange);
   visitor.visit_number("symbol_cache_bytes", limits.symbol_cache_bytes, kByteRange);
   visitor.visit_number("datagram_bytes", limits.datagram_bytes, {0, 65535});

@@ -6,56 +6,71 @@
 
 namespace batchstore {
 
-void CommitLog::start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables,
-                            const PositionSet& unreachable) {
-  commit_index_ = make_stamp(epoch, 0);
-  entries_.clear();
-  unconfirmed_commits_.clear();
-  pins_.clear();
-  for (CommitEntry commit : inherited) {
-    commit.index = commit_index_;
-    const PositionSet holders = tables.get_holders(commit.row);
-    if (!holders.empty()) add_entry({commit, holders});  // Empty if the table has been dropped.
-    if (holders.intersects(unreachable)) unconfirmed_commits_.push_back(commit);
+void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables) {
+  commit_index_ = make_stamp(view.epoch, 0);
+  unreachable_ = view.get_positions(MemberState::kUnreachable);
+  PositionSet activated;
+  for (const Position position : view.get_active_positions()) {
+    if (view.members[position].reachable_epoch == view.epoch) activated.insert(position);
+  }
+  for (const Entry& entry : std::exchange(blocked_entries_, {})) {
+    if (tables.find_table(entry.commit.row.table) == nullptr) continue;
+    if (entry.holders.intersects(activated)) {
+      BATCHSTORE_PROBE("leader.blocked_commit_announced");
+      append_commit(entry.commit, entry.holders, entry.copies - activated);
+    } else if (entry.holders.intersects(unreachable_)) {
+      blocked_entries_.push_back(entry);
+    }
   }
 }
 
-CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& holders) {
+CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& holders,
+                                     const PositionSet& copies) {
   commit.index = ++commit_index_;
   BATCHSTORE_CHECK(static_cast<uint32_t>(commit_index_) != 0);
-  add_entry({commit, holders});
+  entries_.push_back({.commit = commit, .holders = holders, .copies = copies});
+  auto& pins = pins_[{commit.row.table, commit.row.stripe}];
+  auto* pin = std::ranges::find(pins, commit.row.slot, &RowPin::slot);
+  if (pin == pins.end()) pin = &pins.emplace_back(RowPin{commit.row.slot});
+  pin->version = std::max(pin->version, commit.version);
+  pin->index = commit_index_;
+  append_change(commit.row);
   return commit_index_;
 }
 
-void CommitLog::add_entry(const Entry& entry) {
-  const RowKey& row = entry.commit.row;
-  entries_.push_back(entry);
-  auto& pins = pins_[{row.table, row.stripe}];
-  auto* pin =
-      std::find_if(pins.begin(), pins.end(), [&](const RowPin& other) { return other.slot == row.slot; });
-  if (pin == pins.end()) pin = &pins.emplace_back(RowPin{row.slot});
-  pin->version = std::max(pin->version, entry.commit.version);
+void CommitLog::append_change(const RowKey& row) {
   changes_.push_back(row);
-  if (changes_.size() > remembered_changes_) {
-    changes_.pop_front();
-    ++first_change_cursor_;
-  }
+  if (changes_.size() <= remembered_changes_) return;
+  changes_.pop_front();
+  ++first_change_cursor_;
 }
 
 void CommitLog::advance_stable_index(CommitIndex index) {
   stable_index_ = std::max(stable_index_, index);
   for (; !entries_.empty() && entries_.front().commit.index <= index; entries_.pop_front()) {
-    const CommitEntry& commit = entries_.front().commit;
-    const auto stripe = pins_.find(PinKey(commit.row.table, commit.row.stripe));
-    if (stripe == pins_.end()) continue;
+    const Entry& entry = entries_.front();
+    if (entry.holders.intersects(unreachable_)) blocked_entries_.push_back(entry);
+    const auto stripe = pins_.find(PinKey(entry.commit.row.table, entry.commit.row.stripe));
     auto& pins = stripe->second;
-    pins.erase(std::remove_if(pins.begin(), pins.end(),
-                              [&](const RowPin& pin) {
-                                return pin.slot == commit.row.slot && pin.version == commit.version;
-                              }),
-               pins.end());
+    const auto* pin = std::ranges::find(pins, entry.commit.index, &RowPin::index);
+    if (pin != pins.end()) pins.erase(pin);
     if (pins.empty()) pins_.erase(stripe);
   }
+}
+
+uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
+                                          std::span<const CommitIndex> durable_indexes) const {
+  uint32_t max_count = 0;
+  const auto count_entry = [&](const Entry& entry) {
+    uint32_t count = 0;
+    for (const Position holder : (entry.holders & positions) - entry.copies) {
+      count += durable_indexes[holder] < entry.commit.index ? 1 : 0;
+    }
+    max_count = std::max(max_count, count);
+  };
+  std::ranges::for_each(entries_, count_entry);
+  std::ranges::for_each(blocked_entries_, count_entry);
+  return max_count;
 }
 
 void CommitLog::list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const {

@@ -17,30 +17,32 @@ class CommitLog {
   struct Entry {
     CommitEntry commit;
     PositionSet holders;
+    PositionSet copies;  // Holders that were known to have the bytes on disk at the commit.
   };
 
   // `change_log_id` is not 0, and no other list of changes has it.
   CommitLog(size_t remembered_changes, uint64_t change_log_id)
       : remembered_changes_(remembered_changes), change_log_id_(change_log_id) {}
 
-  // Replaces the unstable commits with `inherited`, all at the epoch's first index.
-  void start_epoch(Epoch epoch, std::span<const CommitEntry> inherited, const TableDirectory& tables,
-                   const PositionSet& unreachable);
-  CommitIndex append_commit(CommitEntry commit, const PositionSet& holders);
-  // Drops the commits and pins up to `index`.
+  // Moves on to the first index of the view's epoch. Appends the blocked commits again if one of their
+  // holders has become active.
+  void start_epoch(const GroupView& view, const TableDirectory& tables);
+  CommitIndex append_commit(CommitEntry commit, const PositionSet& holders, const PositionSet& copies = {});
+  // Drops the commits and pins up to `index`. Those with an unreachable holder become blocked.
   void advance_stable_index(CommitIndex index);
 
   CommitIndex get_commit_index() const { return commit_index_; }
   CommitIndex get_stable_index() const { return stable_index_; }
-  const std::deque<Entry>& get_unstable_commits() const { return entries_; }
-  // Returns the inherited commits of rows with an unreachable holder. They become stable without that holder,
-  // which may be the only one in sync when it returns and reports them as pending.
-  const std::vector<CommitEntry>& get_unconfirmed_commits() const { return unconfirmed_commits_; }
-
+  size_t get_unstable_count() const { return entries_.size(); }
+  // Returns the most holders in `positions` that may lack one commit, given each position's durable index.
+  uint32_t count_lacking_holders(const PositionSet& positions,
+                                 std::span<const CommitIndex> durable_indexes) const;
   // Appends the commits after `index` of the rows that `position` holds.
   void list_commits(Position position, CommitIndex index, std::vector<CommitEntry>& commits) const;
   void list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const;
 
+  // Invalidates `row` in the caches without a commit.
+  void append_change(const RowKey& row);
   uint64_t get_change_log_id() const { return change_log_id_; }
   uint64_t get_change_cursor() const { return first_change_cursor_ + changes_.size(); }
   // Appends the rows changed since `cursor`. Returns false if they are no longer all known.
@@ -50,17 +52,17 @@ class CommitLog {
   struct RowPin {
     uint32_t slot = 0;
     Version version = 0;
+    CommitIndex index = 0;  // Of the row's last entry.
   };
   using PinKey = std::pair<TableId, StripeId>;
-
-  void add_entry(const Entry& entry);
 
   size_t remembered_changes_;
   uint64_t change_log_id_;
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
+  PositionSet unreachable_;
   std::deque<Entry> entries_;
-  std::vector<CommitEntry> unconfirmed_commits_;
+  std::vector<Entry> blocked_entries_;  // Their rows take no writes, which bounds them.
   absl::flat_hash_map<PinKey, absl::InlinedVector<RowPin, 1>> pins_;
   std::deque<RowKey> changes_;
   uint64_t first_change_cursor_ = 0;

@@ -36,7 +36,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   CoordinatorStatus get_status() const override {
     CoordinatorStatus status = status_;
-    if (leader_) leader_->fill_status(status);
+    if (is_leader()) leader_->fill_status(status);
     if (!can_decode_every_row(*environment_.layout, status.readable))
       status.accepts_reads = status.accepts_writes = false;
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
@@ -44,23 +44,20 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   }
 
  private:
+  bool is_leader() const { return leader_ && !leader_->is_deposed(); }
+
   void start_leading(const ViewProposal& view, int64_t revision) {
     if (environment_.config.coordinators[environment_.index].group == kImportRegistryGroup) {
       imports_ = std::make_unique<ImportRegistry>(environment_.runtime, catalog_);
     }
-    leader_ = std::make_unique<Leader>(context_, view, revision, [this] {
-      if (leader_) deposed_leader_ = std::move(leader_);
-      cleanup_timer_->set_deadline({});
-    });
+    leader_ = std::make_unique<Leader>(context_, view, revision, *cleanup_timer_);
     announcer_.announce_term(view.view.term);
   }
 
   void finish_term() {
-    deposed_leader_.reset();
+    leader_.reset();
     imports_.reset();
-    if (!stop_timer_) return standby_.start_watching();
-    // An immediate exit could reset the connections before the servers have read their LeaseRelease.
-    stop_timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
+    stop_timer_ ? stop_timer_->set_deadline({}) : standby_.start_watching();
   }
 
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
@@ -82,7 +79,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       spdlog::info("lost {}: {}", environment_.config.servers[*server].name, std::string(cause.message()));
     }
     links_.close_link(*server);
-    if (leader_ && had_replied) leader_->update_readable_positions();
+    if (is_leader()) leader_->handle_server_disconnect(*server);
   }
 
   bool dispatch_server_frame(ServerId server, Bytes frame) {
@@ -95,12 +92,12 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
         return dispatch_message<LeaderProbeReply>(frame, [&](const LeaderProbeReply& reply) {
           if (reply.server != server) return false;
           links_.record_probe_reply(server, reply);
-          if (leader_) leader_->handle_probe_reply(reply);
+          if (is_leader()) leader_->handle_probe_reply(reply);
+          if (!leader_ && reply.has_leader_closed) standby_.handle_leader_closure();
           return true;
         });
       default:
-        if (links_.get_link(server).has_replied) links_.record_reply(server);
-        return !leader_ || leader_->handle_server_frame(server, frame);
+        return !is_leader() || leader_->handle_server_frame(server, frame);
     }
   }
 
@@ -114,12 +111,12 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       return dispatch_message<ImportPartRequest>(frame, [&](auto& request) {
         ImportPartReply reply = imports_->handle_request(connection, request);
         // The part stays registered, but its client must look for a successor.
-        if (reply.code == ReplyCode::kOk && !(leader_ && leader_->has_lease()))
+        if (reply.code == ReplyCode::kOk && !(leader_ && leader_->is_leading()))
           reply.code = ReplyCode::kRetry;
         context_.send(connection, reply);
       });
     }
-    if (leader_) return leader_->handle_client_frame(connection, frame);
+    if (is_leader()) return leader_->handle_client_frame(connection, frame);
     return redirect_request<PlanRequest, PlanReply>(connection, frame) ||
            redirect_request<ViewRequest, ViewReply>(connection, frame) ||
            redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
@@ -146,7 +143,6 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       make_topology(environment_.config, environment_.config.coordinators[environment_.index].group)};
   std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
-  std::unique_ptr<Leader> deposed_leader_;
   std::unique_ptr<Timer> cleanup_timer_;
   std::unique_ptr<Timer> stop_timer_;  // Null until the shutdown begins.
 };

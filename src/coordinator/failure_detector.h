@@ -1,65 +1,64 @@
-// Judges which members should get no reads, and which have failed: silent, stuck on their disk, cut off
-// from their peers, restarting in a loop, shutting down, or delaying a view change.
+// Classifies the active members by one measure: for how long each has owed a reply, a sync or a fetch. Pure.
 #pragma once
 
-#include "coordinator/partition_detector.h"
-#include "coordinator/straggler_detector.h"
+#include "config/cluster_config.h"
+#include "coordinator/row_classes.h"
 
 namespace batchstore {
 
+struct MemberDelay {
+  Position position = 0;
+  Duration silence{};  // The age of the oldest request that it has not answered.
+  Duration stall{};    // The longest that it has owed anything else.
+  bool is_connected = true;
+  bool is_stopping = false;
+};
+
+// What the lagging members may hold up.
+struct WaitingWork {
+  uint32_t skip_limit = 0;
+  std::span<const RowClass> uncovered_classes;
+  bool is_throttled = false;  // Writes wait for the stable index.
+};
+
+struct MemberFailures {
+  PositionSet lagging;
+  PositionSet silent;  // Lagging members that do not answer.
+  PositionSet failed;  // Lagging members that should be removed.
+};
+
 class FailureDetector {
  public:
-  FailureDetector(const CoordinatorContext& context, const GroupState& group)
-      : context_(context), group_(group), records_(context.get_parameters().position_count) {}
+  FailureDetector(const RowClasses& classes, const ClusterConfig& config)
+      : classes_(classes), config_(config), records_(classes.get_parameters().position_count) {}
 
-  // Call once per heartbeat interval.
-  void update_verdicts();
-
-  const PositionSet& get_suspected() const { return suspected_; }
-  void record_heartbeat_reply(Position position, Duration round_trip, Duration sync_delay);
+  void record_reply(Position position, Duration round_trip, Duration sync_delay);
+  // The position is not active, and may get another server.
+  void reset_position(Position position) { records_[position] = {}; }
+  // Call once per heartbeat interval, with the active members.
+  MemberFailures detect_failures(std::span<const MemberDelay> delays, const WaitingWork& work);
+  // What the last detection added to every timeout, so that the lag timeout is at least four times the median
+  // member's recent delay. A load that slows most members is no failure of any.
+  Duration get_allowance() const { return allowance_; }
   // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
   // many as leave at most f positions unused. Nearly every batch would wait for one of them.
   PositionSet find_slow_members(const PositionSet& readable) const;
-  const PositionSet& get_failed() const { return failed_; }
-
-  // A member that answers heartbeats but stalls writes would stall them again on its return, so it waits,
-  // twice as long after each such failure.
-  bool may_return(Position position) const { return context_.get_time() >= records_[position].return_time; }
-
-  // See PartitionDetector.
-  bool take_probe_request(Position position) { return partitions_.take_probe_request(position); }
-  bool is_cut_off(ServerId server) const { return partitions_.is_cut_off(server); }
 
  private:
   struct Record {
-    bool is_late = false;  // Silent for half a timeout, at the last verdict.
-    Duration late_reply_expiry_time{};
-    uint32_t stall_count = 0;
-    Duration last_stall_time{};
-    Duration return_time{};
-    ConnectionId connection = 0;  // The last one on which it answered.
-    Duration round_trip{};        // Rises faster than it falls, since a server speeds up without reads.
-    uint32_t reconnect_count = 0;
-    Duration last_reconnect_time{};
+    Duration peak_delay{};  // A decaying maximum.
+    Duration round_trip{};  // Rises faster than it falls, since a server speeds up without reads.
   };
 
-  // When many members are late together, the cause is more likely an overloaded machine or network.
-  int get_timeout_factor(const PositionSet& late) const;
-  void judge_silence();
-  void judge_stalls();
-  void judge_reconnects();
-  void judge_stragglers();
-  void record_failure(Position position, std::string_view symptom);
-  void record_stall(Position position, std::string_view symptom);
+  // More lagging members than this are more likely overloaded than failed.
+  size_t get_overload_count() const;
+  void update_allowance(std::span<const MemberDelay> delays);
+  PositionSet find_blocking_members(const PositionSet& lagging, const WaitingWork& work) const;
 
-  const CoordinatorContext& context_;
-  const GroupState& group_;
+  const RowClasses& classes_;
+  const ClusterConfig& config_;
   std::vector<Record> records_;
-  PartitionDetector partitions_{context_, group_};
-  StragglerDetector stragglers_{context_, group_};
-  PositionSet suspected_;
-  PositionSet failed_;
-  PositionSet previously_failed_;  // Their symptoms have been logged.
+  Duration allowance_{};
 };
 
 }  // namespace batchstore

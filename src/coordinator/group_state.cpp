@@ -4,52 +4,194 @@
 
 namespace batchstore {
 
-GroupState::GroupState(const CoordinatorContext& context)
-    : followers(context.get_parameters().position_count),
-      tables(context.environment.layout),
-      commits(context.environment.config.limits.remembered_changes,
-              context.environment.runtime.generate_random() | 1U),
-      context_(context) {}
+GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const ClusterConfig& config,
+                       const GroupView& first_view, Duration now)
+    : config(config),
+      classes(*layout, config.limits.skipped_holder_percent),
+      start_time(now),
+      view(first_view),
+      tables(layout),
+      sessions(first_view.members.size()),
+      quorum(first_view),
+      commits(config.limits.remembered_changes, first_view.leader_id),
+      settled_epoch(first_view.term) {}
 
-bool GroupState::has_lease() {
-  const Duration now = context_.get_time();
-  if (now < lease_end_time_) return true;
-  std::vector<Duration> times;
-  for (const Follower& follower : followers) {
-    if (follower.promise_end_time) times.push_back(*follower.promise_end_time);
+PositionSet GroupState::install_view(const GroupView& next, const Catalog& catalog,
+                                     std::span<const ConnectionId> connections, Duration now) {
+  const bool has_sealed_table = std::ranges::any_of(catalog.tables, [&](const TableSpec& table) {
+    return has_imported_rows(table.state) && tables.find_visible_table(table.id) == nullptr;
+  });
+  if (has_sealed_table) seal_epoch = next.epoch;
+  view = next;
+  tables.set_catalog(catalog);
+  active = view.get_active_positions();
+  unreachable = view.get_positions(MemberState::kUnreachable);
+  joined &= active;
+  skip_limit = view.skip_limit;
+  quorum.set_views(view, view);
+  unsettled_epochs.emplace_back(view.epoch, now);
+
+  PositionSet new_sessions;
+  for (Position position = 0; position < sessions.size(); ++position) {
+    const Member& member = view.members[position];
+    if (has_sealed_table) lacking_tables.insert(position);
+    recovery.raise_required_index(position, member.required_index);
+    if (member.state == MemberState::kOut || member.reachable_epoch == view.epoch) end_session(position);
+    if (member.state == MemberState::kOut || sessions[position].connection != 0 || connections[position] == 0)
+      continue;
+    sessions[position] = {.connection = connections[position], .first_epoch = view.epoch};
+    new_sessions.insert(position);
   }
-  if (times.size() < context_.get_majority()) return false;
-  const auto oldest = times.end() - static_cast<ptrdiff_t>(context_.get_majority());
-  std::nth_element(times.begin(), oldest, times.end());
-  lease_end_time_ = *oldest;
-  return now < lease_end_time_;
+  commits.start_epoch(view, tables);
+  if (commits.get_commit_index() != make_stamp(view.epoch, 0)) inherited_index = commits.get_commit_index();
+  recovery.abandon_lost_deltas(view, tables);
+  return new_sessions;
 }
 
-void GroupState::discard_promise(Position position) {
-  followers[position].promise_end_time.reset();
-  lease_end_time_ = Duration::min();
+void GroupState::begin_view_write(const GroupView& proposed) {
+  skip_limit = std::min(view.skip_limit, proposed.skip_limit);
+  quorum.set_views(view, proposed);
 }
 
-Duration GroupState::get_view_change_age() const {
-  return view_change.end_time ? Duration{} : context_.get_time() - view_change.start_time;
+void GroupState::end_session(Position position) {
+  sessions[position] = {};
+  recovery.remove_report(position);
+  joined.erase(position);
 }
 
-bool GroupState::is_responsive(ServerId server) const {
-  const ServerLink& link = context_.links.get_link(server);
-  return link.has_replied && link.get_silence(context_.get_time()) < context_.get_timing().eviction_timeout;
+void GroupState::apply_fence_reply(Position position, FenceReply reply, Duration now) {
+  if (reply.epoch != sessions[position].first_epoch) return;
+  quorum.record_fence(position, now + reply.remaining_lease * 10 / 9);
+  recovery.add_report(view, position, std::move(reply));
 }
 
-size_t GroupState::count_responsive_members() const {
-  return static_cast<size_t>(
-      std::count_if(view.members.begin(), view.members.end(),
-                    [&](const Member& member) { return is_responsive(member.server); }));
+void GroupState::apply_heartbeat_reply(Position position, const HeartbeatReply& reply, Duration now) {
+  sessions[position].reply = reply;
+  // The server's own setting counts, since the cluster files of two nodes can differ during a change.
+  quorum.record_lease(position, reply.request_time + reply.remaining_lease * 9 / 10);
+  quorum.record_reply(position, reply.probe_sequence, now);
+  recovery.raise_required_index(position, reply.progress.durable_index);
+  if (reply.epoch < seal_epoch) return;
+  reply.progress.lacks_table ? lacking_tables.insert(position) : lacking_tables.erase(position);
+}
+
+PositionSet GroupState::advance_recovery(Duration now) {
+  const size_t uncovered_count = recovery.get_uncovered_classes().size();
+  for (const CommitEntry& commit : recovery.apply_reports(view, tables)) {
+    inherited_index = commits.append_commit(commit, tables.get_holders(commit.row));
+  }
+  const bool has_covered_rows = recovery.get_uncovered_classes().size() != uncovered_count;
+  if (has_covered_rows) {
+    for (const auto& [row, roll_forward] : recovery.get_roll_forwards()) commits.append_change(row);
+  }
+  const PositionSet previously_joined = joined;
+  for (const Position position : active - joined) {
+    if (recovery.get_disk_check(position) == DiskCheck::kPassed) joined.insert(position);
+  }
+  recovery.assign_sources(joined, lagging);
+  if (phase == LeaderPhase::kOpen) return has_covered_rows ? joined : joined - previously_joined;
+  if (!can_open(now)) return {};
+  phase = LeaderPhase::kOpen;
+  return joined;
+}
+
+bool GroupState::can_open(Duration now) const {
+  if (!quorum.has_deposed_predecessor(now) || !quorum.has_lease(now)) return false;  // I5.
+  // The last replies follow the majority's closely. Lookups before them would fail, and empty their caches.
+  const auto is_awaited = [](const MemberSession& session) {
+    return session.connection != 0 && session.reply.epoch == 0;
+  };
+  return now - start_time >= config.timing.lag_timeout ||
+         (recovery.get_uncovered_classes().empty() &&
+          std::cmp_less_equal(std::ranges::count_if(sessions, is_awaited),
+                              classes.get_parameters().fault_limit));
+}
+
+LogUpdate GroupState::take_log_update(Position position) {
+  LogUpdate update{.commit_index = commits.get_commit_index(),
+                   .stable_index = commits.get_stable_index(),
+                   .settled_epoch = settled_epoch,
+                   .readable = readable};
+  commits.list_commits(position, std::exchange(sessions[position].sent_index, update.commit_index),
+                       update.commits);
+  return update;
+}
+
+CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
+  const auto is_permitted = [&](const CommitEntry& entry) {
+    const auto undecided = recovery.get_roll_forwards().find(entry.row);
+    if (undecided != recovery.get_roll_forwards().end()) return undecided->second.version == entry.version;
+    return !unit.is_roll_forward && unit.prepare_epoch >= settled_epoch &&
+           !tables.get_holders(entry.row).empty();
+  };
+  if (!std::ranges::all_of(unit.entries, is_permitted)) return CommitDecision::kIgnored;
+  // The stable index waits for the roll-forwards, so they cannot wait for it.
+  const bool is_log_full =
+      !unit.is_roll_forward && commits.get_unstable_count() >= config.limits.unstable_commits;
+  if (!is_leading(now) || is_log_full) return CommitDecision::kDeferred;
+
+  const PositionSet holders = tables.get_holders(unit.entries.front().row);
+  const bool has_quorum = ((holders & (active | unreachable)) - unit.copies).size() <= skip_limit;  // I1.
+  for (const CommitEntry& entry : unit.entries) {
+    if (has_quorum) {
+      commits.append_commit(entry, holders, unit.copies);
+      if (unit.is_roll_forward) recovery.finish_roll_forward(entry.row);
+    } else if (unit.is_roll_forward) {
+      BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
+      recovery.add_copies(entry.row, unit.copies);
+    }
+  }
+  return has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;
+}
+
+void GroupState::advance_watermarks(Duration now) {
+  for (; !unsettled_epochs.empty() &&
+         now - unsettled_epochs.front().second >= config.timing.get_settle_timeout();
+       unsettled_epochs.pop_front()) {
+    settled_epoch = unsettled_epochs.front().first;
+  }
+  // A holder would fold a delta of such a row that the other holders have not been told of.
+  if (phase != LeaderPhase::kOpen || recovery.awaits_active_holders(unreachable, tables)) return;
+  CommitIndex index = commits.get_commit_index();
+  for (const Position position : active) {
+    index = std::min(index, sessions[position].reply.progress.durable_index);  // I2.
+  }
+  if (get_stamp_epoch(index) >= view.term) commits.advance_stable_index(index);
+}
+
+void GroupState::check_invariants() const {
+  BATCHSTORE_CHECK(commits.get_stable_index() <= commits.get_commit_index());
+  BATCHSTORE_CHECK(get_stamp_epoch(commits.get_commit_index()) == view.epoch && settled_epoch <= view.epoch);
+  BATCHSTORE_CHECK(skip_limit <= view.skip_limit);  // I1.
+  BATCHSTORE_CHECK((readable - view.get_positions(MemberState::kInSync)).empty());
+  BATCHSTORE_CHECK((readable - joined).empty() && (joined - active).empty());
+  for (const Position position : joined) {
+    BATCHSTORE_CHECK(recovery.get_disk_check(position) == DiskCheck::kPassed);  // I6.
+    if (!is_active_since(view.members[position], commits.get_stable_index())) continue;
+    BATCHSTORE_CHECK(recovery.get_required_index(position) >= commits.get_stable_index());  // I2.
+  }
+}
+
+bool GroupState::is_throttled() const {
+  for (const Position position : joined - lagging) {
+    if (sessions[position].reply.progress.is_full) return true;
+  }
+  return commits.get_unstable_count() >= config.limits.unstable_commits;
+}
+
+// Until the view in etcd shows that the disks are in use, a group whose disks were all empty would look new.
+bool GroupState::accepts_writes() const {
+  for (const Position position : joined - lagging) {
+    if (view.members[position].accepts_empty_disk()) return false;
+  }
+  return !is_throttled();
 }
 
 PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const {
   PositionSet outdated =
       candidate.get_positions(MemberState::kOut) | candidate.get_positions(MemberState::kCatchingUp);
-  for (Position position = 0; position < followers.size(); ++position) {
-    if (followers[position].may_lack_table) outdated.insert(position);
+  for (Position position = 0; position < sessions.size(); ++position) {
+    if (recovery.get_disk_check(position) == DiskCheck::kOld) outdated.insert(position);
   }
   return outdated;
 }

@@ -1,81 +1,94 @@
-// What a leader knows about its group.
+// What a leader knows about its group, and the transitions of that knowledge. Pure: Leader owns it, applies
+// each message and tick to it, and sends what follows. All other classes only read it.
 #pragma once
 
+#include "config/cluster_config.h"
 #include "coordinator/commit_log.h"
 #include "coordinator/coordinator_context.h"
-#include "coordinator/recovery_rule.h"
+#include "coordinator/row_recovery.h"
+#include "coordinator/term_quorum.h"
 
 namespace batchstore {
 
-// The server at one position, as of the current epoch.
-struct Follower {
-  ConnectionId fenced_connection = 0;  // The connection that this epoch's Fence was sent on, or 0.
-  std::optional<FenceReply> fence_reply;
-  // The connection on which it confirmed, while in sync, that it serves reads. Lasts across epochs.
-  ConnectionId serving_connection = 0;
-  bool has_old_disk = false;
-  // It has reported a missing table, or has not reported since one was sealed. Lasts across epochs.
-  bool may_lack_table = false;
-  // 90% of its newest promise, from when the heartbeat was sent. Clock rates may differ by up to 10%.
-  std::optional<Duration> promise_end_time;
+enum class LeaderPhase : uint8_t {
+  kFencing,  // The predecessor may still answer lookups, so this leader commits and answers nothing.
+  kOpen,
+  kDeposed,
+};
+
+// The leader's contact with one server process, from a Fence until the connection closes or the member is
+// evicted or becomes active anew.
+struct MemberSession {
+  ConnectionId connection = 0;  // 0 without a session.
+  Epoch first_epoch = 0;
   CommitIndex sent_index = 0;
-  std::vector<RowKey> unsent_roll_forwards;
-  HeartbeatReply report;  // Its latest in this epoch.
+  HeartbeatReply reply;  // The latest.
 };
 
-// The times of the latest view change. It ends when writes can reopen.
-struct ViewChangeTimes {
-  Duration start_time{};                         // The fence of its first view, which others may supersede.
-  Duration fence_time{};                         // Of its latest view, plus this leader's pauses since.
-  std::optional<Duration> majority_reply_delay;  // From fence_time.
-  std::optional<Duration> end_time = Duration{};
-  bool has_superseded_view = false;
+enum class CommitDecision : uint8_t {
+  kCommitted,
+  kIgnored,  // Its primary requests it again in the next epoch, or aborts it.
+  kDeferred,
 };
 
-class GroupState {
- public:
-  explicit GroupState(const CoordinatorContext& context);
+struct GroupState {
+  GroupState(const std::shared_ptr<const Layout>& layout, const ClusterConfig& config,
+             const GroupView& first_view, Duration now);
 
-  // Returns whether a majority has promised to follow no other leader until after now.
-  bool has_lease();
-  // The position is about to change servers, and a successor would ask the new one.
-  void discard_promise(Position position);
+  // `connections` has, by position, the connection on which a session may begin, or 0. Returns the positions
+  // whose sessions begin.
+  PositionSet install_view(const GroupView& next, const Catalog& catalog,
+                           std::span<const ConnectionId> connections, Duration now);
+  // Until install_view, commits and confirmations must also satisfy `proposed`.
+  void begin_view_write(const GroupView& proposed);
+  void end_session(Position position);
+  void apply_fence_reply(Position position, FenceReply reply, Duration now);
+  void apply_heartbeat_reply(Position position, const HeartbeatReply& reply, Duration now);
+  // Opens rows, joins members and opens the term, as far as the reports allow. Returns the members that
+  // should get a LogUpdate at once.
+  PositionSet advance_recovery(Duration now);
+  // Returns what a joined member has not been sent.
+  LogUpdate take_log_update(Position position);
+  // Decides on a unit with entries that was requested in the current epoch.
+  CommitDecision commit_unit(const CommitUnit& unit, Duration now);
+  // Advances the stable index and the settled epoch.
+  void advance_watermarks(Duration now);
+  // Aborts unless the invariants that the leader can see hold.
+  void check_invariants() const;
 
-  const ServerLink& get_link(Position position) const {
-    return context_.links.get_link(view.members[position].server);
-  }
-  bool is_fenced(Position position) const {
-    const ConnectionId connection = followers[position].fenced_connection;
-    return connection != 0 && connection == get_link(position).connection;
-  }
-  // This leader would know of the commit of a delta from its own term.
-  bool may_be_acknowledged(const RollForward& roll_forward) const {
-    return get_stamp_epoch(roll_forward.version) < view.term;
-  }
-  // Returns 0 once the view change has ended.
-  Duration get_view_change_age() const;
-  bool is_responsive(ServerId server) const;
-  size_t count_responsive_members() const;
+  bool can_open(Duration now) const;
+  bool is_leading(Duration now) const { return phase == LeaderPhase::kOpen && quorum.has_lease(now); }
+  // Returns whether a member's retained deltas or the unstable commits are at their limit.
+  bool is_throttled() const;
+  bool accepts_writes() const;
   // Returns the positions that do not count as a copy of every row in `candidate`.
   PositionSet get_outdated_positions(const GroupView& candidate) const;
 
-  GroupView view;  // The last one fenced.
-  ViewChangeTimes view_change;
+  const ClusterConfig& config;
+  const RowClasses classes;
+  const Duration start_time;
+  LeaderPhase phase = LeaderPhase::kFencing;
+  GroupView view;  // The last one installed.
+  TableDirectory tables;
+  std::vector<MemberSession> sessions;  // By position.
+  TermQuorum quorum;
+  RowRecovery recovery{classes};
+  CommitLog commits;
+
   PositionSet active;
   PositionSet unreachable;
-  std::vector<Follower> followers;
-  bool is_resolved = false;          // The recovery rule has run in this epoch.
-  bool has_recovered = false;        // It has run in this term, so `tables` and `commits` are valid.
-  bool has_fenced_majority = false;  // In this term.
-  bool knows_stable_index = false;   // A current disk has certainly reported it in this term.
-  TableDirectory tables;             // Of the last resolved epoch.
-  CommitLog commits;
-  absl::btree_map<RowKey, RollForward> roll_forwards;  // Not yet committed.
+  PositionSet joined;          // Active, and past the disk check. They get the commit log.
+  PositionSet lacking_tables;  // They have reported a missing table, or nothing since one was sealed.
+  // Set by Leader from the failure detector.
+  PositionSet responsive;  // They have a session and answer in time.
+  PositionSet lagging;
   PositionSet readable;
 
- private:
-  const CoordinatorContext& context_;
-  Duration lease_end_time_ = Duration::min();
+  uint32_t skip_limit = 0;          // The lower w of the view and the one being written.
+  CommitIndex inherited_index = 0;  // Of the last commit that was announced again.
+  Epoch settled_epoch = 0;
+  Epoch seal_epoch = 0;  // The last one whose catalog had a new table with imported rows.
+  std::deque<std::pair<Epoch, Duration>> unsettled_epochs;  // With their start times.
 };
 
 }  // namespace batchstore

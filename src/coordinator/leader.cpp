@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/check.h"
+#include "node/frame_guard.h"
 
 namespace batchstore {
 namespace {
@@ -10,50 +10,34 @@ namespace {
 // Heartbeats leave in slices, so that planning never waits for hundreds of system calls.
 constexpr size_t kServersPerSlice = 12;
 constexpr uint64_t kTicksPerCatalogRefresh = 4;
-constexpr uint64_t kTicksPerTermCheck = 100;
-constexpr uint32_t kMaxIdleRounds = 1024;
+constexpr uint64_t kTicksPerViewCheck = 100;
 
 }  // namespace
 
 Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view, int64_t revision,
-               Callback on_deposed)
+               Timer& on_deposed)
     : context_(context),
-      on_deposed_(std::move(on_deposed)),
-      views_(context, group_, detector_,
-             {.on_fenced = [this] { handle_fenced(); },
-              .on_resolved =
-                  [this] {
-                    verifier_.start_epoch();
-                    update_write_admission();
-                    send_all_heartbeats();
-                  },
-              .on_deposed = [this] { step_down(); }}),
-      timer_(context.environment.runtime.create_timer([this] { run_slice(); })),
+      on_deposed_(on_deposed),
+      slice_timer_(context.environment.runtime.create_timer([this] { run_slice(); })),
+      event_timer_(context.environment.runtime.create_timer([this] { apply_events(); })),
+      group_(context.environment.layout, context.environment.config, first_view.view, context.get_time()),
+      writer_(context, first_view.view, revision, *event_timer_),
       slice_count_((context.links.get_servers().size() + kServersPerSlice - 1) / kServersPerSlice),
       slice_time_(context.get_time()) {
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
-  views_.install_view(first_view, revision);
-  timer_->set_deadline(slice_time_);
-}
-
-void Leader::handle_fenced() {
-  positions_.clear();
-  for (const Position position : group_.active) positions_[group_.view.members[position].server] = position;
-  waiting_commits_.clear();
-  accepts_writes_ = false;
-  update_readable_positions();
+  install_view(first_view);
+  send_heartbeats(group_.active | group_.unreachable);
+  slice_timer_->set_deadline(slice_time_);
 }
 
 void Leader::step_down() {
   BATCHSTORE_PROBE("leader.deposed");
   spdlog::info("term {} is over", group_.view.term);
-  timer_->cancel();
+  group_.phase = LeaderPhase::kDeposed;
+  slice_timer_->cancel();
+  confirmer_.release_requests();
   plans_.refuse_waiting_requests(ReplyCode::kNotLeader);
-  for (Position position = 0; position < group_.followers.size(); ++position) {
-    group_.discard_promise(position);
-    if (group_.is_fenced(position)) context_.send(group_.get_link(position).connection, LeaseRelease{});
-  }
-  on_deposed_();
+  on_deposed_.set_deadline({});
 }
 
 void Leader::run_slice() {
@@ -62,223 +46,285 @@ void Leader::run_slice() {
   const Duration interval = context_.get_timing().heartbeat_interval;
   if (now - slice_time_ > interval) {
     context_.links.discount_pause(now - slice_time_);
-    group_.view_change.fence_time = std::min(group_.view_change.fence_time + now - slice_time_, now);
     slice_time_ = now;
   }
   slice_time_ += interval / slice_count_;
-  timer_->set_deadline(slice_time_);
+  slice_timer_->set_deadline(slice_time_);
+
   const std::vector<ServerId>& servers = context_.links.get_servers();
   const size_t slice = slice_index_++ % slice_count_;
   if (slice == 0) run_tick();
-  for (size_t index = slice; index < servers.size(); index += slice_count_) contact_server(servers[index]);
+  for (size_t index = slice; index < servers.size() && !is_deposed(); index += slice_count_) {
+    contact_server(servers[index]);
+  }
 }
 
+// Each step uses the results of the earlier ones.
 void Leader::run_tick() {
-  detector_.update_verdicts();
-  update_readable_positions();
+  monitor_.update_failed_members();
+  group_.lagging = monitor_.get_lagging();
+  group_.advance_watermarks(context_.get_time());
+  apply_events();
+  if (is_deposed()) return;
+  group_.check_invariants();
   plans_.observe_group();
-  health_ = judge_health();
-  advance_stable_index();
-  accept_commits();
-  verifier_.update_verdicts();
-  update_write_admission();
-  views_.propose_if_needed();
-  if (slice_index_ / slice_count_ % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
-  if ((slice_index_ / slice_count_ + 1) % kTicksPerTermCheck == 0) views_.check_stored_term();
+  health_ = compute_health();
+  if (monitor_.hears_majority(context_.get_timing().lag_timeout) &&
+      writer_.get_phase() == ViewWriter::Phase::kIdle)
+    propose_view();
+
+  const uint64_t tick = slice_index_ / slice_count_;
+  if (tick % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
+  if ((tick + 1) % kTicksPerViewCheck == 0 || writer_.get_phase() == ViewWriter::Phase::kInDoubt) {
+    writer_.check_stored_view();
+  }
 }
 
-LeaderHealth Leader::judge_health() const {
-  if (group_.count_responsive_members() < context_.get_majority()) return LeaderHealth::kIsolated;
+void Leader::apply_events() {
+  if (is_deposed()) return;
+  if (writer_.get_phase() == ViewWriter::Phase::kDeposed) return step_down();
+  const bool has_new_view = writer_.get_phase() == ViewWriter::Phase::kStored;
+  if (has_new_view) install_view(writer_.take_proposal());
+  const PositionSet outdated_members = group_.advance_recovery(context_.get_time());
+  accepts_writes_ = group_.accepts_writes();
+  update_readable_positions();
+  send_heartbeats(has_new_view ? group_.active | group_.unreachable : outdated_members);
+  commits_.retry_deferred_units(group_);
+  confirmer_.release_requests();
+}
+
+LeaderHealth Leader::compute_health() const {
+  if (!monitor_.hears_majority(context_.get_timing().get_blocking_timeout())) return LeaderHealth::kIsolated;
   if (handover_deadline_) return LeaderHealth::kStopping;
-  return views_.get_blocked_duration() > context_.get_timing().eviction_timeout ? LeaderHealth::kBlocked
-                                                                                : LeaderHealth::kHealthy;
+  const bool is_blocked = writer_.get_blocked_duration() > context_.get_timing().get_blocking_timeout();
+  return is_blocked ? LeaderHealth::kBlocked : LeaderHealth::kHealthy;
 }
 
 void Leader::update_readable_positions() {
+  group_.responsive = monitor_.find_responsive_members();
+  group_.readable = monitor_.find_readable_members();
+  slow_members_ = monitor_.find_slow_members();
   PositionSet down;
-  group_.readable = {};
-  for (Position position = 0; position < group_.followers.size(); ++position) {
-    const ConnectionId connection = group_.followers[position].serving_connection;
-    const bool is_readable = connection != 0 && connection == group_.get_link(position).connection &&
-                             !detector_.get_suspected().contains(position);
-    (is_readable ? group_.readable : down).insert(position);
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    if (!group_.readable.contains(position)) down.insert(position);
   }
-  slow_members_ = detector_.find_slow_members(group_.readable);
   plans_.get_scheduler().set_down_positions(down, slow_members_);
 }
 
-bool Leader::update_write_admission() {
-  const auto is_waiting = [&](const auto& entry) {
-    return !group_.tables.get_holders(entry.first).intersects(group_.unreachable);
-  };
-  const auto is_full = [](const Follower& follower) { return follower.report.is_full; };
-  const bool is_throttled = std::any_of(group_.followers.begin(), group_.followers.end(), is_full);
-  if (is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
-  const bool has_view_change_ended =
-      group_.is_resolved && std::ranges::none_of(group_.roll_forwards, is_waiting);
-  if (has_view_change_ended && !group_.view_change.end_time)
-    group_.view_change.end_time = context_.get_time();
-  accepts_writes_ = has_view_change_ended && !is_throttled &&
-                    std::ranges::none_of(group_.view.members, &Member::accepts_empty_disk);
-  return accepts_writes_;
+bool Leader::needs_new_epoch() const {
+  for (const Position position : group_.active | group_.unreachable) {
+    const Member& member = group_.view.members[position];
+    const MemberSession& session = group_.sessions[position];
+    const bool awaits_session = session.connection == 0 && context_.links.get_link(member.server).has_replied;
+    const bool has_new_disk =
+        member.accepts_empty_disk() && group_.recovery.get_required_index(position) != 0;
+    if (awaits_session || has_new_disk || session.reply.progress.needs_new_epoch) return true;
+  }
+  return writer_.has_lost_view() ||
+         context_.catalog.get_catalog().generation != group_.tables.get_catalog().generation ||
+         static_cast<uint32_t>(group_.commits.get_commit_index()) >= kCounterRenewalThreshold;
 }
 
-std::optional<Position> Leader::find_fenced_position(ServerId server) const {
-  const auto entry = positions_.find(server);
-  return entry != positions_.end() && group_.is_fenced(entry->second) ? std::optional(entry->second)
-                                                                      : std::nullopt;
+void Leader::propose_view() {
+  GroupView view = policy_.choose_view(monitor_.make_membership_input());
+  const auto tie_choices = [](const GroupView& other) {
+    return std::tie(other.members, other.drained, other.skip_limit, other.witnesses);
+  };
+  if (tie_choices(view) == tie_choices(group_.view) && !needs_new_epoch()) return;
+  for (Position position = 0; position < view.members.size(); ++position) {
+    view.members[position].required_index = group_.recovery.get_required_index(position);
+  }
+  group_.begin_view_write(view);
+  writer_.write_view(std::move(view));
 }
+
+void Leader::install_view(const ViewProposal& proposal) {
+  const GroupView& view = proposal.view;
+  std::vector<ConnectionId> connections = proposal.connections;
+  PositionSet
+      recipients;  // A member that has just been evicted is told too, so that it redirects its writers.
+  for (Position position = 0; position < view.members.size(); ++position) {
+    const Member& member = view.members[position];
+    const Member& previous = group_.view.members[position];
+    if (find_session(member.server) == position) recipients.insert(position);
+    if (connections[position] != context_.links.get_link(member.server).connection) connections[position] = 0;
+    if (member.state == previous.state && member.joined_epoch == previous.joined_epoch) continue;
+    const bool has_old_disk = group_.recovery.get_disk_check(position) == DiskCheck::kOld;
+    spdlog::info("epoch {}: {} at position {} is {}{}", view.epoch, group_.config.servers[member.server].name,
+                 position, get_state_name(member.state),
+                 has_old_disk ? "; it has an empty or outdated disk" : "");
+    if (member.state == MemberState::kOut) ++context_.status.evictions;
+  }
+  ++context_.status.view_changes;
+  const PositionSet new_sessions =
+      group_.install_view(view, proposal.catalog, connections, context_.get_time());
+  positions_.clear();
+  for (const Position position : group_.active | group_.unreachable)
+    positions_[view.members[position].server] = position;
+
+  const Buffer fence =
+      wire::encode(Fence::kType, Fence{.cluster_id = group_.config.cluster_id,
+                                       .view = view,
+                                       .catalog = proposal.catalog,
+                                       .new_sessions = new_sessions,
+                                       .has_closed_rows = group_.recovery.has_closed_rows()});
+  for (const Position position : recipients | new_sessions) {
+    const ConnectionId connection = context_.links.get_link(view.members[position].server).connection;
+    std::ranges::copy(fence, context_.environment.network.append_frame(connection, fence.size()));
+  }
+}
+
+CatalogProgress Leader::get_catalog_progress() const {
+  const uint64_t generation = group_.tables.get_catalog().generation;
+  // A view that is not installed yet may evict members on the basis of reports from before that catalog.
+  const bool is_durable = writer_.get_phase() == ViewWriter::Phase::kIdle &&
+                          context_.environment.layout->is_durable_without(
+                              group_.get_outdated_positions(group_.view) | group_.lacking_tables);
+  return {.served_generation = generation, .durable_generation = is_durable ? generation : 0};
+}
+
+std::optional<Position> Leader::find_session(ServerId server) {
+  const auto entry = positions_.find(server);
+  if (entry == positions_.end() || group_.sessions[entry->second].connection == 0) return std::nullopt;
+  if (group_.sessions[entry->second].connection == context_.links.get_link(server).connection)
+    return entry->second;
+  group_.end_session(entry->second);
+  update_readable_positions();
+  return std::nullopt;
+}
+
+void Leader::handle_server_disconnect(ServerId server) { find_session(server); }
 
 void Leader::contact_server(ServerId server) {
-  if (!context_.links.prepare_link(server)) return;
-  if (const std::optional<Position> position = find_fenced_position(server)) return send_heartbeat(*position);
-  context_.links.send_request(server, LeaderProbe{group_.view.term, health_});
+  const bool can_send = context_.links.prepare_link(server);
+  const std::optional<Position> position = find_session(server);
+  if (!can_send) return;
+  if (position) return send_heartbeat(*position);
+  context_.links.send_request(
+      server, LeaderProbe{.term = group_.view.term, .health = health_, .send_time = context_.get_time()});
 }
 
-void Leader::send_all_heartbeats() {
-  for (const Position position : group_.active) {
-    if (group_.is_fenced(position)) send_heartbeat(position);
+void Leader::send_heartbeats(const PositionSet& positions) {
+  for (const Position position : positions) {
+    if (group_.sessions[position].connection != 0) send_heartbeat(position);
   }
 }
 
 void Leader::send_heartbeat(Position position) {
-  Follower& follower = group_.followers[position];
-  Heartbeat heartbeat{group_.view.epoch, context_.get_time().count(), health_, group_.is_resolved};
-  if (group_.is_resolved) {
-    heartbeat.accepts_writes = accepts_writes_;
-    group_.commits.list_commits(position, follower.sent_index, heartbeat.commits);
-    heartbeat.commit_index = follower.sent_index = group_.commits.get_commit_index();
-    heartbeat.stable_index = group_.commits.get_stable_index();
-    for (const RowKey& row : std::exchange(follower.unsent_roll_forwards, {})) {
-      (verifier_.may_roll_forward(row) ? heartbeat.roll_forwards : follower.unsent_roll_forwards)
-          .push_back(row);
-    }
-    heartbeat.readable = group_.readable;
+  MemberSession& session = group_.sessions[position];
+  Heartbeat heartbeat{.epoch = group_.view.epoch,
+                      .send_time = context_.get_time(),
+                      .health = health_,
+                      .probe_sequence = confirmer_.take_sequence(),
+                      .should_probe_peers = monitor_.take_probe_request(position)};
+  heartbeat.rounds =
+      plans_.grant_maintenance_rounds(position, heartbeat.send_time, std::exchange(session.reply.rounds, {}));
+  if (group_.phase == LeaderPhase::kOpen && group_.joined.contains(position)) {
+    heartbeat.log = group_.take_log_update(position);
+    heartbeat.writes = {.accepts_writes = accepts_writes_,
+                        .skip_limit = std::min(group_.skip_limit, policy_.get_target_skip_limit())};
+    group_.recovery.list_closed_rows(position, group_.tables, heartbeat.writes);
   }
-  heartbeat.durable_stable_index = durable_stable_index_;
-  heartbeat.may_start_serving = verifier_.is_verified(position);
-  heartbeat.should_probe_peers = detector_.take_probe_request(position);
-  grant_maintenance_rounds(position, heartbeat);
   context_.links.send_request(group_.view.members[position].server, heartbeat);
 }
 
-void Leader::grant_maintenance_rounds(Position position, Heartbeat& heartbeat) {
-  if (context_.environment.config.read_budget == 0) return;
-  HeartbeatReply& report = group_.followers[position].report;
-  RoundScheduler& scheduler = plans_.get_scheduler();
-  const Round round = plans_.get_round(Duration(heartbeat.leader_nanoseconds));
-  scheduler.claim_idle_rounds(position, round,
-                              std::min(std::exchange(report.idle_round_demand, 0), kMaxIdleRounds),
-                              heartbeat.idle_rounds);
-  // Readers keep at least half of a server's rounds.
-  const auto interval =
-      static_cast<uint32_t>(std::max<Round>(plans_.get_round(context_.get_timing().heartbeat_interval), 2));
-  const uint32_t count = std::min(std::exchange(report.reserved_round_demand, 0), interval / 2);
-  if (count != 0) scheduler.reserve_rounds(position, round, count, interval, heartbeat.reserved_rounds);
-}
-
 void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
-  if (reply.highest_epoch > group_.view.epoch) step_down();
+  if (reply.epoch > group_.view.epoch) step_down();
 }
 
 bool Leader::handle_server_frame(ServerId server, Bytes frame) {
-  const std::optional<Position> position = find_fenced_position(server);
+  const std::optional<Position> position = find_session(server);
   if (!position) return true;
-  return dispatch_message<CommitRequest>(frame,
-                                         [&](const CommitRequest& request) {
-                                           if (request.epoch != group_.view.epoch) return;
-                                           waiting_commits_.emplace_back(
-                                               group_.get_link(*position).connection, request.entry);
-                                           accept_commits();
-                                         }) ||
-         dispatch_message<HeartbeatReply>(frame,
-                                          [&](auto& reply) { handle_heartbeat_reply(*position, reply); }) ||
-         dispatch_message<FenceReply>(
-             frame, [&](auto& reply) { views_.handle_fence_reply(*position, std::move(reply)); });
+  switch (get_message_type(frame)) {
+    case MessageType::kTermProbe:
+      return dispatch_message<TermProbe>(frame, [&](const TermProbe& probe) {
+        if (probe.term == group_.view.term)
+          group_.quorum.record_reply(*position, probe.sequence, context_.get_time());
+        confirmer_.release_requests();
+      });
+    case MessageType::kCommitRequest:
+      return dispatch_message<CommitRequest>(frame, [&](auto& request) {
+        commits_.handle_request(group_, group_.sessions[*position].connection, std::move(request));
+      });
+    case MessageType::kHeartbeatReply:
+      return dispatch_message<HeartbeatReply>(frame,
+                                              [&](auto& reply) { handle_heartbeat_reply(*position, reply); });
+    default:
+      return dispatch_message<FenceReply>(frame, [&](auto& reply) {
+        group_.apply_fence_reply(*position, std::move(reply), context_.get_time());
+        event_timer_->set_deadline({});
+      });
+  }
 }
 
 void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& reply) {
-  Follower& follower = group_.followers[position];
-  if (reply.epoch < group_.view.term) return;
-  // The server's own setting counts, since the cluster files of two nodes can differ during a change.
-  follower.promise_end_time =
-      Duration(reply.leader_nanoseconds) + Duration(reply.promise_nanoseconds) * 9 / 10;
-  detector_.record_heartbeat_reply(position, context_.get_time() - Duration(reply.leader_nanoseconds),
-                                   Duration(reply.sync_delay_nanoseconds));
-  if (reply.epoch != group_.view.epoch) return;
-  follower.report = reply;
+  const MemberSession& session = group_.sessions[position];
+  context_.links.record_reply(group_.view.members[position].server, reply.request_time);
+  if (reply.epoch < session.first_epoch) return;
+  if (group_.phase == LeaderPhase::kFencing ||
+      reply.progress.is_serving != session.reply.progress.is_serving) {
+    event_timer_->set_deadline({});
+  }
+  group_.apply_heartbeat_reply(position, reply, context_.get_time());
+  monitor_.record_reply(position, reply);
   plans_.compensate_lag(position, reply);
-  follower.may_lack_table = reply.lacks_table;
-  if (reply.is_serving && follower.serving_connection != follower.fenced_connection) {
-    follower.serving_connection = follower.fenced_connection;
-    update_readable_positions();
-  }
+  confirmer_.release_requests();
 }
 
-void Leader::advance_stable_index() {
-  if (!group_.is_resolved) return;
-  CommitIndex index = group_.commits.get_commit_index();
-  durable_stable_index_ = group_.commits.get_stable_index();
-  for (const Position position : group_.active) {
-    const HeartbeatReply& report = group_.followers[position].report;
-    index = std::min(index, report.durable_index);
-    durable_stable_index_ = std::min(durable_stable_index_, report.durable_stable_index);
-  }
-  // An earlier index would not cover the commits that this epoch inherited.
-  if (get_stamp_epoch(index) == group_.view.epoch) group_.commits.advance_stable_index(index);
+void Leader::handle_plan_request(ConnectionId connection, Bytes frame) {
+  confirmer_.confirm_term(
+      frame.size(), [this, connection, copy = Buffer(frame.begin(), frame.end())](bool is_confirmed) {
+        const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;
+        dispatch_guarded(context_.environment.network, connection, Role::kReader, copy, [&] {
+          if (is_confirmed) return plans_.handle_frame(connection, copy);
+          return dispatch_message<PlanRequest>(copy, [&](const PlanRequest& request) {
+            context_.send(connection, PlanReply{.request_id = request.request_id, .code = refusal});
+          });
+        });
+      });
 }
 
-void Leader::accept_commits() {
-  const size_t limit = context_.environment.config.limits.unstable_commits;
-  while (!waiting_commits_.empty() && group_.commits.get_unstable_commits().size() < limit &&
-         group_.has_lease()) {
-    auto [connection, entry] = waiting_commits_.front();
-    waiting_commits_.pop_front();
-    const auto roll_forward = group_.roll_forwards.find(entry.row);
-    if (roll_forward != group_.roll_forwards.end() &&
-        group_.tables.get_holders(entry.row).intersects(group_.unreachable)) {
-      BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
-      roll_forward->second.is_replicated = true;
-      continue;
-    }
-    if (entry.version != entry.base_version) {
-      entry.index = group_.commits.append_commit(entry, group_.tables.get_holders(entry.row));
-      ++context_.status.commits;
-    }
-    context_.send(connection, CommitReply{group_.view.epoch, entry});
-    if (group_.roll_forwards.erase(entry.row) != 0 && update_write_admission()) send_all_heartbeats();
-  }
+void Leader::handle_catalog_request(ConnectionId connection, const CatalogRequest& request) {
+  const auto send_reply = [&context = context_, connection](const CatalogReply& reply) {
+    context.send(connection, reply);
+  };
+  if (request.action != CatalogAction::kList) return context_.catalog.handle_request(request, send_reply);
+  // While etcd is down, a list comes from the cached catalog, which is current only under a confirmed term.
+  confirmer_.confirm_term(0, [this, request, send_reply](bool is_confirmed) {
+    if (is_confirmed) return context_.catalog.handle_request(request, send_reply);
+    send_reply({.request_id = request.request_id,
+                .code = ReplyCode::kRetry,
+                .cause = "the leader has not been confirmed by its servers"});
+  });
+}
+
+void Leader::handle_view_request(ConnectionId connection, const ViewRequest& request) {
+  context_.catalog.refresh_if_idle();  // A writer asks when its primary does not know the table yet.
+  const auto send_view = [this, connection, request](bool is_current) {
+    context_.send(connection, ViewReply{.request_id = request.request_id,
+                                        .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
+                                        .view = group_.view,
+                                        .commit_index = group_.commits.get_commit_index(),
+                                        .catalog_progress = get_catalog_progress()});
+  };
+  group_.phase == LeaderPhase::kFencing ? confirmer_.confirm_term(0, send_view) : send_view(is_leading());
 }
 
 bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
   switch (get_message_type(frame)) {
     case MessageType::kPlanRequest:
-      return plans_.handle_frame(connection, frame);
+      handle_plan_request(connection, frame);
+      return true;
     case MessageType::kViewRequest:
-      return dispatch_message<ViewRequest>(frame, [&](const ViewRequest& request) {
-        context_.catalog.refresh_if_idle();  // A writer asks when its primary does not know the table yet.
-        const ReplyCode code =
-            group_.has_recovered && group_.has_lease() ? ReplyCode::kOk : ReplyCode::kRetry;
-        context_.send(connection,
-                      ViewReply{request.request_id, code, group_.view, group_.commits.get_commit_index(),
-                                views_.get_catalog_progress()});
-      });
+      return dispatch_message<ViewRequest>(frame,
+                                           [&](auto& request) { handle_view_request(connection, request); });
     case MessageType::kCatalogRequest:
-      return dispatch_message<CatalogRequest>(frame, [&](auto& request) {
-        // While etcd is down, the list comes from the cached catalog.
-        if (request.action == CatalogAction::kList && !group_.has_lease()) {
-          return context_.send(connection, CatalogReply{request.request_id, ReplyCode::kRetry,
-                                                        "the leader has not been confirmed by its servers"});
-        }
-        context_.catalog.handle_request(request,
-                                        [&context = context_, connection](const CatalogReply& reply) {
-                                          context.send(connection, reply);
-                                        });
-      });
+      return dispatch_message<CatalogRequest>(
+          frame, [&](auto& request) { handle_catalog_request(connection, request); });
     default:
       return dispatch_message<DrainRequest>(frame, [&](const DrainRequest& request) {
         const bool is_known = context_.links.contains(request.server);
-        if (is_known) views_.set_drained(request.server, request.is_drained);
+        if (is_known) policy_.set_drained(request.server, request.is_drained);
         context_.send(connection, DrainReply{is_known ? ReplyCode::kOk : ReplyCode::kInvalidArgument});
       });
   }
@@ -286,12 +332,13 @@ bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
 
 void Leader::fill_status(CoordinatorStatus& status) {
   status.is_leader = true;
-  status.accepts_reads = group_.has_recovered && group_.has_lease();
+  status.accepts_reads = is_leading();
   status.accepts_writes = accepts_writes_ && status.accepts_reads;
   status.view = group_.view;
   status.readable = group_.readable;
   status.slow = slow_members_;
-  status.unstable_commits = group_.commits.get_unstable_commits().size();
+  status.has_closed_rows = group_.recovery.has_closed_rows();
+  status.unstable_commits = group_.commits.get_unstable_count();
   status.backlog_rounds = plans_.list_backlogs();
 }
 

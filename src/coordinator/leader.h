@@ -1,64 +1,75 @@
-// One term of a group's leader: sends heartbeats, accepts commits, and drives view changes and planning.
+// One term of a group's leader: applies messages and ticks to its GroupState, and sends what follows.
 #pragma once
 
-#include "coordinator/member_verifier.h"
+#include "coordinator/commit_service.h"
+#include "coordinator/member_monitor.h"
 #include "coordinator/plan_service.h"
-#include "coordinator/view_changer.h"
+#include "coordinator/view_writer.h"
 
 namespace batchstore {
 
 class Leader {
  public:
-  // After `on_deposed`, the leader must get no more messages, and be destroyed outside that call.
+  // Sets `on_deposed` to fire when the term ends. The leader must get no more messages from then on.
   Leader(const CoordinatorContext& context, const ViewProposal& first_view, int64_t revision,
-         Callback on_deposed);
+         Timer& on_deposed);
 
   // These return false if the frame is malformed.
   bool handle_server_frame(ServerId server, Bytes frame);
   bool handle_client_frame(ConnectionId connection, Bytes frame);
   void handle_probe_reply(const LeaderProbeReply& reply);
-  void update_readable_positions();
-  bool has_lease() { return group_.has_lease(); }
+  void handle_server_disconnect(ServerId server);
 
+  bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
+  // Not a confirmation: a leader whose clock has stopped can be wrong.
+  bool is_leading() const { return group_.is_leading(context_.get_time()); }
   // Asks the standbys to take over, and serves until one has. Steps down at `deadline` at the latest.
   void begin_handover(Duration deadline) { handover_deadline_ = deadline; }
-
   void fill_status(CoordinatorStatus& status);
 
  private:
   void run_slice();
   void run_tick();
-  LeaderHealth judge_health() const;
-  void contact_server(ServerId server);
-  void send_heartbeat(Position position);
-  void send_all_heartbeats();
-  void grant_maintenance_rounds(Position position, Heartbeat& heartbeat);
-  void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
-  void advance_stable_index();
-  void accept_commits();
-  bool update_write_admission();
-  void handle_fenced();
+  // Runs at the end of a turn of the event loop in which a view was stored or reports arrived.
+  void apply_events();
   void step_down();
-  std::optional<Position> find_fenced_position(ServerId server) const;
+  LeaderHealth compute_health() const;
+  void update_readable_positions();
+
+  bool needs_new_epoch() const;
+  void propose_view();
+  void install_view(const ViewProposal& proposal);
+  CatalogProgress get_catalog_progress() const;
+
+  // Ends the server's session if its connection has closed.
+  std::optional<Position> find_session(ServerId server);
+  void contact_server(ServerId server);
+  void send_heartbeats(const PositionSet& positions);
+  void send_heartbeat(Position position);
+  void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
+  void handle_plan_request(ConnectionId connection, Bytes frame);
+  void handle_catalog_request(ConnectionId connection, const CatalogRequest& request);
+  void handle_view_request(ConnectionId connection, const ViewRequest& request);
 
   const CoordinatorContext& context_;
-  Callback on_deposed_;
-  GroupState group_{context_};
-  FailureDetector detector_{context_, group_};
+  Timer& on_deposed_;
+  std::unique_ptr<Timer> slice_timer_;
+  std::unique_ptr<Timer> event_timer_;
+  GroupState group_;
+  ViewWriter writer_;
+  MemberMonitor monitor_{context_, group_};
+  MembershipPolicy policy_{group_};
+  TermConfirmer confirmer_{context_, group_};
+  CommitService commits_{context_, confirmer_};
   PlanService plans_{context_, group_};
-  ViewChanger views_;
-  std::unique_ptr<Timer> timer_;
   absl::flat_hash_map<ServerId, Position> positions_;
-  std::deque<std::pair<ConnectionId, CommitEntry>> waiting_commits_;  // At most one per active row.
   size_t slice_count_;
   uint64_t slice_index_ = 0;
   Duration slice_time_{};
   std::optional<Duration> handover_deadline_;
   PositionSet slow_members_;
   LeaderHealth health_ = LeaderHealth::kHealthy;
-  bool accepts_writes_ = false;
-  CommitIndex durable_stable_index_ = 0;
-  MemberVerifier verifier_{*context_.environment.layout, group_};
+  bool accepts_writes_ = false;  // GroupState::accepts_writes at the last apply_events.
 };
 
 }  // namespace batchstore

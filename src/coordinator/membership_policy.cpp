@@ -2,143 +2,209 @@
 
 #include <algorithm>
 
-#include "common/check.h"
-
 namespace batchstore {
 namespace {
 
-bool is_drained(const GroupView& view, ServerId server) {
-  return std::find(view.drained.begin(), view.drained.end(), server) != view.drained.end();
-}
+constexpr uint32_t kMaxWitnessCount = 5;
+constexpr int kMaxReturnDelayFactor = 16;  // Times the settle timeout.
 
 Member make_joiner(ServerId server, Epoch epoch) {
-  return {server, MemberState::kCatchingUp, epoch, epoch, 0};
+  return {
+      .server = server, .state = MemberState::kCatchingUp, .joined_epoch = epoch, .reachable_epoch = epoch};
+}
+
+bool has_server(const GroupView& view, ServerId server) {
+  return std::ranges::find(view.members, server, &Member::server) != view.members.end();
 }
 
 }  // namespace
 
-bool MembershipPolicy::remove_members(GroupView& view) const {
-  // Without a majority this leader may be the one that is cut off.
-  if (!group_.knows_stable_index || group_.count_responsive_members() < context_.get_majority()) return false;
-  const std::vector<Member> previous = view.members;
-  for (const Position position : group_.active) {
-    if (!group_.followers[position].has_old_disk) continue;
-    BATCHSTORE_PROBE("membership.old_disk_demoted");
-    view.members[position] = make_joiner(view.members[position].server, view.epoch);
+void MembershipPolicy::set_drained(ServerId server, bool is_drained) {
+  std::erase(drained_, server);
+  if (is_drained) drained_.insert(std::ranges::lower_bound(drained_, server), server);
+}
+
+GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
+  GroupView view = group_.view;
+  ++view.epoch;
+  view.drained = drained_;
+  demote_old_disks(view);
+  remove_members(view, input);
+  for (Position position = 0; position < view.members.size(); ++position) {
+    if (view.members[position] == group_.view.members[position]) add_member(view, position, input);
+    update_lag_flag(view.members[position], position, input.now);
   }
-  PositionSet outdated = group_.get_outdated_positions(view);
+  // An earlier leader that is not deposed relies on the witnesses that it knows.
+  if (group_.phase == LeaderPhase::kOpen) choose_witnesses(view);
+  return view;
+}
+
+void MembershipPolicy::demote_old_disks(GroupView& view) const {
+  const PositionSet sources = view.get_positions(MemberState::kInSync) & group_.joined;
   for (Position position = 0; position < view.members.size(); ++position) {
     Member& member = view.members[position];
-    const bool has_failed = member.state == MemberState::kUnreachable
-                                ? !group_.is_responsive(member.server) || !detector_.may_return(position)
-                                : detector_.get_failed().contains(position);
-    if (member.state == MemberState::kOut || (!has_failed && !is_drained(view, member.server))) continue;
-    PositionSet extended = outdated;
-    extended.insert(position);
-    if (member.state == MemberState::kCatchingUp ||
-        context_.environment.layout->is_durable_without(extended)) {
+    if (group_.recovery.get_disk_check(position) != DiskCheck::kOld) continue;
+    // Otherwise its real disk, which may only be unmounted, is needed, and must count again if it returns.
+    if (member.state == MemberState::kCatchingUp || group_.tables.get_entries().empty() ||
+        group_.classes.is_decodable(position, sources - group_.lacking_tables)) {
+      BATCHSTORE_PROBE("membership.old_disk_demoted");
+      member = make_joiner(member.server, view.epoch);
+    } else {
+      BATCHSTORE_PROBE("membership.old_disk_kept");
+    }
+  }
+}
+
+PositionSet MembershipPolicy::list_eviction_candidates(const GroupView& view,
+                                                       const MembershipInput& input) const {
+  PositionSet candidates;
+  for (const Position position : view.get_copy_positions()) {
+    const Member& member = view.members[position];
+    const DiskCheck check = group_.recovery.get_disk_check(position);
+    // Such a member waits for others. Its report is needed to cover its rows.
+    if (check == DiskCheck::kUndecided || check == DiskCheck::kOld) continue;
+    const bool has_failed =
+        member.is_active() ? input.failed.contains(position) : !may_return(member.server, input);
+    if (has_failed || std::ranges::binary_search(drained_, member.server)) candidates.insert(position);
+  }
+  return candidates;
+}
+
+PositionSet MembershipPolicy::select_evictions(const GroupView& view, const PositionSet& candidates,
+                                               uint32_t skip_limit) const {
+  const PositionSet outdated = group_.get_outdated_positions(view);
+  PositionSet evicted;
+  for (const Position position : candidates) {
+    evicted.insert(position);
+    if (!group_.classes.get_layout().is_durable_without(outdated | evicted | group_.lacking_tables) ||
+        group_.classes.compute_skip_limit(outdated | evicted) < skip_limit) {
+      evicted.erase(position);
+    }
+  }
+  return evicted;
+}
+
+uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) const {
+  if (group_.recovery.has_closed_rows()) return group_.view.skip_limit;
+  std::vector<CommitIndex> durable_indexes;
+  for (const MemberSession& session : group_.sessions)
+    durable_indexes.push_back(session.reply.progress.durable_index);
+  const PositionSet remaining = (group_.active | group_.unreachable) - evicted;
+  return std::min(group_.view.skip_limit, group_.commits.count_lacking_holders(remaining, durable_indexes));
+}
+
+void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& input) {
+  const PositionSet candidates = list_eviction_candidates(view, input);
+  PositionSet evicted = select_evictions(view, candidates, 0);
+  target_skip_limit_ = group_.classes.compute_skip_limit(group_.get_outdated_positions(view) | evicted);
+  if (target_skip_limit_ < view.skip_limit && find_lowest_skip_limit(evicted) > target_skip_limit_) {
+    BATCHSTORE_PROBE("membership.eviction_awaits_copies");
+    evicted = select_evictions(view, candidates, view.skip_limit);
+  } else if (!group_.recovery.has_closed_rows()) {
+    view.skip_limit = target_skip_limit_;
+  }
+  for (Position position = 0; position < view.members.size(); ++position) {
+    Member& member = view.members[position];
+    const bool has_failed = member == group_.view.members[position] && input.failed.contains(position);
+    const bool is_drained = std::ranges::binary_search(drained_, member.server);
+    if (evicted.contains(position) ||
+        (member.state == MemberState::kCatchingUp && (has_failed || is_drained))) {
       member.state = MemberState::kOut;
-      outdated = extended;
-    } else if (has_failed && member.state == MemberState::kInSync) {
+    } else if (has_failed) {
       BATCHSTORE_PROBE("membership.marked_unreachable");
-      member.required_index = get_required_index(member, group_.commits.get_stable_index());
       member.state = MemberState::kUnreachable;
     }
+    if (has_failed && (group_.joined - input.silent).contains(position))
+      delay_return(member.server, input.now);
   }
-  return view.members != previous;
 }
 
-bool MembershipPolicy::add_members(GroupView& view) {
-  bool has_changed = false;
-  for (Position position = 0; position < view.members.size(); ++position) {
-    Member& member = view.members[position];
-    if (member.state != MemberState::kOut) out_times_[position].reset();
-    if (member != group_.view.members[position]) continue;  // Just removed.
-    if (member.state == MemberState::kOut) {
-      has_changed |= fill_position(view, position);
-    } else if (member.state == MemberState::kUnreachable && group_.is_responsive(member.server) &&
-               detector_.may_return(position)) {
-      BATCHSTORE_PROBE("membership.unreachable_returned");
-      member.state = MemberState::kInSync;
-      member.reachable_epoch = view.epoch;
-      has_changed = true;
-    } else if (member.state == MemberState::kCatchingUp && group_.is_resolved && group_.is_fenced(position) &&
-               group_.followers[position].report.caught_up_epoch == member.joined_epoch &&
-               has_pending_deltas(position)) {
-      member.state = MemberState::kInSync;
-      has_changed = true;
-    } else if (member.accepts_empty_disk() && group_.followers[position].report.durable_index != 0) {
-      member.required_index = group_.followers[position].report.durable_index;
-      has_changed = true;
-    }
-  }
-  return has_changed;
+void MembershipPolicy::delay_return(ServerId server, Duration now) {
+  const Duration min_delay = group_.config.timing.get_settle_timeout() / 2;
+  const Duration max_delay = kMaxReturnDelayFactor * group_.config.timing.get_settle_timeout();
+  ReturnBackoff& backoff = backoffs_[server];
+  backoff.delay = backoff.return_time < now - max_delay ? min_delay : std::min(2 * backoff.delay, max_delay);
+  backoff.return_time = now + backoff.delay;
 }
 
-// A catch-up copies only committed writes, but a pending delta may have been acknowledged too. A promotion
-// lets the members that have it be evicted, so the new member must have it first.
-bool MembershipPolicy::has_pending_deltas(Position position) const {
-  for (const auto& [row, roll_forward] : group_.roll_forwards) {
-    if (!roll_forward.is_replicated && group_.tables.get_holders(row).contains(position)) return false;
-  }
-  if (group_.unreachable.empty()) return true;
-  // The roll-forwards are complete for the rows of a symbol only if serving members can decode it. Any other
-  // member in sync may have an old copy.
-  const Layout& layout = *context_.environment.layout;
-  const LayoutParameters& parameters = context_.get_parameters();
-  PositionSet down;
-  for (Position other = 0; other < parameters.position_count; ++other) {
-    if (!group_.followers[other].report.is_serving) down.insert(other);
-  }
-  for (Pattern pattern = 0; pattern < (parameters.is_replicated ? parameters.pattern_count : 1); ++pattern) {
-    if (!layout.get_symbol_slots(pattern, position).empty() &&
-        !layout.find_recovery_set({pattern, position}, down)) {
-      BATCHSTORE_PROBE("membership.promotion_awaits_holder");
-      return false;
-    }
-  }
-  return true;
+bool MembershipPolicy::may_return(ServerId server, const MembershipInput& input) const {
+  const auto backoff = backoffs_.find(server);
+  return std::ranges::binary_search(input.ready_servers, server) &&
+         (backoff == backoffs_.end() || input.now >= backoff->second.return_time);
 }
 
-bool MembershipPolicy::fill_position(GroupView& view, Position position) {
+void MembershipPolicy::add_member(GroupView& view, Position position, const MembershipInput& input) {
   Member& member = view.members[position];
-  const Duration now = context_.get_time();
-  const Duration out_time = out_times_[position].value_or(now);
-  out_times_[position] = out_time;
-  if (is_ready(member.server, view) && detector_.may_return(position)) {
-    member = make_joiner(member.server, view.epoch);
-    return true;
+  const MemberProgress& progress = group_.sessions[position].reply.progress;
+  if (member.state == MemberState::kOut) return fill_position(view, position, input);
+  if (member.state == MemberState::kUnreachable && may_return(member.server, input) &&
+      group_.recovery.get_disk_check(position) == DiskCheck::kPassed) {
+    BATCHSTORE_PROBE("membership.unreachable_returned");
+    member.state = MemberState::kInSync;
+    member.reachable_epoch = view.epoch;
   }
-  // Until a majority is fenced, an earlier leader could still count the old server towards its lease.
-  const bool is_due =
-      is_drained(view, member.server) || now - out_time >= context_.get_timing().replacement_delay;
-  const std::optional<ServerId> spare =
-      is_due && group_.has_fenced_majority ? find_spare(view) : std::nullopt;
-  if (!spare) return false;
-  BATCHSTORE_PROBE("membership.spare_assigned");
-  member = make_joiner(*spare, view.epoch);
-  out_times_[position].reset();  // The spare may be evicted before add_members sees it as a member.
-  view.roster_epoch = view.epoch;
-  return true;
-}
-
-bool MembershipPolicy::is_ready(ServerId server, const GroupView& view) const {
-  const ServerLink& link = context_.links.get_link(server);
-  const Duration now = context_.get_time();
-  const Duration timeout = context_.get_timing().eviction_timeout;
-  return link.has_replied && link.probe_reply.is_ready && link.get_silence(now) < timeout / 2 &&
-         now - link.probe_reply_time < timeout && !is_drained(view, server) && !detector_.is_cut_off(server);
-}
-
-std::optional<ServerId> MembershipPolicy::find_spare(const GroupView& view) const {
-  for (const ServerId server : context_.links.get_servers()) {
-    const auto is_server = [&](const Member& member) { return member.server == server; };
-    if (is_ready(server, view) && std::none_of(view.members.begin(), view.members.end(), is_server) &&
-        std::none_of(group_.view.members.begin(), group_.view.members.end(), is_server)) {
-      return server;
+  // A catch-up copies only stable commits. A promotion lets the members that have the others be evicted.
+  if (member.state == MemberState::kCatchingUp && progress.caught_up_epoch == member.joined_epoch &&
+      progress.durable_index >= group_.inherited_index) {
+    if (group_.recovery.may_lack_delta(position, group_.tables)) {
+      return BATCHSTORE_PROBE("membership.promotion_awaits_holder");
     }
+    member.state = MemberState::kInSync;
   }
-  return std::nullopt;
+}
+
+void MembershipPolicy::fill_position(GroupView& view, Position position, const MembershipInput& input) {
+  Member& member = view.members[position];
+  std::optional<Duration>& out_time = positions_[position].out_time;
+  if (!out_time) out_time = input.now;
+  const auto is_available = [&](ServerId server) {
+    return may_return(server, input) && !std::ranges::binary_search(drained_, server);
+  };
+  if (!is_available(member.server)) {
+    const bool is_due = std::ranges::binary_search(drained_, member.server) ||
+                        input.now - *out_time >= group_.config.timing.replacement_delay;
+    // An earlier leader that is not deposed could still count the old server in its quorums.
+    if (!is_due || group_.phase != LeaderPhase::kOpen) return;
+    const auto spare = std::ranges::find_if(input.ready_servers, [&](ServerId server) {
+      return is_available(server) && !has_server(view, server) && !has_server(group_.view, server);
+    });
+    if (spare == input.ready_servers.end()) return;
+    BATCHSTORE_PROBE("membership.spare_assigned");
+    member.server = *spare;
+    view.roster_epoch = view.epoch;
+  }
+  member = make_joiner(member.server, view.epoch);
+  out_time.reset();
+}
+
+void MembershipPolicy::update_lag_flag(Member& member, Position position, Duration now) {
+  std::optional<Duration>& last_lag_time = positions_[position].last_lag_time;
+  if (group_.lagging.contains(position)) last_lag_time = now;
+  if (member.state != MemberState::kInSync) last_lag_time.reset();
+  member.is_lagging = last_lag_time > now - group_.config.timing.get_settle_timeout();
+}
+
+// Keeps the healthy witnesses, and adds healthy members, first from other hosts.
+void MembershipPolicy::choose_witnesses(GroupView& view) const {
+  const auto get_host = [&](Position position) {
+    const std::string_view address = group_.config.servers[view.members[position].server].address;
+    return address.substr(0, address.rfind(':'));
+  };
+  const size_t count = std::min(kMaxWitnessCount, 2 * group_.classes.get_parameters().fault_limit + 1);
+  const PositionSet healthy =
+      (view.get_positions(MemberState::kInSync) & group_.responsive) - view.get_lagging_positions();
+  PositionSet witnesses = view.witnesses & healthy;
+  while (witnesses.size() < count && witnesses != healthy) {
+    std::tuple<size_t, uint64_t, Position> best{SIZE_MAX, 0, 0};
+    for (const Position candidate : healthy - witnesses) {
+      size_t neighbor_count = 0;
+      for (const Position witness : witnesses)
+        neighbor_count += get_host(witness) == get_host(candidate) ? 1 : 0;
+      best = std::min(best, std::tuple(neighbor_count, mix_bits(view.leader_id + candidate), candidate));
+    }
+    witnesses.insert(std::get<Position>(best));
+  }
+  if (witnesses.size() >= view.witnesses.size()) view.witnesses = witnesses;
 }
 
 }  // namespace batchstore

@@ -1,35 +1,60 @@
-// Chooses each position's state in the next view.
+// Chooses the next view: each position's state and server, w, and the witnesses.
 #pragma once
 
-#include "coordinator/failure_detector.h"
+#include "coordinator/group_state.h"
 
 namespace batchstore {
 
+struct MembershipInput {
+  Duration now{};
+  PositionSet failed;  // Active members that should be removed.
+  PositionSet silent;  // Failed members outside this set have stalled writes, and would again.
+  std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
+};
+
 class MembershipPolicy {
  public:
-  MembershipPolicy(const CoordinatorContext& context, const GroupState& group,
-                   const FailureDetector& detector)
-      : context_(context),
-        group_(group),
-        detector_(detector),
-        out_times_(context.get_parameters().position_count) {}
+  explicit MembershipPolicy(const GroupState& group)
+      : group_(group), drained_(group.view.drained), positions_(group.view.members.size()) {}
 
-  // `view` is the fenced view with the next epoch. Evicts, demotes and marks unreachable. Returns whether it
-  // changed anything.
-  bool remove_members(GroupView& view) const;
-  // Readmits, promotes and assigns spares. Returns whether it changed anything.
-  bool add_members(GroupView& view);
+  // Returns the installed view with the next epoch and the changes that are due. Call once per heartbeat
+  // interval, and write the result if it differs.
+  GroupView choose_view(const MembershipInput& input);
+  void set_drained(ServerId server, bool is_drained);
+  // Returns the w that the evictions due at the last choose_view need. Commits must keep to it before the
+  // view can.
+  uint32_t get_target_skip_limit() const { return target_skip_limit_; }
 
  private:
-  bool is_ready(ServerId server, const GroupView& view) const;
-  std::optional<ServerId> find_spare(const GroupView& view) const;
-  bool has_pending_deltas(Position position) const;
-  bool fill_position(GroupView& view, Position position);
+  struct PositionRecord {
+    std::optional<Duration> out_time;
+    std::optional<Duration> last_lag_time;
+  };
+  struct ReturnBackoff {
+    Duration delay{};
+    Duration return_time = Duration::min();
+  };
 
-  const CoordinatorContext& context_;
+  void demote_old_disks(GroupView& view) const;
+  void remove_members(GroupView& view, const MembershipInput& input);
+  PositionSet list_eviction_candidates(const GroupView& view, const MembershipInput& input) const;
+  // Returns the first of `candidates` whose eviction keeps I1 with w = `skip_limit`.
+  PositionSet select_evictions(const GroupView& view, const PositionSet& candidates,
+                               uint32_t skip_limit) const;
+  // Returns the lowest w that all commits satisfy once `evicted` are out.
+  uint32_t find_lowest_skip_limit(const PositionSet& evicted) const;
+  void delay_return(ServerId server, Duration now);
+  bool may_return(ServerId server, const MembershipInput& input) const;
+  void add_member(GroupView& view, Position position, const MembershipInput& input);
+  void fill_position(GroupView& view, Position position, const MembershipInput& input);
+  void update_lag_flag(Member& member, Position position, Duration now);
+  void choose_witnesses(GroupView& view) const;
+
   const GroupState& group_;
-  const FailureDetector& detector_;
-  std::vector<std::optional<Duration>> out_times_;
+  std::vector<ServerId> drained_;
+  std::vector<PositionRecord> positions_;
+  absl::btree_map<ServerId, ReturnBackoff> backoffs_;
+  uint32_t target_skip_limit_ = UINT32_MAX;
 };
 
 }  // namespace batchstore

@@ -1,4 +1,5 @@
-// Chooses whom to evict when members that all answer the leader cannot reach each other.
+// Chooses whom to evict when members that all answer the leader cannot reach each other, and more than w
+// holders of a row are affected.
 #pragma once
 
 #include "coordinator/group_state.h"
@@ -7,41 +8,29 @@ namespace batchstore {
 
 class PartitionDetector {
  public:
-  PartitionDetector(const CoordinatorContext& context, const GroupState& group)
-      : context_(context), group_(group), records_(context.get_parameters().position_count) {}
+  explicit PartitionDetector(const GroupState& group) : group_(group) {}
 
-  // Returns the members to evict for PREPAREs that have been reported as stalled for `timeout`. Stalls that
-  // involve `explained` have another cause. Call once per heartbeat interval.
-  PositionSet find_partitioned_members(const PositionSet& explained, Duration timeout);
-
+  // Has both ends of one stalled link probe their peers. Returns the members to evict if they have missed
+  // each other for `timeout`. Ignores `excluded_positions`. Call once per heartbeat interval.
+  PositionSet find_partitioned_members(const PositionSet& excluded_positions, Duration now, Duration timeout);
   // Returns true once per request that the member should probe its peers.
-  bool take_probe_request(Position position) { return std::exchange(records_[position].should_probe, false); }
+  bool take_probe_request(Position position);
   // Returns whether an active member cannot reach `server`, whose return would stall writes again.
   bool is_cut_off(ServerId server) const;
 
  private:
-  struct Record {
-    std::optional<Duration> complaint_time;  // Since when it has named stalled holders.
-    uint32_t complaint_score = 0;
-    bool should_probe = false;
-    std::vector<ServerId> unreachable_peers;  // As last reported. Lasts across epochs.
-  };
   struct ProbedLink {
-    Position accuser = 0;
+    Position reporter = 0;
     Position holder = 0;
     Duration start_time{};
   };
 
-  void update_unreachable_peers();
-  void request_probes(Position accuser, Position holder, Duration timeout);
-  std::optional<Position> find_most_accused_member(const PositionSet& explained, Duration timeout);
   PositionSet get_unreachable_members(Position position) const;
-  PositionSet find_smaller_side(const ProbedLink& link, const PositionSet& explained) const;
+  PositionSet choose_side(const ProbedLink& link, const PositionSet& excluded_positions) const;
 
-  const CoordinatorContext& context_;
   const GroupState& group_;
-  std::vector<Record> records_;
   std::optional<ProbedLink> probed_link_;  // One at a time, since a probe connects to every member.
+  PositionSet probe_requests_;
 };
 
 }  // namespace batchstore

@@ -7,10 +7,11 @@ namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
 constexpr size_t kSentCursorCount = 16384;
+constexpr uint32_t kMaxIdleRounds = 1024;
 
 }  // namespace
 
-PlanService::PlanService(const CoordinatorContext& context, GroupState& group)
+PlanService::PlanService(const CoordinatorContext& context, const GroupState& group)
     : context_(context),
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
@@ -24,10 +25,9 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, request.message)) return false;
   request.connection = connection;
   ++context_.status.plan_requests;
-  ReplyCode code = build_job(request) ? check_table(request.message.table, request.message.creation_id)
-                                      : ReplyCode::kInvalidArgument;
+  const ReplyCode code = build_job(request) ? check_table(request.message.table, request.message.creation_id)
+                                            : ReplyCode::kInvalidArgument;
   const bool needs_round = !request.message.items.empty();
-  if (code == ReplyCode::kOk && !needs_round && !group_.has_lease()) code = ReplyCode::kRetry;
   if (code != ReplyCode::kOk) {
     send_refusal(request, code);
   } else if (!needs_round) {
@@ -41,18 +41,11 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
 }
 
 ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
-  if (!group_.has_recovered) return ReplyCode::kRetry;
-  // Servers refuse a dropped table from the Fence on, and the view change may not finish while etcd is down.
-  const Catalog& newest = context_.catalog.get_catalog();
-  if (newest.generation != group_.tables.get_catalog().generation && table < newest.next_table_id &&
-      std::ranges::find(newest.tables, table, &TableSpec::id) == newest.tables.end()) {
-    return ReplyCode::kUnknownTable;
-  }
   if (const TableEntry* entry = group_.tables.find_visible_table(table)) {
     return creation_id == 0 || creation_id == entry->spec.creation_id ? ReplyCode::kOk
                                                                       : ReplyCode::kUnknownTable;
   }
-  const ReplyCode code = group_.tables.explain_missing_table(table);
+  const ReplyCode code = group_.tables.get_missing_table_code(table);
   if (code == ReplyCode::kRetry) context_.catalog.refresh_if_idle();
   return code;
 }
@@ -101,18 +94,27 @@ std::vector<uint32_t> PlanService::list_backlogs() const {
 void PlanService::compensate_lag(Position position, const HeartbeatReply& reply) {
   if (round_duration_ == Duration{}) return;
   const Duration now = context_.get_time();
-  const LagReport report{reply.queue_lag, reply.newest_read_round,
-                         get_round(now - Duration(reply.leader_nanoseconds))};
+  const LagReport report{reply.rounds.queue_lag, reply.rounds.newest_read_round,
+                         get_round(now - reply.request_time)};
   scheduler_.withhold_rounds(position, get_round(now), lags_.record_report(position, get_round(now), report),
                              static_cast<uint32_t>(get_round(context_.get_timing().heartbeat_interval)));
 }
 
+MaintenanceRounds PlanService::grant_maintenance_rounds(Position position, Duration now,
+                                                        const RoundUsage& usage) {
+  MaintenanceRounds rounds;
+  if (round_duration_ == Duration{}) return rounds;
+  scheduler_.claim_idle_rounds(position, get_round(now), std::min(usage.idle_round_demand, kMaxIdleRounds),
+                               rounds.idle);
+  // Readers keep at least half of a server's rounds.
+  const auto interval =
+      static_cast<uint32_t>(std::max<Round>(get_round(context_.get_timing().heartbeat_interval), 2));
+  const uint32_t count = std::min(usage.reserved_round_demand, interval / 2);
+  if (count != 0) scheduler_.reserve_rounds(position, get_round(now), count, interval, rounds.reserved);
+  return rounds;
+}
+
 void PlanService::plan_waiting_requests() {
-  // Every request arrived before this check, so no other leader has committed anything that it must see.
-  if (!group_.has_lease()) {
-    BATCHSTORE_PROBE("leader.plan_refused_without_lease");
-    return refuse_waiting_requests(ReplyCode::kRetry);
-  }
   const Duration start_time = context_.get_time();
   const std::span<Request> waiting = std::span(requests_).first(std::exchange(waiting_count_, 0));
   jobs_.clear();
@@ -120,20 +122,19 @@ void PlanService::plan_waiting_requests() {
   scheduler_.plan_round(get_round(start_time), jobs_);
   context_.status.planning_time.add_sample(context_.get_time() - start_time);
   for (Request& request : waiting) {
-    if (!group_.roll_forwards.empty()) remove_undecided_rows(request);
+    if (group_.recovery.has_closed_rows()) remove_closed_rows(request);
     send_plan(request, get_round(start_time));
   }
 }
 
-// A pending delta from an earlier term may have been acknowledged, so its row has no known version until the
-// delta is rolled forward. One from this term is certainly not committed.
-void PlanService::remove_undecided_rows(Request& request) const {
+void PlanService::remove_closed_rows(Request& request) const {
   PlanJob& job = request.job;
   auto grant = job.grants.begin();
   for (size_t index = 0; index < job.set_sizes.size(); ++index) {
     const PlanItem& item = request.message.items[index];
-    const auto pending = group_.roll_forwards.find({item.stripe, request.message.table, item.slot});
-    if (pending != group_.roll_forwards.end() && group_.may_be_acknowledged(pending->second)) {
+    const RowClass row_class = item.pattern * context_.get_parameters().slot_count + item.slot;
+    if (item.slot != kNoSlot &&
+        group_.recovery.is_closed({item.stripe, request.message.table, item.slot}, row_class)) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
     }

@@ -9,15 +9,16 @@ namespace batchstore {
 
 class PlanService {
  public:
-  PlanService(const CoordinatorContext& context, GroupState& group);
+  PlanService(const CoordinatorContext& context, const GroupState& group);
 
-  // Returns false if the frame is malformed.
+  // The term must have been confirmed since the frame arrived. Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
   // Answers the requests that are still waiting for their round with `code`.
   void refuse_waiting_requests(ReplyCode code);
 
   // Withholds the rounds that the sender of `reply` needs to catch up with its grants.
   void compensate_lag(Position position, const HeartbeatReply& reply);
+  MaintenanceRounds grant_maintenance_rounds(Position position, Duration now, const RoundUsage& usage);
   // Call once per heartbeat interval.
   void observe_group() { lags_.observe_group(group_.readable, list_backlogs()); }
   std::vector<uint32_t> list_backlogs() const;
@@ -43,13 +44,13 @@ class PlanService {
   ReplyCode check_table(TableId table, uint64_t creation_id);
   bool build_job(Request& request) const;
   void plan_waiting_requests();
-  void remove_undecided_rows(Request& request) const;
+  void remove_closed_rows(Request& request) const;
   void list_unsent_changes(const Request& request);
   void send_plan(Request& request, Round round);
   void send_refusal(const Request& request, ReplyCode code) const;
 
   const CoordinatorContext& context_;
-  GroupState& group_;
+  const GroupState& group_;
   const Duration round_duration_;
   RoundScheduler scheduler_;
   LagTracker lags_{context_.get_parameters().position_count};

@@ -14,7 +14,8 @@ ServerLinks::ServerLinks(const CoordinatorEnvironment& environment, NetworkHandl
   for (ServerId server = 0; server < config.servers.size(); ++server) {
     if (config.servers[server].group != config.coordinators[environment.index].group) continue;
     servers_.push_back(server);
-    links_[server] = {.silent_since = now, .connect_time = now - config.timing.eviction_timeout};
+    links_[server] = {.requests = {{Duration::min(), now}},
+                      .connect_time = now - config.timing.heartbeat_interval};
   }
 }
 
@@ -29,12 +30,13 @@ bool ServerLinks::prepare_link(ServerId server) {
   ServerLink& link = links_.at(server);
   // TCP's retransmission timer backs off during a partition, so a new connection recovers sooner. A working
   // connection is kept longer: replacing it takes a view change.
-  const Duration timeout = (link.has_replied ? 20 : 8) * timing.eviction_timeout;
+  const Duration timeout =
+      2 * timing.get_settle_timeout() + (link.has_replied ? timing.eviction_timeout : Duration{});
   if (link.connection != 0 && std::min(link.get_silence(now), now - link.connect_time) > timeout) {
     close_link(server);
   }
   if (link.connection == 0) {
-    if (now - link.connect_time < timing.eviction_timeout / 4) return false;
+    if (now - link.connect_time < timing.heartbeat_interval) return false;
     link.connection = environment_.network.connect(environment_.config.servers[server].address, handler_);
     link.connect_time = now;
     connections_[link.connection] = server;
@@ -42,14 +44,14 @@ bool ServerLinks::prepare_link(ServerId server) {
   return environment_.network.get_queued_bytes(link.connection) <= kMaxQueuedBytes;
 }
 
-void ServerLinks::record_reply(ServerId server) {
+void ServerLinks::record_reply(ServerId server, Duration request_time) {
   ServerLink& link = links_.at(server);
   link.has_replied = true;
-  link.silent_since.reset();
+  while (!link.requests.empty() && link.requests.front().first <= request_time) link.requests.pop_front();
 }
 
 void ServerLinks::record_probe_reply(ServerId server, const LeaderProbeReply& reply) {
-  record_reply(server);
+  record_reply(server, reply.request_time);
   links_.at(server).probe_reply = reply;
   links_.at(server).probe_reply_time = environment_.runtime.get_time();
 }
@@ -58,14 +60,14 @@ void ServerLinks::close_link(ServerId server) {
   ServerLink& link = links_.at(server);
   environment_.network.close(link.connection);
   connections_.erase(link.connection);
-  link = {.silent_since = link.silent_since.value_or(environment_.runtime.get_time()),
-          .connect_time = link.connect_time};
+  const Duration now = environment_.runtime.get_time();
+  link = {.requests = {{Duration::min(), now - link.get_silence(now)}}, .connect_time = link.connect_time};
 }
 
 void ServerLinks::discount_pause(Duration pause) {
   const Duration now = environment_.runtime.get_time();
   for (auto& [server, link] : links_) {
-    if (link.silent_since) link.silent_since = std::min(*link.silent_since + pause, now);
+    for (auto& [send_time, start_time] : link.requests) start_time = std::min(start_time + pause, now);
   }
 }
 

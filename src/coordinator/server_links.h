@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <optional>
 
 #include "coordinator/coordinator.h"
@@ -14,13 +15,16 @@ namespace batchstore {
 struct ServerLink {
   ConnectionId connection = 0;
   bool has_replied = false;  // On this connection.
-  // When the oldest unanswered message was sent, or the last working connection ended.
-  std::optional<Duration> silent_since;
+  // The unanswered requests: each one's send_time, and that time plus this process's pauses since. The end of
+  // the last working connection counts as one.
+  std::deque<std::pair<Duration, Duration>> requests;
   Duration connect_time{};
   LeaderProbeReply probe_reply;
   Duration probe_reply_time{};
 
-  Duration get_silence(Duration now) const { return silent_since ? now - *silent_since : Duration{}; }
+  Duration get_silence(Duration now) const {
+    return requests.empty() ? Duration{} : now - requests.front().second;
+  }
 };
 
 class ServerLinks {
@@ -40,11 +44,12 @@ class ServerLinks {
   template <typename Message>
   void send_request(ServerId server, const Message& message) {
     ServerLink& link = links_.at(server);
-    if (!link.silent_since) link.silent_since = environment_.runtime.get_time();
+    link.requests.emplace_back(message.send_time, message.send_time);
     send_message(environment_.network, link.connection, message);
   }
 
-  void record_reply(ServerId server);
+  // The server has answered the requests up to the one with send_time `request_time`.
+  void record_reply(ServerId server, Duration request_time);
   void record_probe_reply(ServerId server, const LeaderProbeReply& reply);
   void close_link(ServerId server);
   // This process did not run for `pause`, which says nothing about the servers.

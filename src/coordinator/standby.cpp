@@ -20,8 +20,22 @@ Standby::Standby(const CoordinatorContext& context,
   const auto rank = std::count_if(coordinators.begin(), coordinators.begin() + context.environment.index,
                                   [&](const NodeConfig& node) { return node.group == context.get_group(); });
   // Staggered, so that standbys rarely campaign together.
-  silence_threshold_ =
-      context.get_timing().lease_duration * 3 / 4 + rank * context.get_timing().heartbeat_interval;
+  const Timing& timing = context.get_timing();
+  rank_delay_ = rank * timing.heartbeat_interval / 2;
+  silence_threshold_ = timing.get_takeover_timeout() + rank_delay_;
+}
+
+void Standby::handle_leader_closure() {
+  if (missing_since_ || !timer_->is_set() || !has_leader_closed()) return;
+  BATCHSTORE_PROBE("standby.leader_closed");
+  // Counts the interval that rules out a pause of this machine as over.
+  missing_since_ = context_.get_time() + rank_delay_ - context_.get_timing().heartbeat_interval;
+  timer_->set_deadline(context_.get_time() + rank_delay_);
+}
+
+bool Standby::has_leader_closed() const {
+  const auto has_closed = [](const LeaderProbeReply& reply) { return reply.has_leader_closed; };
+  return count_replies(has_closed) >= context_.get_majority();
 }
 
 void Standby::start_watching() {
@@ -36,13 +50,16 @@ void Standby::run_tick() {
   const Duration interval = context_.get_timing().heartbeat_interval;
   observe_term();
   monitor_metadata_store();
-  const bool is_suspicious = count_replies([&](const LeaderProbeReply& reply) {
-                               return Duration(reply.leader_silence_nanoseconds) > silence_threshold_ / 2 ||
-                                      is_successor_requested(reply);
-                             }) != 0;
+  const bool is_suspicious =
+      count_replies([&](const LeaderProbeReply& reply) {
+        return reply.leader_silence > silence_threshold_ / 2 || is_successor_requested(reply);
+      }) != 0;
   timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
   missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
-  if (!missing_since_) context_.status.metadata_error.clear();
+  if (!missing_since_) {
+    context_.status.metadata_error.clear();
+    next_campaign_time_ = {};
+  }
   probe_servers(is_suspicious);
   // After a pause of the whole machine, the leader's next heartbeat is on its way.
   if (missing_since_ && now - *missing_since_ >= interval && !is_campaigning_ && now >= next_campaign_time_) {
@@ -75,8 +92,8 @@ void Standby::probe_servers(bool probes_all) {
     // A server that has not answered does not count as a sample.
     const bool is_due = probes_all || !link.has_replied || sample_count < kSampledServerCount;
     if (!is_due || !context_.links.prepare_link(server)) continue;
-    if (!link.silent_since) ++sample_count;
-    context_.links.send_request(server, LeaderProbe{});
+    if (link.requests.empty()) ++sample_count;
+    context_.links.send_request(server, LeaderProbe{.send_time = context_.get_time()});
   }
   probe_cursor_ += kSampledServerCount;
 }
@@ -90,16 +107,14 @@ size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> p
 }
 
 bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
-  return reply.leader_health == LeaderHealth::kStopping ||
+  return reply.has_leader_closed || reply.leader_health == LeaderHealth::kStopping ||
          (reply.leader_health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable());
 }
 
 bool Standby::is_leader_missing() const {
   const Duration delay = backoff_.get_delay(context_.get_time());
   const auto is_missing = [&](const LeaderProbeReply& reply) {
-    // A leader that is merely slow keeps its connections open.
-    const Duration threshold = silence_threshold_ + (reply.is_leader_connected ? delay : Duration{});
-    return Duration(reply.leader_silence_nanoseconds) >= threshold || is_successor_requested(reply);
+    return reply.leader_silence >= silence_threshold_ + delay || is_successor_requested(reply);
   };
   const size_t missing_count = count_replies(is_missing);
   return missing_count >= context_.get_majority() && missing_count > count_replies(std::not_fn(is_missing));
@@ -109,7 +124,7 @@ void Standby::read_view() {
   is_campaigning_ = true;
   Epoch server_epoch = 0;
   for (const ServerId server : context_.links.get_servers()) {
-    server_epoch = std::max(server_epoch, context_.links.get_link(server).probe_reply.highest_epoch);
+    server_epoch = std::max(server_epoch, context_.links.get_link(server).probe_reply.epoch);
   }
   context_.environment.metadata.read_key(
       get_view_key(context_.get_group()), [this, server_epoch](const absl::StatusOr<MetadataEntry>& entry) {
@@ -159,7 +174,7 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
     view.members.push_back({.server = context_.links.get_servers().at(position)});
   }
   view.term = ++view.epoch;
-  view.leader_id = context_.environment.runtime.generate_random();
+  view.leader_id = context_.environment.runtime.generate_random() | 1U;
   context_.environment.metadata.compare_and_swap(
       get_view_key(context_.get_group()), stored.revision, encode_metadata(view),
       [this, proposal = make_proposal(context_, view)](const absl::StatusOr<int64_t>& revision) mutable {

@@ -15,6 +15,8 @@ class Standby {
   Standby(const CoordinatorContext& context, absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected);
 
   void start_watching();
+  // Call when a server has said that its connection from the leader has closed.
+  void handle_leader_closure();
 
  private:
   void run_tick();
@@ -24,6 +26,7 @@ class Standby {
   // Counts the servers whose reply is at most `lease_duration` old and satisfies `predicate`.
   size_t count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const;
   bool is_successor_requested(const LeaderProbeReply& reply) const;
+  bool has_leader_closed() const;
   bool is_leader_missing() const;
   void read_view();
   absl::Status check_view(const GroupView& view, Epoch server_epoch) const;
@@ -33,6 +36,7 @@ class Standby {
   const CoordinatorContext& context_;
   absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected_;
   std::unique_ptr<Timer> timer_;
+  Duration rank_delay_;
   Duration silence_threshold_;
   TakeoverBackoff backoff_{context_.get_timing().lease_duration};
   MetadataMonitor metadata_monitor_{context_};

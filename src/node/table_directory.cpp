@@ -26,7 +26,7 @@ const TableEntry* TableDirectory::find_visible_table(TableId table) const {
   return entry != nullptr && entry->spec.state != TableState::kImporting ? entry : nullptr;
 }
 
-ReplyCode TableDirectory::explain_missing_table(TableId table) const {
+ReplyCode TableDirectory::get_missing_table_code(TableId table) const {
   return table < catalog_.next_table_id && !entries_.contains(table) ? ReplyCode::kUnknownTable
                                                                      : ReplyCode::kRetry;
 }
@@ -38,6 +38,12 @@ PositionSet TableDirectory::get_holders(const RowKey& row) const {
     return {};
   }
   return layout_->get_holders(table->placement.get_pattern(row.stripe), static_cast<Slot>(row.slot));
+}
+
+RowClass TableDirectory::get_row_class(const RowKey& row) const {
+  const TableEntry* table = find_table(row.table);
+  if (table == nullptr || row.stripe >= table->placement.get_stripe_count()) return 0;
+  return table->placement.get_pattern(row.stripe) * layout_->get_parameters().slot_count + row.slot;
 }
 
 }  // namespace batchstore

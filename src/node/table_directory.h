@@ -40,10 +40,12 @@ class TableDirectory {
   // Like find_table, but skips unfinished imports.
   const TableEntry* find_visible_table(TableId table) const;
   // For a table that is not visible: kUnknownTable if it is gone, kRetry if it may still appear.
-  ReplyCode explain_missing_table(TableId table) const;
+  ReplyCode get_missing_table_code(TableId table) const;
 
   // Returns an empty set unless `row` is a valid row of a visible table.
   PositionSet get_holders(const RowKey& row) const;
+  // Returns 0 if the table is unknown.
+  RowClass get_row_class(const RowKey& row) const;
 
  private:
   std::shared_ptr<const Layout> layout_;

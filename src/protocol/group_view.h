@@ -11,7 +11,7 @@
 namespace batchstore {
 
 enum class MemberState : uint8_t {
-  kInSync,       // Has every committed write. Receives PREPAREs and serves reads.
+  kInSync,       // Has every stable commit. Receives PREPAREs and serves reads.
   kCatchingUp,   // Receives PREPAREs while it rebuilds what it missed.
   kUnreachable,  // In sync, but neither answering nor evictable. Rows that it holds accept no writes.
   kOut,          // Evicted.
@@ -34,10 +34,10 @@ constexpr std::string_view get_state_name(MemberState state) {
 struct Member {
   ServerId server = 0;
   MemberState state = MemberState::kInSync;
-  Epoch joined_epoch = 0;     // The member has missed no PREPARE since this epoch began.
-  Epoch reachable_epoch = 0;  // It has been neither unreachable nor out since this epoch began.
-  // The commit index that its disk must have reached before reachable_epoch.
-  CommitIndex required_index = 0;
+  Epoch joined_epoch = 0;          // The member has missed no PREPARE since this epoch began.
+  Epoch reachable_epoch = 0;       // It has been neither unreachable nor out since this epoch began.
+  CommitIndex required_index = 0;  // Its disk has had the bytes of all its commits up to here.
+  bool is_lagging = false;         // It is the primary only of rows that have no other holder in sync.
   std::string unknown_fields;
   bool operator==(const Member&) const = default;
 
@@ -66,12 +66,28 @@ struct GroupView {
   uint64_t leader_id = 0;         // Random for each campaign.
   std::vector<Member> members;    // By position.
   std::vector<ServerId> drained;  // Servers that an operator has taken out of service.
+  uint32_t skip_limit = 0;        // w: the holders of a row that may lack one of its commits.
+  PositionSet witnesses;          // A majority of them can confirm the term.
   std::string unknown_fields;
 
   PositionSet get_positions(MemberState state) const {
     PositionSet positions;
     for (size_t position = 0; position < members.size(); ++position) {
       if (members[position].state == state) positions.insert(position);
+    }
+    return positions;
+  }
+  PositionSet get_active_positions() const {
+    return get_positions(MemberState::kInSync) | get_positions(MemberState::kCatchingUp);
+  }
+  // Returns the positions that have every stable commit.
+  PositionSet get_copy_positions() const {
+    return get_positions(MemberState::kInSync) | get_positions(MemberState::kUnreachable);
+  }
+  PositionSet get_lagging_positions() const {
+    PositionSet positions;
+    for (size_t position = 0; position < members.size(); ++position) {
+      if (members[position].is_lagging) positions.insert(position);
     }
     return positions;
   }

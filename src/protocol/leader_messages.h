@@ -15,45 +15,43 @@ enum class LeaderHealth : uint8_t {
   kStopping,  // It serves until a standby has taken over.
 };
 
-// Standbys ask whether the group has a leader. Leaders ask whether a server that is not fenced is alive,
+// Standbys ask whether the group has a leader. Leaders ask whether a server without a session is alive,
 // and servers whether they can reach it.
 struct LeaderProbe {
   static constexpr MessageType kType = MessageType::kLeaderProbe;
   Epoch term = 0;  // 0 unless from a leader.
   LeaderHealth health = LeaderHealth::kIsolated;
-  BATCHSTORE_FIELDS(term, health)
+  Duration send_time{};  // On the sender's clock.
 };
+BATCHSTORE_DECLARE_PROTOBUF(LeaderProbe);
 
-// Also the reply to a Fence or Heartbeat that the server refuses.
+// Also the reply to a Fence or Heartbeat that the server refuses, and sent to the standbys unrequested when
+// the leader's connection closes.
 struct LeaderProbeReply {
   static constexpr MessageType kType = MessageType::kLeaderProbeReply;
   ServerId server = 0;
-  Epoch highest_epoch = 0;
-  int64_t leader_silence_nanoseconds = 0;  // Since the last message from a leader that is not isolated.
-  bool is_ready = false;                   // It would answer the term's Fence and Prepares without delay.
-  Epoch term = 0;                          // Of the server's view.
-  bool is_leader_connected = false;        // The connection of that last message is still open.
+  Duration request_time = Duration::min();  // The request's send_time.
+  Epoch epoch = 0;                          // This and `term` are those of the server's view.
+  Epoch term = 0;
+  bool is_ready = false;      // It would answer Prepares without delay.
+  Duration leader_silence{};  // Since the last message from a leader that is not isolated.
   LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.
+  bool has_leader_closed = false;                       // The connection of that message has closed.
   DiskState disk_state = DiskState::kNormal;
-  uint64_t catalog_generation = 0;  // Of the server's view.
-  CatalogVersion catalog_version;
-  BATCHSTORE_FIELDS(server, highest_epoch, leader_silence_nanoseconds, is_ready, term, is_leader_connected,
-                    leader_health, disk_state, catalog_generation, catalog_version)
+  CatalogVersion catalog_version;  // Of the server's view.
 };
+BATCHSTORE_DECLARE_PROTOBUF(LeaderProbeReply);
 
-// Starts an epoch. The server refuses all earlier epochs from now on, and replies once its promise to any
-// other term has expired.
+// Starts an epoch. The server refuses all earlier terms from now on.
 struct Fence {
   static constexpr MessageType kType = MessageType::kFence;
   std::string cluster_id;
-  ServerId server = 0;
   GroupView view;
   Catalog catalog;
-  // A majority has answered a Fence of this term. No earlier leader has a lease then, so the server does not
-  // wait for its promise. Otherwise servers that restart in turn would delay a takeover without bound.
-  bool has_fenced_majority = false;
-  BATCHSTORE_FIELDS(cluster_id, server, view, catalog, has_fenced_majority)
+  PositionSet new_sessions;      // These members send a FenceReply. The others have had the previous view.
+  bool has_closed_rows = false;  // If not, a FenceReply lists no deltas.
 };
+BATCHSTORE_DECLARE_PROTOBUF(Fence);
 
 struct DeltaReport {
   RowKey row;
@@ -61,78 +59,115 @@ struct DeltaReport {
   Version version = 0;
   Epoch prepare_epoch = 0;
   bool is_committed = false;
-  CommitIndex index = 0;  // 0 unless the commit has been announced.
-  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, is_committed, index)
+  bool has_bytes = true;
+  TableId anchor_table = 0;  // See RowDelta.
+  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, is_committed, has_bytes, anchor_table)
 };
 
+// A member's report at the start of a session.
 struct FenceReply {
   static constexpr MessageType kType = MessageType::kFenceReply;
   Epoch epoch = 0;
-  CommitIndex applied_index = 0;
+  CommitIndex complete_index = 0;  // It has the bytes of every commit of its rows up to here.
+  Epoch caught_up_epoch = 0;       // The Member::joined_epoch of its last completed catch-up.
+  bool is_restarted = false;       // An earlier process may have acknowledged deltas that this one lacks.
+  std::vector<CommitIndex> required_indexes;  // By position: the highest that it knows of.
+  std::vector<DeltaReport> deltas;            // All that are not stable.
   CommitIndex stable_index = 0;
-  Epoch caught_up_epoch = 0;        // The Member::joined_epoch of its last completed catch-up.
-  std::vector<DeltaReport> deltas;  // All that are not stable.
-  bool lacks_table = false;         // See HeartbeatReply::lacks_table.
-  BATCHSTORE_FIELDS(epoch, applied_index, stable_index, caught_up_epoch, deltas, lacks_table)
+  Duration remaining_lease{};  // Of the last lease that the server may have granted.
 };
+BATCHSTORE_DECLARE_PROTOBUF(FenceReply);
+
+// The commit log, for an active member that has passed the disk check. Otherwise commit_index is 0.
+struct LogUpdate {
+  std::vector<CommitEntry> commits;  // Those up to commit_index that the server holds and has not been sent.
+  CommitIndex commit_index = 0;
+  CommitIndex stable_index = 0;  // Every active member has the bytes of the commits up to here on disk.
+  Epoch settled_epoch = 0;       // No delta of an open row that was prepared before this epoch will commit.
+  PositionSet readable;
+};
+BATCHSTORE_DECLARE_PROTOBUF(LogUpdate);
+
+// Which rows the server may write. Valid together with a LogUpdate.
+struct WriteAdmission {
+  bool accepts_writes = false;
+  uint32_t skip_limit = 0;  // The holders that a commit may skip; at most GroupView::skip_limit.
+  // The server's rows that are closed, in increasing order.
+  std::vector<RowClass> uncovered_classes;
+  std::vector<RowKey> undecided_rows;
+  std::vector<DeltaId> roll_forwards;  // Deltas of undecided rows that this server must prepare and commit.
+  PositionSet full_disks;              // Active members in DiskState::kFull. Their rows take no writes.
+};
+BATCHSTORE_DECLARE_PROTOBUF(WriteAdmission);
+
+struct MaintenanceRounds {
+  std::vector<Round> idle;
+  std::vector<Round> reserved;
+};
+BATCHSTORE_DECLARE_PROTOBUF(MaintenanceRounds);
 
 struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Epoch epoch = 0;
-  int64_t leader_nanoseconds = 0;
+  Duration send_time{};  // On the leader's clock.
   LeaderHealth health = LeaderHealth::kIsolated;
-  // All active members have answered this epoch's Fence and passed the disk check. The fields from
-  // `accepts_writes` to `readable` are valid only then.
-  bool is_resolved = false;
-  bool accepts_writes = false;
-  std::vector<CommitEntry> commits;  // Those up to commit_index that the server holds and has not been sent.
-  CommitIndex commit_index = 0;
-  CommitIndex stable_index = 0;       // Every active member has made the commits up to here durable.
-  std::vector<RowKey> roll_forwards;  // Rows whose pending delta this server must prepare and commit.
-  PositionSet readable;
-  std::vector<Round> idle_rounds;
-  std::vector<Round> reserved_rounds;
-  bool should_probe_peers = false;       // The server is at one end of a stalled Prepare.
-  CommitIndex durable_stable_index = 0;  // Every active member has synced this stable index.
-  bool may_start_serving = false;        // See MemberVerifier.
-  PositionSet full_disks;                // Active members in DiskState::kFull. Their rows take no writes.
-  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, health, is_resolved, accepts_writes, commits, commit_index,
-                    stable_index, roll_forwards, readable, idle_rounds, reserved_rounds, should_probe_peers,
-                    durable_stable_index, may_start_serving, full_disks)
+  uint64_t probe_sequence = 0;  // A heartbeat is also a TermProbe.
+  LogUpdate log;
+  WriteAdmission writes;
+  MaintenanceRounds rounds;
+  bool should_probe_peers = false;  // The server is at one end of a stalled Prepare.
 };
+BATCHSTORE_DECLARE_PROTOBUF(Heartbeat);
 
-// Promises to answer no other term's Fence for Timing::lease_duration.
-struct HeartbeatReply {
-  static constexpr MessageType kType = MessageType::kHeartbeatReply;
-  Epoch epoch = 0;
-  int64_t leader_nanoseconds = 0;   // Echoed.
-  int64_t promise_nanoseconds = 0;  // How long the server's promise still lasts.
+// What the commit log and the membership policy need of a member.
+struct MemberProgress {
   bool is_serving = false;
-  bool is_stopping = false;
-  bool needs_new_epoch = false;  // For example, its version counter is nearly exhausted.
-  bool is_full = false;          // Its retained deltas are at their limit.
-  CommitIndex durable_index = 0;
+  bool needs_new_epoch = false;   // Its version counter is nearly exhausted.
+  bool is_full = false;           // Its retained deltas are at their limit.
+  bool lacks_table = false;       // An import left it out, and it has not rebuilt that table yet.
+  CommitIndex durable_index = 0;  // FenceReply::complete_index, as of the last sync.
   Epoch caught_up_epoch = 0;
-  int64_t sync_delay_nanoseconds = 0;  // The age of its oldest unfinished sync.
-  PositionSet stalled_holders;         // Peers that have not answered its Prepare in time.
+  DiskState disk_state = DiskState::kNormal;
+};
+BATCHSTORE_DECLARE_PROTOBUF(MemberProgress);
+
+// What the failure detectors need of a member.
+struct MemberHealth {
+  bool is_stopping = false;
+  Duration sync_delay{};                    // The age of its oldest unfinished sync.
+  Duration fetch_delay{};                   // For how long it has lacked the bytes of a commit.
+  PositionSet stalled_holders;              // Peers whose silence keeps one of its deltas from committing.
+  std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
+};
+BATCHSTORE_DECLARE_PROTOBUF(MemberHealth);
+
+// What the scheduler needs of a member.
+struct RoundUsage {
   uint32_t idle_round_demand = 0;
   uint32_t reserved_round_demand = 0;
   uint32_t queue_lag = 0;       // Rounds that it needs for the overdue reads in its queue.
   Round newest_read_round = 0;  // The highest round of any read that it has received in this term.
-  bool lacks_table = false;     // An import left it out, and it has not rebuilt that table yet.
-  std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
-  CommitIndex durable_stable_index = 0;
-  DiskState disk_state = DiskState::kNormal;
-  BATCHSTORE_FIELDS(epoch, leader_nanoseconds, promise_nanoseconds, is_serving, is_stopping, needs_new_epoch,
-                    is_full, durable_index, caught_up_epoch, sync_delay_nanoseconds, stalled_holders,
-                    idle_round_demand, reserved_round_demand, queue_lag, newest_read_round, lacks_table,
-                    unreachable_peers, durable_stable_index, disk_state)
 };
+BATCHSTORE_DECLARE_PROTOBUF(RoundUsage);
 
-// The sender has stopped leading, and relies on no promise that was made on this connection.
-struct LeaseRelease {
-  static constexpr MessageType kType = MessageType::kLeaseRelease;
-  BATCHSTORE_FIELDS()
+struct HeartbeatReply {
+  static constexpr MessageType kType = MessageType::kHeartbeatReply;
+  Epoch epoch = 0;  // The first three fields are the Heartbeat's.
+  Duration request_time{};
+  uint64_t probe_sequence = 0;
+  Duration remaining_lease{};  // Of the lease that this reply grants.
+  MemberProgress progress;
+  MemberHealth health;
+  RoundUsage rounds;
+};
+BATCHSTORE_DECLARE_PROTOBUF(HeartbeatReply);
+
+// A server returns this message unchanged, but only within a session of `term`, its newest.
+struct TermProbe {
+  static constexpr MessageType kType = MessageType::kTermProbe;
+  Epoch term = 0;
+  uint64_t sequence = 0;
+  BATCHSTORE_FIELDS(term, sequence)
 };
 
 // The low half of a version or commit index must stay below 2^32; a new epoch resets it.

@@ -48,7 +48,9 @@ enum class MessageType : uint8_t {
   kMetadataReply,
   kHistoryRequest,
   kHistoryReply,
-  kLeaseRelease,
+  kTermProbe,
+  kDeltaRequest,
+  kDeltaReply,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

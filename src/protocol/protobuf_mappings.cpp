@@ -8,9 +8,10 @@
 
 namespace batchstore {
 
-BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index)
+BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging)
 
-BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained)
+BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
+                           witnesses)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)
@@ -50,12 +51,12 @@ BATCHSTORE_DEFINE_PROTOBUF(LatencyHistogram, counts, total_nanoseconds)
 BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, maintenance_tokens, busy_replies,
                            queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
                            symbol_count, corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
-                           unscanned_buckets, read_latency, write_latency)
+                           unscanned_buckets, read_latency, write_latency, deltas_fetched)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd)
+                           planning_time, metadata_error, etcd, has_closed_rows)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

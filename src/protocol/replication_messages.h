@@ -1,36 +1,53 @@
-// Replicating and committing a write, and comparing digests. See docs/protocol.md.
+// Replicating and committing writes, fetching skipped deltas, and comparing digests. See docs/protocol.md.
 #pragma once
 
+#include "common/bit_set.h"
 #include "protocol/read_messages.h"
 
 namespace batchstore {
+
+inline constexpr size_t kMaxFetchedDeltas = 128;  // Per DeltaRequest.
 
 struct AppliedWrite {
   uint64_t request_id = 0;
   Version version = 0;
 };
 
-// From a row's primary to each active holder. The base version is committed.
-struct Prepare {
-  static constexpr MessageType kType = MessageType::kPrepare;
-  Epoch epoch = 0;
-  Position sender = 0;
-  uint64_t sequence = 0;  // Increases with each Prepare of one sender in one epoch.
+// One step of a row from a committed version to the next.
+struct RowDelta {
   RowKey row;
   Version base_version = 0;
   Version version = 0;
   std::vector<AppliedWrite> writes;  // The writes merged into this delta.
-  Bytes delta;                       // The XOR of the row's records at the two versions.
-  uint64_t delta_hash = 0;
-  BATCHSTORE_FIELDS(epoch, sender, sequence, row, base_version, version, writes, delta, delta_hash)
+  Bytes bytes;                       // The XOR of the row's records at the two versions.
+  // If not 0, the delta commits only together with that table's delta of the same stripe, slot and version.
+  TableId anchor_table = 0;
+  uint64_t hash = 0;  // hash_bytes(bytes).
+  BATCHSTORE_FIELDS(row, base_version, version, writes, bytes, anchor_table, hash)
 };
 
-// The Prepare is durable.
+// Deltas with the same holders that commit together or not at all.
+struct DeltaUnit {
+  uint64_t sequence = 0;  // Identifies the unit within its sender's process.
+  Epoch epoch = 0;        // In which the sender prepared it.
+  std::vector<RowDelta> deltas;
+  BATCHSTORE_FIELDS(sequence, epoch, deltas)
+};
+
+// From a primary to an active holder.
+struct Prepare {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  CommitIndex applied_index = 0;  // The sender's. No unit has committed at or before it.
+  std::vector<Bytes> units;       // Each is an encoded DeltaUnit.
+  BATCHSTORE_FIELDS(applied_index, units)
+};
+
 struct PrepareReply {
   static constexpr MessageType kType = MessageType::kPrepareReply;
-  Epoch epoch = 0;
-  uint64_t sequence = 0;
-  BATCHSTORE_FIELDS(epoch, sequence)
+  Epoch reachable_epoch = 0;  // Member::reachable_epoch of the holder, in its view when it logged the units.
+  bool is_durable = false;    // Otherwise the units must be sent again.
+  std::vector<uint64_t> sequences;
+  BATCHSTORE_FIELDS(reachable_epoch, is_durable, sequences)
 };
 
 struct CommitEntry {
@@ -38,46 +55,76 @@ struct CommitEntry {
   Version base_version = 0;
   Version version = 0;
   CommitIndex index = 0;
-  CommitIndex earlier_index = 0;  // For an inherited commit: an index that it had before, or 0 if unknown.
-
-  CommitIndex get_earliest_index() const { return earlier_index != 0 ? earlier_index : index; }
 };
 
-// From a primary to the leader, once every active holder has answered. With version == base_version it
-// commits nothing, and only confirms that the epoch is still current.
+// A unit without entries commits nothing, and only confirms that its sender is still the primary.
+struct CommitUnit {
+  uint64_t sequence = 0;  // This and `prepare_epoch` are the DeltaUnit's.
+  Epoch prepare_epoch = 0;
+  bool is_roll_forward = false;
+  PositionSet copies;  // The holders that have synced it.
+  std::vector<CommitEntry> entries;
+  BATCHSTORE_FIELDS(sequence, prepare_epoch, is_roll_forward, copies, entries)
+};
+
+// From a primary to the leader. A unit that is not answered before the next Fence has not committed.
 struct CommitRequest {
   static constexpr MessageType kType = MessageType::kCommitRequest;
   Epoch epoch = 0;
-  CommitEntry entry;
-  BATCHSTORE_FIELDS(epoch, entry)
+  std::vector<CommitUnit> units;
+  BATCHSTORE_FIELDS(epoch, units)
 };
 
-// A request from a past epoch gets no reply.
+struct CommittedUnit {
+  uint64_t sequence = 0;
+  CommitIndex first_index = 0;  // The unit's entries have consecutive indexes.
+};
+
 struct CommitReply {
   static constexpr MessageType kType = MessageType::kCommitReply;
-  Epoch epoch = 0;
-  CommitEntry entry;
-  BATCHSTORE_FIELDS(epoch, entry)
+  std::vector<CommittedUnit> units;
+  BATCHSTORE_FIELDS(units)
+};
+
+struct DeltaId {
+  RowKey row;
+  Version version = 0;
+  auto operator<=>(const DeltaId&) const = default;
+};
+
+// From a holder that a commit has skipped to another holder.
+struct DeltaRequest {
+  static constexpr MessageType kType = MessageType::kDeltaRequest;
+  std::vector<DeltaId> deltas;
+  BATCHSTORE_FIELDS(deltas)
+};
+
+struct DeltaReply {
+  static constexpr MessageType kType = MessageType::kDeltaReply;
+  std::vector<RowDelta> deltas;
+  std::vector<DeltaId> absent_deltas;
+  BATCHSTORE_FIELDS(deltas, absent_deltas)
 };
 
 // From a primary whose write history is too short, to other in-sync holders of the row.
 struct HistoryRequest {
   static constexpr MessageType kType = MessageType::kHistoryRequest;
   Epoch epoch = 0;
-  uint64_t lookup_id = 0;
+  uint64_t query_id = 0;
+  RowKey row;
   uint64_t request_id = 0;  // This and `since` are the WriteRequest's.
   CommitIndex since = 0;
-  BATCHSTORE_FIELDS(epoch, lookup_id, request_id, since)
+  BATCHSTORE_FIELDS(epoch, query_id, row, request_id, since)
 };
 
 struct HistoryReply {
   static constexpr MessageType kType = MessageType::kHistoryReply;
-  Epoch epoch = 0;  // This and `lookup_id` are the request's.
-  uint64_t lookup_id = 0;
+  Epoch epoch = 0;  // This and `query_id` are the request's.
+  uint64_t query_id = 0;
   ReplyCode code = ReplyCode::kOk;  // kOk, kRetry or kHistoryTooShort.
   Version version = 0;  // kOk: the version written, or 0 if not committed through `applied_index`.
   CommitIndex applied_index = 0;
-  BATCHSTORE_FIELDS(epoch, lookup_id, code, version, applied_index)
+  BATCHSTORE_FIELDS(epoch, query_id, code, version, applied_index)
 };
 
 }  // namespace batchstore

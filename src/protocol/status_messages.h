@@ -38,6 +38,7 @@ struct ServerStatus {
   uint64_t queued_reads = 0;
   uint64_t writes_committed = 0;  // As primary.
   uint64_t deltas_prepared = 0;
+  uint64_t deltas_fetched = 0;  // After a commit has skipped this server.
   uint64_t retained_delta_bytes = 0;
   uint64_t symbol_count = 0;
   uint64_t corrupt_symbols = 0;
@@ -68,11 +69,12 @@ BATCHSTORE_DECLARE_PROTOBUF(EtcdHealth);
 struct CoordinatorStatus {
   static constexpr MessageType kType = MessageType::kCoordinatorStatus;
   bool is_leader = false;
-  bool accepts_reads = false;   // Recovered, and under a valid lease.
-  bool accepts_writes = false;  // No view change is in progress.
-  GroupView view;               // The fields from here to `backlog_rounds` are set on a leader only.
-  PositionSet readable;         // The positions that plans may name.
-  PositionSet slow;             // Those of `readable` that plans avoid.
+  bool accepts_reads = false;  // The term is open, and a majority answers.
+  bool accepts_writes = false;
+  GroupView view;                // The fields from here to `backlog_rounds` are set on a leader only.
+  PositionSet readable;          // The positions that plans may name.
+  PositionSet slow;              // Those of `readable` that plans avoid.
+  bool has_closed_rows = false;  // Some rows await more holders after a takeover.
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.
   uint64_t plan_requests = 0;

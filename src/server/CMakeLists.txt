@@ -1,2 +1,2 @@
-add_module(server batchstore_node batchstore_storage batchstore_client_core)
+add_module(server batchstore_metadata batchstore_node batchstore_storage batchstore_client_core)
 add_protobuf_sources(server)

@@ -24,7 +24,7 @@ void CatchUp::handle_repair_progress() {
 
 Epoch CatchUp::get_durable_epoch() const {
   const bool is_intact =
-      context_.session.is_resolved && repairer_.get_pending_count() == 0 && unsynced_repair_count_ == 0;
+      context_.session.is_following() && repairer_.get_pending_count() == 0 && unsynced_repair_count_ == 0;
   return is_intact ? durable_epoch_ : 0;
 }
 
@@ -34,9 +34,9 @@ void CatchUp::start_epoch() {
 }
 
 void CatchUp::advance_scan() {
-  // Every commit after a stable index of this epoch reaches this server, so the scan need not find it.
-  const bool has_snapshot = get_stamp_epoch(context_.state.get_stable_index()) == context_.get_epoch();
-  if (!context_.session.is_resolved || !has_snapshot || comparison_.is_running()) return;
+  // Every commit after such a stable index reaches this server, so the scan need not find it.
+  const bool has_snapshot = is_active_since(context_.state.get_member(), context_.state.get_stable_index());
+  if (!context_.session.is_following() || !has_snapshot || comparison_.is_running()) return;
   if (!scan_) begin_scan();
   erase_replaced_stores();
   if (!scan_ || repairer_.get_pending_count() > Repairer::kMaxBacklog) return;
@@ -87,7 +87,7 @@ void CatchUp::sync_imported_symbols() {
 void CatchUp::erase_replaced_stores() {
   SymbolStore& store = context_.replica.get_store();
   if (!store.has_other_stores()) return;
-  const bool is_rebuilt = !scan_ && context_.session.is_serving && repairer_.get_pending_count() == 0;
+  const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairer_.get_pending_count() == 0;
   const StoreSpace space = store.get_space();
   if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause))) return;
   BATCHSTORE_PROBE("catch_up.replaced_store_erased");
@@ -146,7 +146,7 @@ void CatchUp::finish_scan() {
   const Scan scan = *std::exchange(scan_, std::nullopt);
   for (const TableId table : scan.tables) {
     if (context_.state.get_tables().find_table(table) != nullptr) {
-      context_.log_table_completion(table);
+      context_.replica.log_table_completion(table);
     }
   }
   spdlog::info("caught up on {} tables", scan.tables.size());

@@ -3,96 +3,90 @@
 #include <algorithm>
 
 #include "common/bytes.h"
-#include "common/check.h"
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kLongRangeLength = 4;
 
-}  // namespace
-
-DeltaChain::Iterator DeltaChain::find_lower_bound(Version version) {
-  return std::partition_point(deltas.begin(), deltas.end(),
-                              [&](const Delta& delta) { return delta.version < version; });
+auto find_lower_bound(auto& deltas, Version version) {
+  return std::ranges::lower_bound(deltas, version, {}, &Delta::version);
 }
 
-Delta* DeltaChain::find_delta(Version version) {
-  const auto delta = find_lower_bound(version);
+auto* find_exact_version(auto& deltas, Version version) {
+  const auto delta = find_lower_bound(deltas, version);
   return delta != deltas.end() && delta->version == version ? &*delta : nullptr;
 }
 
-const Delta* DeltaChain::find_pending() const {
-  return deltas.empty() || deltas.back().is_committed ? nullptr : &deltas.back();
-}
+}  // namespace
 
-void DeltaChain::add_prepared(const Prepare& prepare) {
-  if (Delta* known = find_delta(prepare.version)) {
+Delta* DeltaChain::find_delta(Version version) { return find_exact_version(deltas, version); }
+
+const Delta* DeltaChain::find_delta(Version version) const { return find_exact_version(deltas, version); }
+
+void DeltaChain::add_prepared(Delta prepared) {
+  if (Delta* known = find_delta(prepared.version)) {
     BATCHSTORE_PROBE("delta.prepared_again");
-    known->prepare_epoch = prepare.epoch;
-    return;
+    known->prepare_epoch = std::max(known->prepare_epoch, prepared.prepare_epoch);
+    if (!known->bytes.empty()) return;
+    known->anchor_table = prepared.anchor_table;
+    known->bytes = std::move(prepared.bytes);
+    known->writes = std::move(prepared.writes);
+  } else if (!prepared.bytes.empty() && find_version_at(kMaxCommitIndex) <= prepared.base_version) {
+    deltas.insert(find_lower_bound(deltas, prepared.version), std::move(prepared));
   }
-  if (Delta* base = find_delta(prepare.base_version)) base->is_committed = true;
-  if (find_pending() != nullptr) {
-    BATCHSTORE_PROBE("delta.pending_replaced");
-    deltas.pop_back();
-  }
-  if (!deltas.empty() && deltas.back().version > prepare.base_version) return;
-  deltas.push_back({.base_version = prepare.base_version,
-                    .version = prepare.version,
-                    .prepare_epoch = prepare.epoch,
-                    .bytes = {prepare.delta.begin(), prepare.delta.end()},
-                    .writes = prepare.writes});
 }
 
-Delta& DeltaChain::mark_committed(const CommitEntry& entry) {
-  if (Delta* known = find_delta(entry.version)) {
-    known->is_committed = true;
-    return *known;
+void DeltaChain::mark_committed(const CommitEntry& entry) {
+  const auto is_superseded = [&](const Delta& other) {
+    return other.is_pending() && other.base_version < entry.version && other.version != entry.version &&
+           other.version != entry.base_version;
+  };
+  if (std::erase_if(deltas, is_superseded) != 0) BATCHSTORE_PROBE("delta.pending_superseded");
+  Delta* delta = find_delta(entry.version);
+  if (delta == nullptr) {
+    BATCHSTORE_PROBE("delta.commit_without_prepare");
+    delta = &*deltas.insert(find_lower_bound(deltas, entry.version),
+                            {.base_version = entry.base_version, .version = entry.version});
   }
-  BATCHSTORE_PROBE("delta.commit_without_prepare");
-  const Delta* pending = find_pending();
-  if (pending != nullptr && pending->base_version < entry.version) deltas.pop_back();
-  return *deltas.insert(find_lower_bound(entry.version),
-                        {.base_version = entry.base_version, .version = entry.version, .is_committed = true});
+  if (delta->is_stable()) return;
+  if (delta->is_pending()) delta->first_index = entry.index;
+  delta->commit_state = CommitState::kCommitted;
+  delta->last_index = std::max(delta->last_index, entry.index);
 }
 
-void DeltaChain::absorb_through(Version version) {
-  const Delta* pending = find_pending();
-  if (pending != nullptr && pending->base_version < version && pending->version != version) deltas.pop_back();
+void DeltaChain::set_stored_version(Version version) {
   for (Delta& delta : deltas) {
-    if (delta.version > version) break;
-    delta.is_committed = true;
-    delta.is_absorbed = true;
-    delta.bytes = Buffer();
+    delta.absorption = delta.version <= version ? Absorption::kAbsorbed : Absorption::kNotAbsorbed;
   }
-  // An unstable delta stays as a record of the commit, and for its request ids.
-  std::erase_if(deltas, [](const Delta& delta) { return delta.is_absorbed && delta.is_stable; });
 }
 
-std::span<const Delta> DeltaChain::find_range(Version from, Version to) {
-  const auto first = find_lower_bound(from + 1);
-  auto last = first;
-  for (Version version = from; version != to; version = (last++)->version) {
-    if (last == deltas.end() || last->base_version != version || last->bytes.empty()) return {};
+DeltaChain::Range DeltaChain::find_range(Version from, Version to) const {
+  Range range;
+  for (auto delta = deltas.rbegin(); delta != deltas.rend() && to > from; ++delta) {
+    if (delta->version != to) continue;
+    if (delta->bytes.empty()) break;
+    range.push_back(&*delta);
+    to = delta->base_version;
   }
-  return {first, last};
+  if (to != from) range.clear();
+  return range;
 }
 
-bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) {
-  const std::span<const Delta> range = find_range(from, to);
+bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) const {
+  const Range range = find_range(from, to);
   if (range.size() < kLongRangeLength) {
-    for (const Delta& delta : range) xor_bytes(record, delta.bytes);
+    for (const Delta* delta : range) xor_bytes(record, delta->bytes);
     return !range.empty();
   }
   BATCHSTORE_PROBE("delta.long_range");
   // XOR is its own inverse, so the same deltas move the cached range's end forward or back.
-  std::span<const Delta> difference = find_range(std::min(to, cached_to_), std::max(to, cached_to_));
+  Range difference = find_range(std::min(to, cached_to_), std::max(to, cached_to_));
   if (cached_sum_.empty() || cached_from_ != from || (difference.empty() && to != cached_to_)) {
     cached_sum_.assign(record.size(), std::byte{0});
     difference = range;
   }
-  for (const Delta& delta : difference) xor_bytes(cached_sum_, delta.bytes);
+  for (const Delta* delta : difference) xor_bytes(cached_sum_, delta->bytes);
   cached_from_ = from;
   cached_to_ = to;
   xor_bytes(record, cached_sum_);
@@ -101,14 +95,14 @@ bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) {
 
 Version DeltaChain::find_version_at(CommitIndex snapshot) const {
   const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
-    return candidate.index != 0 && candidate.index <= snapshot;
+    return !candidate.is_pending() && candidate.first_index <= snapshot;
   });
   return delta == deltas.rend() ? 0 : delta->version;
 }
 
 Version DeltaChain::find_version_stable_since(Duration time) const {
   const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
-    return candidate.is_stable && candidate.stable_time <= time;
+    return candidate.is_stable() && candidate.stable_time <= time;
   });
   return delta == deltas.rend() ? 0 : delta->version;
 }

@@ -1,64 +1,78 @@
 // The retained deltas of one row at one holder.
 #pragma once
 
-#include <vector>
+#include <absl/container/inlined_vector.h>
 
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
 
+enum class CommitState : uint8_t {
+  kPending,
+  kCommitted,
+  kStable,  // Every holder has the bytes on disk, so the delta may be folded.
+};
+
+// Whether the holder's stored symbol contains a delta. Digests depend on it; reads and folds compare
+// versions.
+enum class Absorption : uint8_t { kNotAbsorbed, kUnknown, kAbsorbed };
+
 struct Delta {
   Version base_version = 0;
   Version version = 0;
   Epoch prepare_epoch = 0;
-  CommitIndex index = 0;      // 0 until the commit is announced.
-  bool is_committed = false;  // Announced, or implied by a later delta or a repaired symbol.
-  bool is_stable = false;     // Every holder durably knows of the commit, so the delta may be folded.
-  bool is_absorbed = false;   // The stored symbol already contains it.
-  Buffer bytes;               // Empty if absorbed or missing.
+  TableId anchor_table = 0;  // See RowDelta.
+  CommitState commit_state = CommitState::kPending;
+  Absorption absorption = Absorption::kUnknown;
+  // A leader can announce a commit again. It is visible from the first index, and stable with the last.
+  CommitIndex first_index = 0;
+  CommitIndex last_index = 0;
+  Buffer bytes;  // Empty if this holder has not received them.
   std::vector<AppliedWrite> writes;
   Duration stable_time{};  // Not stored.
-  BATCHSTORE_FIELDS(base_version, version, prepare_epoch, index, is_committed, is_stable, is_absorbed, bytes,
-                    writes)
+  BATCHSTORE_FIELDS(base_version, version, prepare_epoch, anchor_table, commit_state, absorption, first_index,
+                    last_index, bytes, writes)
 
-  // This holder learned of the commit but never received the delta.
-  bool is_missing() const { return bytes.empty() && !is_absorbed; }
+  bool is_pending() const { return commit_state == CommitState::kPending; }
+  bool is_stable() const { return commit_state == CommitState::kStable; }
+  // The commit has skipped this holder, which must fetch the bytes.
+  bool is_missing() const { return bytes.empty() && absorption != Absorption::kAbsorbed; }
 };
 
-// Deltas are sorted by version, and only the last can be uncommitted ("pending").
+// Deltas are sorted by version. Several pending ones can have the same base; at most one of them commits.
 class DeltaChain {
  public:
-  // Replaces the pending delta. Does nothing if a later version is committed.
-  void add_prepared(const Prepare& prepare);
-  // Returns the committed delta, which is missing if it was never prepared here.
-  Delta& mark_committed(const CommitEntry& entry);
-  // The stored symbol now contains the row at `version`.
-  void absorb_through(Version version);
+  // Adds a pending delta, or gives the known one of that version its bytes and prepare epoch. Does nothing if
+  // another version has been committed on its base.
+  void add_prepared(Delta prepared);
+  // Discards the pending deltas that the commit supersedes. The delta is missing if it was not prepared here.
+  void mark_committed(const CommitEntry& entry);
+  // The stored symbol now contains the row at exactly `version`.
+  void set_stored_version(Version version);
 
   // XORs into `record` the deltas that take the row from version `from` to the later `to`. Returns false,
   // with `record` unchanged, if one of them is not here.
-  bool apply_range(Version from, Version to, MutableBytes record);
-
+  bool apply_range(Version from, Version to, MutableBytes record) const;
   // Returns the newest version announced at or before `snapshot`, or 0.
   Version find_version_at(CommitIndex snapshot) const;
   // Returns the newest version that has been stable since `time`, or 0.
   Version find_version_stable_since(Duration time) const;
   Delta* find_delta(Version version);
-  const Delta* find_pending() const;
+  const Delta* find_delta(Version version) const;
 
   std::vector<Delta> deltas;
 
  private:
-  using Iterator = std::vector<Delta>::iterator;
-  Iterator find_lower_bound(Version version);
+  using Range = absl::InlinedVector<const Delta*, 8>;
+
   // Returns the deltas from `from` to `to`, or none if they are not all here.
-  std::span<const Delta> find_range(Version from, Version to);
+  Range find_range(Version from, Version to) const;
 
   // The XOR of the row's records at two versions. A hot row has hundreds of deltas, and successive reads
   // need nearly the same range of them.
-  Version cached_from_ = 0;
-  Version cached_to_ = 0;
-  Buffer cached_sum_;
+  mutable Version cached_from_ = 0;
+  mutable Version cached_to_ = 0;
+  mutable Buffer cached_sum_;
 };
 
 }  // namespace batchstore

@@ -21,82 +21,123 @@ auto find_slot(auto& rows, uint32_t slot) {
 
 }  // namespace
 
+const DeltaChain* DeltaLedger::find_chain(const RowKey& row) const {
+  const auto stripe = stripes_.find(get_stripe_key(row));
+  if (stripe == stripes_.end()) return nullptr;
+  const auto entry = find_slot(stripe->second.rows, row.slot);
+  return entry == stripe->second.rows.end() ? nullptr : &entry->second;
+}
+
+const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
+  const DeltaChain* chain = find_chain(id.row);
+  return chain == nullptr ? nullptr : chain->find_delta(id.version);
+}
+
+bool DeltaLedger::has_missing_delta(const RowKey& row) const {
+  const DeltaChain* chain = missing_commits_.empty() ? nullptr : find_chain(row);
+  return chain != nullptr && std::ranges::any_of(chain->deltas, &Delta::is_missing);
+}
+
 void DeltaLedger::modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify) {
   auto& rows = stripes_[get_stripe_key(row)].rows;
   auto entry = find_slot(rows, row.slot);
   if (entry == rows.end()) entry = rows.emplace(rows.end(), static_cast<Slot>(row.slot), DeltaChain());
-  retained_bytes_ -= count_bytes(entry->second);
-  modify(entry->second);
-  retained_bytes_ += count_bytes(entry->second);
-  if (entry->second.deltas.empty()) rows.erase(entry);
+  DeltaChain& chain = entry->second;
+  retained_bytes_ -= count_bytes(chain);
+  modify(chain);
+  std::erase_if(chain.deltas, [&](const Delta& delta) {
+    const bool is_retired = delta.is_stable() && delta.absorption == Absorption::kAbsorbed;
+    if (is_retired) retired_index_ = std::max(retired_index_, delta.last_index);
+    return is_retired;
+  });
+  retained_bytes_ += count_bytes(chain);
+  if (chain.deltas.empty()) rows.erase(entry);
   if (rows.empty()) stripes_.erase(get_stripe_key(row));
 }
 
-void DeltaLedger::add_prepared(const Prepare& prepare) {
-  modify_chain(prepare.row, [&](DeltaChain& chain) { chain.add_prepared(prepare); });
-}
-
-void DeltaLedger::mark_committed(const CommitEntry& entry) {
-  modify_chain(entry.row, [&](DeltaChain& chain) {
-    Delta& delta = chain.mark_committed(entry);
-    if (delta.index != 0) return;
-    delta.index = entry.index;
-    unstable_commits_.insert({entry.index, entry.row, entry.version});
-    for (const AppliedWrite& write : delta.writes) history_.add_entry({write, entry.index, entry.row});
-    if (delta.is_missing()) {
-      history_.record_missing_commit(entry);
-      damaged_stripes_.push_back(get_stripe_key(entry.row));
-    }
+void DeltaLedger::modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify) {
+  modify_chain(id.row, [&](DeltaChain& chain) {
+    const Delta* delta = chain.find_delta(id.version);
+    const bool was_recorded = delta != nullptr && !delta->is_pending() && !delta->bytes.empty();
+    if (delta != nullptr) remove_from_indexes(id.row, *delta);
+    modify(chain);
+    delta = chain.find_delta(id.version);
+    if (delta == nullptr || delta->is_pending()) return;
+    add_to_indexes(id.row, *delta);
+    if (was_recorded) return;
+    for (const AppliedWrite& write : delta->writes) history_.add_entry({write, delta->first_index, id.row});
   });
 }
 
-void DeltaLedger::mark_stable(CommitIndex index, Duration now,
-                              absl::FunctionRef<bool(const RowKey&)> is_blocked) {
+void DeltaLedger::add_to_indexes(const RowKey& row, const Delta& delta) {
+  const CommitSet::value_type commit{delta.last_index, {row, delta.version}};
+  if (delta.commit_state == CommitState::kCommitted) unstable_commits_.insert(commit);
+  if (delta.is_missing()) missing_commits_.insert(commit);
+}
+
+void DeltaLedger::remove_from_indexes(const RowKey& row, const Delta& delta) {
+  const CommitSet::value_type commit{delta.last_index, {row, delta.version}};
+  if (delta.commit_state == CommitState::kCommitted) unstable_commits_.erase(commit);
+  if (delta.is_missing()) missing_commits_.erase(commit);
+}
+
+void DeltaLedger::add_prepared(const RowKey& row, Delta delta) {
+  // A fetched delta has no prepare epoch, and is never pending.
+  if (delta.prepare_epoch != 0) oldest_pending_epoch_ = std::min(oldest_pending_epoch_, delta.prepare_epoch);
+  modify_delta({row, delta.version}, [&](DeltaChain& chain) { chain.add_prepared(std::move(delta)); });
+}
+
+void DeltaLedger::mark_committed(const CommitEntry& entry) {
+  const DeltaId id{entry.row, entry.version};
+  // A new leader announces every commit that one holder reports as unstable.
+  if (history_.contains_delta(id) && find_delta(id) == nullptr) {
+    return BATCHSTORE_PROBE("delta.folded_commit_repeated");
+  }
+  modify_delta(id, [&](DeltaChain& chain) { chain.mark_committed(entry); });
+}
+
+void DeltaLedger::mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked) {
   for (auto commit = unstable_commits_.begin();
-       commit != unstable_commits_.end() && commit->index <= index;) {
-    if (is_blocked(commit->row)) {
+       commit != unstable_commits_.end() && commit->first <= index;) {
+    const DeltaId id = commit->second;
+    if (is_blocked(id.row)) {
       BATCHSTORE_PROBE("delta.kept_for_unreachable_holder");
       ++commit;
       continue;
     }
-    modify_chain(commit->row, [&](DeltaChain& chain) {
-      Delta* delta = chain.find_delta(commit->version);
-      if (delta == nullptr) return;
-      delta->is_stable = true;
+    modify_chain(id.row, [&](DeltaChain& chain) {
+      Delta* delta = chain.find_delta(id.version);
+      delta->commit_state = CommitState::kStable;
       delta->stable_time = now;
-      if (delta->is_absorbed) chain.deltas.erase(chain.deltas.begin() + (delta - chain.deltas.data()));
     });
-    queue_fold(get_stripe_key(commit->row), now);
+    queue_fold(get_stripe_key(id.row), now);
     commit = unstable_commits_.erase(commit);
   }
 }
 
-void DeltaLedger::mark_unstable(absl::FunctionRef<bool(const RowKey&, const Delta&)> is_needed) {
-  for (auto& [stripe, entry] : stripes_) {
-    for (auto& [slot, chain] : entry.rows) {
-      const RowKey row{stripe.stripe, stripe.table, slot};
-      for (Delta& delta : chain.deltas) {
-        if (!delta.is_stable || !is_needed(row, delta)) continue;
-        BATCHSTORE_PROBE("delta.marked_unstable");
-        delta.is_stable = false;
-        unstable_commits_.insert({delta.index, row, delta.version});
-      }
-    }
-  }
-}
-
 void DeltaLedger::absorb_versions(StripeKey stripe, std::span<const Version> versions) {
-  for (uint32_t slot = 0; slot < versions.size(); ++slot) {
-    if (versions[slot] == 0 || !has_deltas(stripe)) continue;
-    modify_chain({stripe.stripe, stripe.table, slot},
-                 [&](DeltaChain& chain) { chain.absorb_through(versions[slot]); });
+  const auto entry = stripes_.find(stripe);
+  if (entry == stripes_.end()) return;
+  SlotSet slots;
+  for (const auto& [slot, chain] : entry->second.rows) slots.insert(slot);
+  for (const Slot slot : slots) {
+    const RowKey row{stripe.stripe, stripe.table, slot};
+    modify_chain(row, [&](DeltaChain& chain) {
+      chain.set_stored_version(versions[slot]);
+      for (const Delta& delta : chain.deltas) {
+        if (!delta.bytes.empty()) continue;
+        missing_commits_.erase({delta.last_index, {row, delta.version}});
+        add_to_indexes(row, delta);
+        // A decoded symbol has the commit, but not its request ids.
+        if (!delta.is_missing()) history_.truncate_through(delta.first_index);
+      }
+    });
   }
 }
 
 void DeltaLedger::restore_delta(const RowKey& row, Delta delta, Duration now) {
-  const bool is_stable = delta.is_stable;
-  if (delta.index != 0 && !is_stable) unstable_commits_.insert({delta.index, row, delta.version});
-  if (delta.is_missing()) damaged_stripes_.push_back(get_stripe_key(row));
+  const bool is_stable = delta.is_stable();
+  add_to_indexes(row, delta);
   delta.stable_time = now;
   modify_chain(row, [&](DeltaChain& chain) { chain.deltas.push_back(std::move(delta)); });
   if (is_stable) queue_fold(get_stripe_key(row), now);
@@ -105,7 +146,9 @@ void DeltaLedger::restore_delta(const RowKey& row, Delta delta, Duration now) {
 void DeltaLedger::erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta&)> should_erase) {
   absl::btree_set<RowKey> rows;
   visit_all_deltas([&](const RowKey& row, const Delta& delta) {
-    if (should_erase(row, delta)) rows.insert(row);
+    if (!should_erase(row, delta)) return;
+    rows.insert(row);
+    remove_from_indexes(row, delta);
   });
   for (const RowKey& row : rows) {
     modify_chain(row, [&](DeltaChain& chain) {
@@ -114,15 +157,21 @@ void DeltaLedger::erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta
   }
 }
 
-const Delta* DeltaLedger::find_pending(const RowKey& row) const {
-  const auto stripe = stripes_.find(get_stripe_key(row));
-  if (stripe == stripes_.end()) return nullptr;
-  const auto entry = find_slot(stripe->second.rows, row.slot);
-  return entry == stripe->second.rows.end() ? nullptr : entry->second.find_pending();
+void DeltaLedger::erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open) {
+  if (oldest_pending_epoch_ >= settled_epoch) return;
+  oldest_pending_epoch_ = std::numeric_limits<Epoch>::max();
+  erase_deltas([&](const RowKey& row, const Delta& delta) {
+    if (!delta.is_pending()) return false;
+    if (delta.prepare_epoch < settled_epoch && is_open(row)) {
+      BATCHSTORE_PROBE("delta.aborted_pending_erased");
+      return true;
+    }
+    oldest_pending_epoch_ = std::min(oldest_pending_epoch_, delta.prepare_epoch);
+    return false;
+  });
 }
 
-void DeltaLedger::visit_deltas(StripeKey first, StripeKey last,
-                               absl::FunctionRef<void(const RowKey&, const Delta&)> visit) const {
+void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const {
   for (auto stripe = stripes_.lower_bound(first); stripe != stripes_.end() && stripe->first <= last;
        ++stripe) {
     for (const auto& [slot, chain] : stripe->second.rows) {
@@ -131,15 +180,15 @@ void DeltaLedger::visit_deltas(StripeKey first, StripeKey last,
   }
 }
 
-void DeltaLedger::visit_all_deltas(absl::FunctionRef<void(const RowKey&, const Delta&)> visit) const {
+void DeltaLedger::visit_all_deltas(DeltaVisitor visit) const {
   visit_deltas({}, {std::numeric_limits<TableId>::max(), std::numeric_limits<StripeId>::max()}, visit);
 }
 
 bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
-                               absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) {
+                               absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const {
   const auto entry = stripes_.find({table.spec.id, stripe});
   if (entry == stripes_.end()) return true;
-  for (auto& [slot, chain] : entry->second.rows) {
+  for (const auto& [slot, chain] : entry->second.rows) {
     const Version stored = get_slot_version(table, symbol, slot);
     const Version target = get_target(slot, chain);
     if (target <= stored) continue;  // A delta applied twice would cancel itself.
@@ -150,7 +199,7 @@ bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, Mutable
 }
 
 bool DeltaLedger::advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
-                                      std::span<const Pin> pins, MutableBytes symbol) {
+                                      std::span<const Pin> pins, MutableBytes symbol) const {
   const bool is_complete = advance_rows(table, stripe, symbol, [&](Slot slot, const DeltaChain& chain) {
     Version target = chain.find_version_at(snapshot);
     for (const Pin& pin : pins) {
@@ -164,7 +213,7 @@ bool DeltaLedger::advance_to_snapshot(const TableEntry& table, StripeId stripe, 
 }
 
 bool DeltaLedger::advance_to_stable(const TableEntry& table, StripeId stripe, Duration time,
-                                    MutableBytes symbol) {
+                                    MutableBytes symbol) const {
   return advance_rows(table, stripe, symbol,
                       [&](Slot, const DeltaChain& chain) { return chain.find_version_stable_since(time); });
 }
@@ -191,7 +240,7 @@ void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
   entry->second.awaits_fold = false;
   std::optional<Duration> last_stable_time;
   visit_deltas(stripe, stripe, [&](const RowKey&, const Delta& delta) {
-    if (delta.is_stable && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
+    if (delta.is_stable() && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
   });
   if (last_stable_time) queue_fold(stripe, is_urgent ? *last_stable_time : now);
 }

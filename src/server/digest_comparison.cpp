@@ -21,7 +21,7 @@ void DigestComparison::start(const TableEntry& table, std::span<const uint64_t> 
   }
   digests_per_bucket_ = kind == DigestKind::kTags ? table.placement.get_bucket_stripes() : 1;
   if (kind != DigestKind::kUsedBuckets) result_.assign(buckets.size() * digests_per_bucket_, 0);
-  timer_->set_deadline(context_.get_time() + 4 * context_.get_timing().eviction_timeout);
+  timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
   const Position own_position = context_.state.get_position();
   DigestRequest request{.request_id = request_id_,
                         .table = table.spec.id,
@@ -47,7 +47,8 @@ std::optional<PositionSet> DigestComparison::find_recovery_set(Pattern pattern) 
   const Position own_position = context_.state.get_position();
   PositionSet down = avoided_;
   for (size_t position = 0; position < layout.get_parameters().position_count; ++position) {
-    if (position == own_position || !context_.session.readable.contains(position)) down.insert(position);
+    if (position == own_position || !context_.session.get_readable().contains(position))
+      down.insert(position);
   }
   return layout.find_recovery_set({pattern, own_position}, down);
 }

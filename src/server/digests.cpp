@@ -15,10 +15,11 @@ void add_retained_deltas(const ServerContext& context, TableId table, uint64_t b
   const StripeId first = bucket * bucket_stripes;
   context.state.get_ledger().visit_deltas(
       {table, first}, {table, first + bucket_stripes - 1}, [&](const RowKey& row, const Delta& delta) {
-        if (delta.is_absorbed || delta.index == 0 || delta.index > snapshot) return;
-        // The stored symbol may or may not contain a missing or rolled-forward delta. A wrong guess could
+        if (delta.absorption == Absorption::kAbsorbed || delta.is_pending() || delta.first_index > snapshot)
+          return;
+        // The stored symbol may or may not contain a fetched or rolled-forward delta. A wrong guess could
         // match the error of the asking server, whereas a random digest makes it decode the symbol.
-        const bool is_certain = !delta.is_missing() && delta.prepare_epoch == get_stamp_epoch(delta.version);
+        const bool is_certain = !delta.is_missing() && delta.absorption == Absorption::kNotAbsorbed;
         digests[(row.stripe - first) % digests.size()] ^=
             is_certain ? read_trailer(delta.bytes).hash : context.environment.runtime.generate_random();
       });
@@ -26,8 +27,9 @@ void add_retained_deltas(const ServerContext& context, TableId table, uint64_t b
 
 bool can_answer(const ServerContext& context, const DigestRequest& request) {
   const TableEntry* table = context.state.get_tables().find_visible_table(request.table);
-  return context.session.is_serving && request.position == context.state.get_position() && table != nullptr &&
-         context.state.is_table_complete(*table) && context.state.get_applied_index() >= request.snapshot;
+  return context.session.is_serving() && request.position == context.state.get_position() &&
+         table != nullptr && context.state.is_table_complete(*table) &&
+         context.state.get_applied_index() >= request.snapshot;
 }
 
 std::vector<uint64_t> list_used_buckets(const ServerContext& context, const TableEntry& table,

@@ -10,28 +10,22 @@ constexpr size_t kMaxActiveFolds = 32;
 // A read is served up to about 50 rounds after its snapshot, which is long with a low read budget.
 constexpr int kMinRetentionRounds = 64;
 constexpr Duration kUncongestedSyncLatency = std::chrono::milliseconds(2);
+constexpr Duration kSaturatedSyncLatency = std::chrono::milliseconds(250);
 constexpr int kCongestionDelayRetentions = 30;
 
 }  // namespace
 
-void FoldWorker::confirm_stable_index(CommitIndex index) {
-  if (index < awaited_index_) return;
-  // Another heartbeat can make more deltas stable at the same clock reading.
-  confirmed_time_ = std::exchange(awaited_time_, context_.get_time() - Duration(1));
-  awaited_index_ = context_.state.get_stable_index();
-}
-
 Duration FoldWorker::get_fold_horizon(Duration delay) const {
   const Duration retention = std::max(context_.get_timing().delta_retention,
                                       kMinRetentionRounds * context_.environment.config.get_round_duration());
-  return std::min(context_.get_time() - retention - delay, confirmed_time_);
+  return context_.get_time() - retention - delay;
 }
 
 // A fold logs as many bytes as a PREPARE. So the slower the syncs, the more deltas are retained, up to 3/8 of
 // their limit: folds then merge more deltas, and run when the disk has recovered.
 Duration FoldWorker::get_congestion_delay() const {
   const std::chrono::duration<double> excess = context_.replica.get_sync_latency() - kUncongestedSyncLatency;
-  const double allowed_fraction = std::min(excess / context_.get_timing().eviction_timeout, 0.375);
+  const double allowed_fraction = std::min(excess / kSaturatedSyncLatency, 0.375);
   const double retained_fraction =
       static_cast<double>(context_.state.get_ledger().get_retained_bytes()) /
       static_cast<double>(context_.environment.config.limits.retained_delta_bytes);

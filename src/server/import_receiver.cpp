@@ -11,11 +11,11 @@ constexpr uint64_t kMaxBufferedBytes = 4 * kMaxSharedImportWindowBytes;
 
 ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
   const TableDirectory& tables = context_.state.get_tables();
-  if (!context_.session.is_fenced || request.position != context_.state.get_position()) {
+  if (!context_.session.is_fenced() || request.position != context_.state.get_position()) {
     return ReplyCode::kRetry;
   }
   const TableEntry* table = tables.find_table(request.table);
-  if (table == nullptr) return tables.explain_missing_table(request.table);
+  if (table == nullptr) return tables.get_missing_table_code(request.table);
   if (table->spec.state != TableState::kImporting) return ReplyCode::kAlreadyExists;
   if (!has_space(*table, request)) {
     BATCHSTORE_PROBE("server.import_refused_for_space");
@@ -145,7 +145,7 @@ void ImportReceiver::complete_table(const std::shared_ptr<Stream>& stream) {
   if (truncated_tables_.contains(stream->table)) return reply(ReplyCode::kDiskFull);
   context_.replica.get_store().sync_imports(stream->table, [this, stream, reply, is_current] {
     if (!is_current()) return reply(ReplyCode::kUnknownTable);
-    context_.log_table_completion(stream->table);
+    context_.replica.log_table_completion(stream->table);
     context_.replica.sync([reply] { reply(ReplyCode::kOk); });
   });
 }

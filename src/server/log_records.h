@@ -13,15 +13,18 @@ inline constexpr uint32_t kRecordFormatVersion = 2;
 enum class RecordType : uint8_t {
   kVersion1Identity = 1,
   kVersion1View,
-  kPrepare,
-  kProgress,
+  kVersion1Prepare,
+  kVersion1Progress,
   kAbsorb,
   kTableComplete,
   kCaughtUp,
-  kDelta,
+  kVersion1Delta,
   kHistory,
   kIdentity,
   kView,
+  kPrepare,
+  kProgress,
+  kDelta,
 };
 
 // The first record of every log and snapshot.
@@ -42,18 +45,42 @@ struct ViewRecord {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRecord);
 
+// The deltas of one unit, or a fetched delta.
 struct PrepareRecord {
+  struct Entry {
+    RowKey row;
+    Version base_version = 0;
+    Version version = 0;
+    TableId anchor_table = 0;
+    std::vector<AppliedWrite> writes;
+    Bytes bytes;  // Empty if an earlier record has them.
+    BATCHSTORE_FIELDS(row, base_version, version, anchor_table, writes, bytes)
+  };
+
   static constexpr RecordType kType = RecordType::kPrepare;
-  Prepare prepare;
-  BATCHSTORE_FIELDS(prepare)
+  Epoch epoch = 0;  // 0 for a fetched delta.
+  bool may_be_absorbed = false;
+  std::vector<Entry> deltas;
+  BATCHSTORE_FIELDS(epoch, may_be_absorbed, deltas)
 };
 
 struct ProgressRecord {
+  struct Commit {
+    RowKey row;
+    Version base_version = 0;
+    Version version = 0;
+    CommitIndex index = 0;
+  };
+
   static constexpr RecordType kType = RecordType::kProgress;
-  std::vector<CommitEntry> commits;
+  std::vector<Commit> commits;
   CommitIndex applied_index = 0;
   CommitIndex stable_index = 0;
   BATCHSTORE_FIELDS(commits, applied_index, stable_index)
+
+  void add_commit(const CommitEntry& entry) {
+    commits.push_back({entry.row, entry.base_version, entry.version, entry.index});
+  }
 };
 
 // Logged atomically with a new stored symbol.
@@ -88,9 +115,9 @@ struct DeltaRecord {
 // In snapshots only.
 struct HistoryRecord {
   static constexpr RecordType kType = RecordType::kHistory;
-  CommitIndex forgotten_index = 0;
+  CommitIndex truncated_index = 0;
   std::vector<WriteHistory::Entry> entries;
-  BATCHSTORE_FIELDS(forgotten_index, entries)
+  BATCHSTORE_FIELDS(truncated_index, entries)
 };
 
 template <typename Record>

@@ -36,6 +36,11 @@ class PeerLinks {
     }
   }
 
+  size_t get_queued_bytes(Position position) const {
+    const ConnectionId connection = links_[position].connection;
+    return connection == 0 ? 0 : context_.environment.network.get_queued_bytes(connection);
+  }
+
   std::optional<Position> find_position(ConnectionId connection) const {
     const auto entry = positions_.find(connection);
     return entry == positions_.end() ? std::nullopt : std::optional(entry->second);

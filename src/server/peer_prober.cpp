@@ -1,11 +1,6 @@
 #include "server/peer_prober.h"
 
 namespace batchstore {
-namespace {
-
-constexpr int kRetryTimeouts = 4;
-
-}  // namespace
 
 PeerProber::PeerProber(const ServerContext& context)
     : context_(context), retry_timer_(context.environment.runtime.create_timer([this] { send_probes(); })) {}
@@ -27,7 +22,7 @@ void PeerProber::send_probes() {
     probe.connection = network.connect(context_.environment.config.servers[server].address, *this);
     context_.send(probe.connection, LeaderProbe{});
   }
-  retry_timer_->set_deadline(context_.get_time() + kRetryTimeouts * context_.get_timing().eviction_timeout);
+  retry_timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
 }
 
 void PeerProber::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes /*frame*/) {
@@ -37,7 +32,7 @@ void PeerProber::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes /*f
 }
 
 std::vector<ServerId> PeerProber::list_unreachable_peers() const {
-  const Duration latest_start_time = context_.get_time() - context_.get_timing().eviction_timeout / 2;
+  const Duration latest_start_time = context_.get_time() - context_.get_timing().lag_timeout;
   std::vector<ServerId> peers;
   for (const auto& [server, probe] : unanswered_probes_) {
     if (probe.start_time <= latest_start_time) peers.push_back(server);

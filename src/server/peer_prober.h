@@ -13,7 +13,7 @@ class PeerProber final : private NetworkHandler {
 
   // Probes every active member on a new connection, and repeats each probe until it is answered.
   void probe_all_peers();
-  // Returns the peers that have not answered for half of `eviction_timeout`.
+  // Returns the peers that have not answered for `lag_timeout`.
   std::vector<ServerId> list_unreachable_peers() const;
 
  private:

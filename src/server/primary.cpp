@@ -66,84 +66,111 @@ void Primary::queue_write(Write write) {
 
 ReplyCode Primary::check_row(RowId id) const {
   ReplicaState& state = context_.state;
-  if (!context_.session.is_fenced) return ReplyCode::kNotPrimary;
+  if (!context_.session.is_fenced()) return ReplyCode::kNotPrimary;
   const TableEntry* table = state.get_tables().find_visible_table(id.first);
-  if (table == nullptr) return state.get_tables().explain_missing_table(id.first);
+  if (table == nullptr) return state.get_tables().get_missing_table_code(id.first);
   const RowLocation location = table->placement.locate_row(id.second);
   const Layout& layout = *context_.environment.layout;
   if (location.group != context_.get_group() ||
-      find_primary(layout, location.pattern, location.slot, state.get_in_sync() | state.get_unreachable()) !=
-          state.get_position()) {
+      !state.is_primary({location.stripe, id.first, location.slot})) {
     return ReplyCode::kNotPrimary;
   }
   const PositionSet holders = layout.get_holders(location.pattern, location.slot);
   return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
 }
 
-void Primary::start_epoch() {
+void Primary::start_epoch(bool is_continuous) {
   version_counter_ = 0;
   waiting_rows_.clear();
+  blocked_rows_.clear();
   merging_rows_.clear();
-  recent_records_.clear();
+  std::erase_if(recent_records_, [&](const auto& entry) {
+    return !is_continuous || check_row(entry.first) != ReplyCode::kOk;
+  });
   for (auto entry = rows_.begin(); entry != rows_.end();) {
     auto& [id, row] = *entry++;
-    for (; !row.batch.empty(); row.batch.pop_back()) {
-      BATCHSTORE_PROBE("primary.write_interrupted");
-      row.batch.back().is_in_doubt = true;
-      row.queue.push_front(std::move(row.batch.back()));
+    if (!row.batch.empty()) continue;
+    if (!is_continuous) {
+      row.record.clear();
+      row.load_id = 0;
     }
-    row.record.clear();
-    const ReplyCode code = check_row(id);
-    code == ReplyCode::kOk ? waiting_rows_.push_back(id) : fail_row(id, code);
+    if (const ReplyCode code = check_row(id); code != ReplyCode::kOk) {
+      fail_row(id, code);
+    } else if (row.load_id == 0) {
+      waiting_rows_.push_back(id);
+    }
   }
 }
 
+void Primary::resume_blocked_rows() {
+  waiting_rows_.insert(waiting_rows_.begin(), blocked_rows_.begin(), blocked_rows_.end());
+  blocked_rows_.clear();
+  start_batches();
+}
+
 void Primary::start_batches() {
-  while (context_.session.accepts_writes && !waiting_rows_.empty() &&
-         rows_.size() - waiting_rows_.size() < kMaxActiveRows) {
+  while (context_.session.is_following() && !waiting_rows_.empty() &&
+         rows_.size() - waiting_rows_.size() - blocked_rows_.size() < kMaxActiveRows) {
     const RowId id = waiting_rows_.front();
     waiting_rows_.pop_front();
+    if (const ReplyCode code = check_row(id); code != ReplyCode::kOk) {
+      fail_row(id, code);
+      continue;
+    }
+    const RowLocation location =
+        context_.state.get_tables().find_table(id.first)->placement.locate_row(id.second);
     Row& row = rows_.at(id);
-    row.record.empty() ? load_record(id) : start_batch(id, row);
+    if (replicator_.can_write({location.stripe, id.first, location.slot})) {
+      row.record.empty() ? load_record(id) : start_batch(id, row);
+    } else {
+      blocked_rows_.push_back(id);
+    }
   }
 }
 
 void Primary::load_record(RowId id) {
-  load_row_record(context_, repairer_, *context_.state.get_tables().find_table(id.first), id.second,
-                  [this, id, epoch = context_.get_epoch()](Buffer record) {
-                    if (epoch != context_.get_epoch()) return;
-                    if (record.empty()) {
-                      fail_row(id, ReplyCode::kUnavailable);
-                    } else {
-                      rows_.at(id).record = std::move(record);
-                      waiting_rows_.push_front(id);
-                    }
-                    start_batches();
-                  });
+  rows_.at(id).load_id = ++last_load_id_;
+  load_row_record(
+      context_, repairer_, *context_.state.get_tables().find_table(id.first), id.second,
+      [this, id, load_id = last_load_id_](Buffer record) {
+        const auto row = rows_.find(id);
+        if (row == rows_.end() || row->second.load_id != load_id) return;
+        row->second.load_id = 0;
+        // A version from a later epoch shows that the row has had another primary since.
+        if (record.empty() || get_stamp_epoch(read_trailer(record).version) > context_.get_epoch()) {
+          fail_row(id, ReplyCode::kUnavailable);
+        } else {
+          row->second.record = std::move(record);
+          waiting_rows_.push_front(id);
+        }
+        start_batches();
+      });
 }
 
 void Primary::start_batch(RowId id, Row& row) {
   const TableEntry& table = *context_.state.get_tables().find_table(id.first);
   const RowLocation location = table.placement.locate_row(id.second);
   Buffer delta = row.record;
-  Prepare prepare{.row = {location.stripe, id.first, location.slot},
-                  .base_version = read_trailer(row.record).version};
+  RowDelta prepare{.row = {location.stripe, id.first, location.slot},
+                   .base_version = read_trailer(row.record).version};
   for (; !row.queue.empty() && row.batch.size() < kMaxBatchWrites; row.queue.pop_front()) {
     if (answer_from_history(row.queue.front(), prepare.row)) continue;
     apply_write(table, row.batch.emplace_back(std::move(row.queue.front())), row.record, prepare.writes);
   }
   if (row.batch.empty()) return retire_row(id);
-  Callback on_committed = [this, id] { finish_batch(id); };
+  Replicator::ResultCallback on_committed = [this, id](bool is_committed) {
+    is_committed ? finish_batch(id) : requeue_batch(id);
+  };
   // A refusal reveals the row's state too, so a deposed primary must not give one.
   if (prepare.writes.empty()) return replicator_.confirm_epoch(prepare.row, std::move(on_committed));
   prepare.version = prepare.writes.back().version;
   const Bytes content = Bytes(row.record).first(get_row_bytes(table.spec.options));
   write_trailer(row.record, make_trailer(id.first, id.second, prepare.version, content));
   xor_bytes(delta, row.record);
-  prepare.delta = delta;
+  prepare.bytes = delta;
   row.merge_deadline = context_.get_time() +
                        kMergeIntervalPerHolder * context_.state.get_tables().get_holders(prepare.row).size();
-  replicator_.replicate_delta(std::move(prepare), std::move(on_committed));
+  replicator_.replicate_deltas({&prepare, 1}, std::move(on_committed));
 }
 
 bool Primary::answer_from_history(Write& write, const RowKey& row) {
@@ -153,23 +180,23 @@ bool Primary::answer_from_history(Write& write, const RowKey& row) {
     finish_write(write, ReplyCode::kOk, *version);
     return true;
   }
-  if (write.request.since >= history.get_forgotten_index()) return false;
+  if (write.request.since >= history.get_truncated_index()) return false;
   BATCHSTORE_PROBE("primary.history_too_short");
   const WriteRequest request = write.request;
   const PositionSet peers =
-      write.has_asked_peers ? PositionSet{} : history_lookup_.choose_peers(row, request.since);
+      write.has_asked_peers ? PositionSet{} : history_query_.choose_peers(row, request.since);
   if (peers.empty()) {
     finish_write(write, ReplyCode::kHistoryTooShort, 0);
   } else {
-    history_lookup_.start_lookup(peers, request,
-                                 [this, write = std::move(write)](const HistoryReply& reply) mutable {
-                                   finish_lookup(std::move(write), reply);
-                                 });
+    history_query_.start_query(peers, row, request,
+                               [this, write = std::move(write)](const HistoryReply& reply) mutable {
+                                 finish_query(std::move(write), reply);
+                               });
   }
   return true;
 }
 
-void Primary::finish_lookup(Write write, const HistoryReply& reply) {
+void Primary::finish_query(Write write, const HistoryReply& reply) {
   if (reply.code != ReplyCode::kOk || reply.version != 0)
     return finish_write(write, reply.code, reply.version);
   // No attempt committed through the peer's index. This server's own history must cover the later commits.
@@ -213,6 +240,17 @@ void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
   write.version = make_stamp(context_.get_epoch(), version_counter_);
   write_trailer(record, {write.version, 0});
   applied.push_back({request.request_id, write.version});
+}
+
+void Primary::requeue_batch(RowId id) {
+  Row& row = rows_.at(id);
+  for (; !row.batch.empty(); row.batch.pop_back()) {
+    BATCHSTORE_PROBE("primary.write_interrupted");
+    row.batch.back().is_in_doubt = true;
+    row.queue.push_front(std::move(row.batch.back()));
+  }
+  row.record.clear();
+  waiting_rows_.push_back(id);
 }
 
 void Primary::finish_batch(RowId id) {
@@ -274,7 +312,7 @@ void Primary::finish_write(const Write& write, ReplyCode code, Version version) 
 
 void Primary::send_reply(ConnectionId connection, WriteReply reply) {
   reply.commit_index = std::max(context_.state.get_applied_index(),
-                                context_.state.get_ledger().get_history().get_forgotten_index());
+                                context_.state.get_ledger().get_history().get_truncated_index());
   context_.send(connection, reply);
 }
 

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "server/history_lookup.h"
+#include "server/history_query.h"
 #include "server/refused_writes.h"
 #include "server/repairer.h"
 #include "server/replicator.h"
@@ -15,20 +15,18 @@ namespace batchstore {
 class Primary {
  public:
   Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
-          HistoryLookup& history_lookup)
+          HistoryQuery& history_query)
       : context_(context),
         replicator_(replicator),
         repairer_(repairer),
-        history_lookup_(history_lookup),
+        history_query_(history_query),
         merge_timer_(context.environment.runtime.create_timer([this] { release_merged_rows(); })) {}
 
   void handle_write(ConnectionId connection, const WriteRequest& request);
-  // Returns every batch in flight to its queue. Once recovery has decided those deltas, the write history
-  // tells which writes were applied.
-  void start_epoch();
-  // Starts batches, if the leader accepts writes.
-  void start_batches();
-
+  // Call after Replicator::start_epoch. Refuses the writes of the rows that this server has lost.
+  void start_epoch(bool is_continuous);
+  // Call for each LogUpdate.
+  void resume_blocked_rows();
   bool needs_new_epoch() const { return version_counter_ >= kCounterRenewalThreshold; }
 
  private:
@@ -48,6 +46,7 @@ class Primary {
     std::deque<Write> queue;
     std::vector<Write> batch;
     Buffer record;              // The value after `batch`; empty if not loaded.
+    uint64_t load_id = 0;       // Not 0 while the record is being loaded.
     Duration merge_deadline{};  // Writes that queue behind `batch` wait at least until then.
   };
 
@@ -56,12 +55,15 @@ class Primary {
     return queued_bytes_ >= context_.environment.config.limits.queued_write_bytes;
   }
   void queue_write(Write write);
+  void start_batches();
   void load_record(RowId id);
   void start_batch(RowId id, Row& row);
-  // Returns whether `write` was answered from the write history, or moved to a lookup in peers' histories.
+  // Returns whether `write` was answered from the write history, or moved to a query in peers' histories.
   bool answer_from_history(Write& write, const RowKey& row);
-  void finish_lookup(Write write, const HistoryReply& reply);
+  void finish_query(Write write, const HistoryReply& reply);
   void apply_write(const TableEntry& table, Write& write, Buffer& record, std::vector<AppliedWrite>& applied);
+  // For an aborted batch. The write history tells later which of its writes were applied.
+  void requeue_batch(RowId id);
   void finish_batch(RowId id);
   void release_merged_rows();
   void retire_row(RowId id);
@@ -74,15 +76,17 @@ class Primary {
   const ServerContext& context_;
   Replicator& replicator_;
   Repairer& repairer_;
-  HistoryLookup& history_lookup_;
+  HistoryQuery& history_query_;
   std::map<RowId, Row> rows_;
   std::deque<RowId> waiting_rows_;               // The rows whose next load or batch can start.
+  std::vector<RowId> blocked_rows_;              // Not Replicator::can_write.
   std::multimap<Duration, RowId> merging_rows_;  // By Row::merge_deadline.
   std::unique_ptr<Timer> merge_timer_;
-  // Nobody else writes these rows in this epoch. Keeping them spares the token of a hot row's busiest server.
+  // Nobody else writes these rows. Keeping them spares the token of a hot row's busiest server.
   std::deque<std::pair<RowId, Buffer>> recent_records_;
   uint64_t queued_bytes_ = 0;
   RefusedWrites refused_writes_;
+  uint64_t last_load_id_ = 0;
   uint32_t version_counter_ = 0;
 };
 

@@ -75,11 +75,11 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
 }
 
 ReplyCode ReadService::check_access(TableId table_id, Position position) const {
-  if (!context_.session.is_serving || position != context_.state.get_position()) {
+  if (!context_.session.is_serving() || position != context_.state.get_position()) {
     return ReplyCode::kUnavailable;
   }
   const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
-  if (table == nullptr) return context_.state.get_tables().explain_missing_table(table_id);
+  if (table == nullptr) return context_.state.get_tables().get_missing_table_code(table_id);
   return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
 }
 

@@ -17,7 +17,7 @@ void Repairer::request_repair(StripeKey stripe) {
 }
 
 void Repairer::start_batches() {
-  if (!context_.session.is_resolved || context_.get_time() < resume_time_) return;
+  if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
   for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
     if (batches_.size() >= kMaxBatchCount) return;
     if (context_.replica.is_write_buffer_full()) {
@@ -56,12 +56,13 @@ void Repairer::start_batch(const TableEntry& table) {
   const auto batch = batches_.insert(batches_.end(), std::move(selected));
   batch->call = context_.peer_reader.decode_symbols(
       table.spec, context_.state.get_position(), batch->stripes,
-      context_.get_time() + 8 * context_.get_timing().eviction_timeout,
+      context_.get_time() + 2 * context_.get_timing().get_settle_timeout(),
       [this, batch](StripeId stripe, Bytes symbol) {
         BATCHSTORE_PROBE("server.symbol_repaired");
         context_.replica.install_symbol(*context_.state.get_tables().find_table(batch->table), stripe,
                                         symbol);
         batch->remaining.erase(stripe);
+        newest_snapshot_ = context_.peer_reader.get_commit_index(context_.get_group());
         ++context_.status.symbols_repaired;
       },
       [this, batch](const Status&) { finish_batch(batch); });

@@ -22,9 +22,11 @@ class Repairer {
   bool is_repairing(StripeKey stripe) const { return active_.contains(stripe); }
   size_t get_pending_count() const { return waiting_.size() + active_.size(); }
 
+  // No symbol that this process has installed contains a later commit.
+  CommitIndex get_newest_snapshot() const { return newest_snapshot_; }
   // Starts decodes as far as the window allows.
   void start_batches();
-  // Call before adopting a view. A decode that spans views could install a symbol that misses a commit.
+  // Call before a new session or catalog. A decode that spans sessions could miss a commit.
   void cancel_batches();
 
   // Runs after each finished batch.
@@ -49,6 +51,7 @@ class Repairer {
   std::list<Batch> batches_;
   StripeKey cursor_;  // Batches rotate through waiting_, so that an undecodable stripe blocks no other.
   Duration resume_time_{};
+  CommitIndex newest_snapshot_ = 0;
 };
 
 }  // namespace batchstore

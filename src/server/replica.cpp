@@ -73,7 +73,7 @@ void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
 void Replica::reconcile_tables() {
   const TableDirectory& tables = state_->get_tables();
   for (const TableId table : store_->list_tables()) {
-    if (tables.explain_missing_table(table) == ReplyCode::kUnknownTable) store_->drop_table(table);
+    if (tables.get_missing_table_code(table) == ReplyCode::kUnknownTable) store_->drop_table(table);
   }
   for (const auto& [id, table] : tables.get_entries()) {
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
@@ -95,6 +95,18 @@ void Replica::log_progress(const ProgressRecord& record) {
     progress_timer_->set_deadline(environment_.runtime.get_time() +
                                   environment_.config.timing.delta_retention / 4);
   }
+}
+
+void Replica::log_table_completion(TableId table) {
+  unsynced_tables_.insert(table);
+  log_record(TableCompleteRecord{table});
+  sync([this, table] { unsynced_tables_.erase(table); });
+}
+
+bool Replica::lacks_durable_table() const {
+  return state_->lacks_table() || std::ranges::any_of(unsynced_tables_, [&](TableId table) {
+           return state_->get_tables().find_visible_table(table) != nullptr;
+         });
 }
 
 void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
@@ -121,13 +133,11 @@ bool Replica::needs_write_pause() {
 void Replica::sync(Callback on_durable) {
   progress_timer_->cancel();
   sync_start_times_.push_back(environment_.runtime.get_time());
-  store_->sync([this, index = state_->get_applied_index(), stable_index = state_->get_stable_index(),
-                on_durable = std::move(on_durable)]() mutable {
+  store_->sync([this, index = state_->get_complete_index(), on_durable = std::move(on_durable)]() mutable {
     last_sync_end_time_ = environment_.runtime.get_time();
     sync_latency_ += (last_sync_end_time_ - sync_start_times_.front() - sync_latency_) / 8;
     sync_start_times_.pop_front();
     durable_index_ = index;
-    durable_stable_index_ = stable_index;
     on_durable();
   });
 }

@@ -20,6 +20,7 @@ class Replica : private StoreObserver {
   absl::Status open();
 
   ReplicaState& get_state() { return *state_; }
+  const ReplicaState& get_state() const { return *state_; }
   SymbolStore& get_store() { return *store_; }
 
   template <typename Record>
@@ -32,6 +33,8 @@ class Replica : private StoreObserver {
   // Logs the leader's commits and indexes. They become durable with the next sync, which this forces only
   // at the start of an epoch or after a delay.
   void log_progress(const ProgressRecord& record);
+  void log_table_completion(TableId table);
+  bool lacks_durable_table() const;
   // Replaces a stored symbol, and retires the deltas that it contains.
   void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
   // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
@@ -43,7 +46,6 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
-  CommitIndex get_durable_stable_index() const { return durable_stable_index_; }
   // Returns the age of the oldest unfinished sync.
   Duration get_sync_delay() const;
   // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
@@ -71,7 +73,7 @@ class Replica : private StoreObserver {
   Duration sync_latency_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
-  CommitIndex durable_stable_index_ = 0;
+  absl::btree_set<TableId> unsynced_tables_;  // Their completion is logged, but a power loss would undo it.
   bool has_unknown_record_ = false;
 };
 

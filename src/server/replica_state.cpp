@@ -44,48 +44,69 @@ bool ReplicaState::lacks_table() const {
   });
 }
 
+CommitIndex ReplicaState::get_complete_index() const {
+  const DeltaLedger::CommitSet& missing = ledger_.get_missing_commits();
+  return missing.empty() ? applied_index_ : std::min(applied_index_, missing.begin()->first - 1);
+}
+
+bool ReplicaState::is_primary(const RowKey& row) const {
+  const TableEntry* table = tables_.find_visible_table(row.table);
+  return table != nullptr &&
+         find_primary(*environment_.layout, table->placement.get_pattern(row.stripe),
+                      static_cast<Slot>(row.slot), in_sync_ | unreachable_, lagging_) == position_;
+}
+
 void ReplicaState::apply_record(const ViewRecord& record) {
-  const Position position = find_own_position(record.view).value();
-  const Member& member = record.view.members[position];
-  const bool has_moved = view_.epoch != 0 && position != position_;
-  const bool has_rejoined = member.joined_epoch != member_.joined_epoch;
-  view_ = record.view;
-  position_ = position;
-  member_ = member;
+  const GroupView previous = std::exchange(view_, record.view);
+  // The leader that wrote the view may not have heard of this server's stable index.
+  for (size_t other = 0; other < previous.members.size(); ++other) {
+    CommitIndex& required_index = view_.members[other].required_index;
+    required_index = std::max(required_index, get_required_index(previous.members[other], stable_index_));
+  }
+  const Position position = find_own_position(view_).value();
+  const bool has_moved = std::exchange(position_, position) != position && previous.epoch != 0;
+  const bool has_rejoined = view_.members[position].joined_epoch != member_.joined_epoch;
+  member_ = view_.members[position];
   in_sync_ = view_.get_positions(MemberState::kInSync);
-  unreachable_ = view_.get_positions(MemberState::kUnreachable);
-  active_ = in_sync_ | view_.get_positions(MemberState::kCatchingUp);
+  active_ = view_.get_active_positions();
+  lagging_ = view_.get_lagging_positions();
+  const PositionSet unreachable = view_.get_positions(MemberState::kUnreachable);
+  if (std::exchange(unreachable_, unreachable) != unreachable || view_.term != previous.term ||
+      view_.epoch != previous.epoch + 1) {
+    stability_epoch_ = view_.epoch;
+  }
   tables_.set_catalog(record.catalog);
 
-  if (has_rejoined) ledger_.get_history().forget_through(make_stamp(member.joined_epoch, 0));
+  if (has_moved) ledger_.get_history().clear_entries();
+  if (has_rejoined) ledger_.get_history().truncate_through(make_stamp(member_.joined_epoch, 0));
   const auto is_gone = [&](TableId table) { return has_moved || tables_.find_table(table) == nullptr; };
   absl::erase_if(complete_tables_, is_gone);
   ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
-    // The leader ignores the deltas of a member that is catching up, so nothing would resolve these.
-    const bool is_unresolvable = member.state == MemberState::kCatchingUp && delta.index == 0;
-    return is_unresolvable || is_gone(row.table);
+    // The other holders may have decided and folded these. The catch-up finds those that have committed.
+    return is_gone(row.table) || (has_rejoined && (delta.is_pending() || delta.is_missing()));
   });
-  if (member.state == MemberState::kInSync) mark_unchecked_deltas_unstable();
 }
 
-// A leader that has not heard of this server's stable index accepts an old disk without the deltas that the
-// index covers. Only their report makes that disk's server repair them.
-void ReplicaState::mark_unchecked_deltas_unstable() {
-  const bool was_unreachable = !is_active_since(member_, stable_index_);
-  ledger_.mark_unstable([&](const RowKey& row, const Delta& delta) {
-    for (const Position holder : tables_.get_holders(row) & (in_sync_ | unreachable_)) {
-      if (get_required_index(view_.members[holder], stable_index_) < delta.index) return true;
-    }
-    return was_unreachable;
-  });
+void ReplicaState::apply_record(const PrepareRecord& record) {
+  for (const PrepareRecord::Entry& entry : record.deltas) {
+    ledger_.add_prepared(
+        entry.row, {.base_version = entry.base_version,
+                    .version = entry.version,
+                    .prepare_epoch = record.epoch,
+                    .anchor_table = entry.anchor_table,
+                    .absorption = record.may_be_absorbed ? Absorption::kUnknown : Absorption::kNotAbsorbed,
+                    .bytes = {entry.bytes.begin(), entry.bytes.end()},
+                    .writes = entry.writes});
+  }
 }
 
 void ReplicaState::apply_record(const ProgressRecord& record) {
-  for (const CommitEntry& entry : record.commits) ledger_.mark_committed(entry);
+  for (const auto& [row, base_version, version, index] : record.commits) {
+    ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
+  }
   applied_index_ = std::max(applied_index_, record.applied_index);
   stable_index_ = std::max(stable_index_, record.stable_index);
-  // An index from an earlier epoch says nothing about the members that have returned since.
-  if (get_stamp_epoch(record.stable_index) != view_.epoch) return;
+  if (get_stamp_epoch(record.stable_index) < stability_epoch_) return;
   ledger_.mark_stable(record.stable_index, environment_.runtime.get_time(), [&](const RowKey& row) {
     return !unreachable_.empty() && tables_.get_holders(row).intersects(unreachable_);
   });
@@ -96,7 +117,7 @@ void ReplicaState::apply_record(const DeltaRecord& record) {
 }
 
 void ReplicaState::apply_record(const HistoryRecord& record) {
-  ledger_.get_history().forget_through(record.forgotten_index);
+  ledger_.get_history().truncate_through(record.truncated_index);
   for (const WriteHistory::Entry& entry : record.entries) ledger_.get_history().add_entry(entry);
 }
 
@@ -104,18 +125,19 @@ bool ReplicaState::replay_record(Bytes record) {
   if (!identity_) return replay_any<IdentityRecord, version1::IdentityRecord>(*this, record);
   if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
-                    CaughtUpRecord, HistoryRecord, version1::ViewRecord>(*this, record);
+                    CaughtUpRecord, HistoryRecord, version1::ViewRecord, version1::PrepareRecord,
+                    version1::ProgressRecord, version1::DeltaRecord>(*this, record);
 }
 
 void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
   if (identity_) emit_record(encode_record(*identity_));
   if (view_.epoch == 0) return;
   emit_record(encode_record(ViewRecord{view_, tables_.get_catalog()}));
-  emit_record(encode_record(ProgressRecord{{}, applied_index_, stable_index_}));
+  emit_record(encode_record(ProgressRecord{.applied_index = applied_index_, .stable_index = stable_index_}));
   emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
   for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
   const WriteHistory& history = ledger_.get_history();
-  emit_record(encode_record(HistoryRecord{history.get_forgotten_index(),
+  emit_record(encode_record(HistoryRecord{history.get_truncated_index(),
                                           {history.get_entries().begin(), history.get_entries().end()}}));
   ledger_.visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     emit_record(encode_record(DeltaRecord{row, delta}));

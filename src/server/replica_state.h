@@ -19,7 +19,7 @@ class ReplicaState {
 
   void apply_record(const IdentityRecord& record) { identity_ = record; }
   void apply_record(const ViewRecord& record);
-  void apply_record(const PrepareRecord& record) { ledger_.add_prepared(record.prepare); }
+  void apply_record(const PrepareRecord& record);
   void apply_record(const ProgressRecord& record);
   void apply_record(const AbsorbRecord& record) { ledger_.absorb_versions(record.stripe, record.versions); }
   void apply_record(const TableCompleteRecord& record) { complete_tables_.insert(record.table); }
@@ -37,6 +37,7 @@ class ReplicaState {
   const GroupView& get_view() const { return view_; }
   const TableDirectory& get_tables() const { return tables_; }
   DeltaLedger& get_ledger() { return ledger_; }
+  const DeltaLedger& get_ledger() const { return ledger_; }
   // The position that the stored symbols belong to. Meaningful once the view's epoch is not 0.
   Position get_position() const { return position_; }
   // The server's entry in the view, or a member in state kOut before the first view.
@@ -44,7 +45,10 @@ class ReplicaState {
   const PositionSet& get_in_sync() const { return in_sync_; }
   const PositionSet& get_unreachable() const { return unreachable_; }
   const PositionSet& get_active() const { return active_; }
+  bool is_primary(const RowKey& row) const;
   CommitIndex get_applied_index() const { return applied_index_; }
+  // Returns the applied index, or else the index before the first commit whose bytes are missing.
+  CommitIndex get_complete_index() const;
   CommitIndex get_stable_index() const { return stable_index_; }
   Epoch get_caught_up_epoch() const { return caught_up_epoch_; }
 
@@ -56,8 +60,6 @@ class ReplicaState {
   bool lacks_table() const;
 
  private:
-  void mark_unchecked_deltas_unstable();
-
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;
   GroupView view_;
@@ -69,6 +71,10 @@ class ReplicaState {
   PositionSet in_sync_;
   PositionSet unreachable_;
   PositionSet active_;
+  PositionSet lagging_;
+  // The term and the unreachable members have been the same since this epoch. An earlier stable index says
+  // nothing about the rows that were closed or blocked then.
+  Epoch stability_epoch_ = 0;
   CommitIndex applied_index_ = 0;
   CommitIndex stable_index_ = 0;
   Epoch caught_up_epoch_ = 0;

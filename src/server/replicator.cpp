@@ -3,150 +3,241 @@
 #include "common/bytes.h"
 
 namespace batchstore {
+namespace {
 
-Replicator::Replicator(const ServerContext& context, PeerLinks& links)
+constexpr size_t kMaxPrepareBytes = size_t{256} << 10U;
+// A holder with more than this queued gets nothing for now. It fetches what commits meanwhile.
+constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
+
+}  // namespace
+
+Replicator::Replicator(const ServerContext& context, PeerLinks& links, DeltaReceiver& receiver)
     : context_(context),
       links_(links),
-      resend_timer_(context.environment.runtime.create_timer([this] { resend_prepares(); })) {
-  start_epoch();
+      receiver_(receiver),
+      send_timer_(context.environment.runtime.create_timer([this] { send_messages(); })),
+      resend_timer_(context.environment.runtime.create_timer([this] {
+        first_unsent_sequence_ = 0;
+        send_messages();
+      })),
+      resume_times_(context.environment.layout->get_parameters().position_count, Duration::min()),
+      reachable_epochs_(resume_times_.size()) {}
+
+bool Replicator::can_write(const RowKey& row) const {
+  return context_.session.get_admission().accepts_writes &&
+         context_.session.is_row_open(context_.state.get_tables(), row) &&
+         !context_.state.get_ledger().has_missing_delta(row);
 }
 
-void Replicator::start_epoch() {
-  last_sequence_ = 0;
-  needs_new_epoch_ = false;
-  replications_.clear();
-  commit_callbacks_.clear();
-  disconnected_ = {};
-  received_sequences_.assign(context_.environment.layout->get_parameters().position_count, 0);
-}
-
-void Replicator::replicate_delta(Prepare prepare, Callback on_committed) {
-  const Position own_position = context_.state.get_position();
-  prepare.epoch = context_.get_epoch();
-  prepare.sender = own_position;
-  prepare.sequence = ++last_sequence_;
-  prepare.delta_hash = hash_bytes(prepare.delta);
-  BATCHSTORE_CHECK(commit_callbacks_.emplace(prepare.row, std::move(on_committed)).second);
-  Replication& replication = replications_[prepare.sequence];
-  replication = {{prepare.row, prepare.base_version, prepare.version},
-                 wire::encode(Prepare::kType, prepare),
-                 context_.state.get_tables().get_holders(prepare.row) & context_.state.get_active(),
-                 context_.get_time()};
-  BATCHSTORE_CHECK(replication.awaited.contains(own_position));
-  for (const Position holder : replication.awaited - disconnected_) {
-    if (holder != own_position) send_frame(holder, replication.frame);
+void Replicator::replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result) {
+  const RowDelta& anchor = deltas.front();
+  BATCHSTORE_CHECK(context_.state.is_primary(anchor.row));  // I4.
+  std::vector<RowDelta> unit(deltas.begin(), deltas.end());
+  for (RowDelta& delta : unit) {
+    BATCHSTORE_CHECK(can_write(delta.row) && delta.version == anchor.version);  // I3.
+    delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
   }
-  log_prepare(prepare);
-  context_.replica.sync([this, own_position, reply = PrepareReply{prepare.epoch, prepare.sequence}] {
-    handle_prepare_reply(own_position, reply);
-  });
+  start_unit(anchor.row, std::move(unit), false, std::move(on_result));
 }
 
-void Replicator::confirm_epoch(const RowKey& row, Callback on_confirmed) {
-  BATCHSTORE_CHECK(commit_callbacks_.emplace(row, std::move(on_confirmed)).second);
-  context_.send(context_.session.leader_connection, CommitRequest{context_.get_epoch(), {row}});
+void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
+  start_unit(row, {}, false, std::move(on_result));
 }
 
-void Replicator::roll_forward(const RowKey& row) {
-  const Delta* pending = context_.state.get_ledger().find_pending(row);
-  if (pending == nullptr) {  // A fold has absorbed it since the report; the next report says so.
-    needs_new_epoch_ = true;
-    return;
+void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
+                            ResultCallback on_result) {
+  DeltaUnit prepared{
+      .sequence = next_sequence_++, .epoch = context_.get_epoch(), .deltas = std::move(deltas)};
+  Unit& unit = units_[prepared.sequence] = {.commit = {.sequence = prepared.sequence,
+                                                       .prepare_epoch = prepared.epoch,
+                                                       .is_roll_forward = is_roll_forward},
+                                            .row = row,
+                                            .start_time = context_.get_time(),
+                                            .on_result = std::move(on_result)};
+  if (prepared.deltas.empty()) return request_commit_if_ready(unit);
+  for (RowDelta& delta : prepared.deltas) {
+    delta.hash = hash_bytes(delta.bytes);
+    unit.commit.entries.push_back(
+        {.row = delta.row, .base_version = delta.base_version, .version = delta.version});
   }
-  BATCHSTORE_PROBE("recovery.delta_rolled_forward");
-  const Buffer delta = pending->bytes;
-  replicate_delta({.row = row,
-                   .base_version = pending->base_version,
-                   .version = pending->version,
-                   .writes = pending->writes,
-                   .delta = delta},
-                  [] {});
+  unit.encoded_deltas = wire::encode(prepared);
+  unit.holders = context_.state.get_tables().get_holders(row);
+  send_timer_->set_deadline({});
 }
 
-void Replicator::log_prepare(const Prepare& prepare) {
-  ++context_.status.deltas_prepared;
-  PrepareRecord record{prepare};
-  const Delta* pending = context_.state.get_ledger().find_pending(prepare.row);
-  if (pending != nullptr && pending->version == prepare.version) {  // A roll-forward changes only its epoch.
-    BATCHSTORE_PROBE("server.prepare_logged_without_delta");
-    record.prepare.delta = {};
+void Replicator::send_messages() {
+  const Duration now = context_.get_time();
+  absl::btree_map<Position, std::vector<Unit*>> unsent_units;
+  for (auto entry = units_.lower_bound(std::exchange(first_unsent_sequence_, next_sequence_));
+       entry != units_.end(); ++entry) {
+    Unit& unit = entry->second;
+    for (const Position holder : (unit.holders & context_.state.get_active()) - unit.recipients) {
+      unsent_units[holder].push_back(&unit);
+    }
   }
-  context_.replica.log_record(record);
+  for (const auto& [holder, units] : unsent_units) {
+    auto next = units.begin();
+    while (next != units.end() && now >= resume_times_[holder] &&
+           links_.get_queued_bytes(holder) <= kMaxQueuedPrepareBytes) {
+      Prepare prepare{.applied_index = context_.state.get_applied_index()};
+      for (size_t byte_count = 0; next != units.end() && byte_count < kMaxPrepareBytes; ++next) {
+        byte_count += prepare.units.emplace_back((*next)->encoded_deltas).size();
+        (*next)->recipients.insert(holder);
+      }
+      send_prepare(holder, prepare);
+    }
+    if (next != units.end()) schedule_resend();
+  }
+  if (unsent_request_.units.empty()) return;
+  unsent_request_.epoch = context_.get_epoch();
+  context_.send(context_.session.get_leader_connection(), unsent_request_);
+  unsent_request_.units.clear();
 }
 
-void Replicator::send_frame(Position holder, Bytes frame) {
-  const ConnectionId connection = links_.get_connection(holder);
-  std::copy(frame.begin(), frame.end(), context_.environment.network.append_frame(connection, frame.size()));
+void Replicator::send_prepare(Position holder, const Prepare& prepare) {
+  if (holder != context_.state.get_position()) return context_.send(links_.get_connection(holder), prepare);
+  BATCHSTORE_CHECK(receiver_.handle_prepare(
+      prepare, [this, holder](const PrepareReply& reply) { handle_prepare_reply(holder, reply); }));
 }
 
-bool Replicator::handle_prepare(ConnectionId connection, const Prepare& prepare) {
-  if (!context_.session.is_fenced || prepare.epoch != context_.get_epoch()) {
-    BATCHSTORE_PROBE("server.prepare_fenced_out");
-    return true;
-  }
-  const TableDirectory& tables = context_.state.get_tables();
-  if (prepare.sender >= received_sequences_.size() || prepare.version <= prepare.base_version ||
-      !tables.get_holders(prepare.row).contains(context_.state.get_position()) ||
-      prepare.delta.size() != tables.find_table(prepare.row.table)->record_bytes ||
-      prepare.delta_hash != hash_bytes(prepare.delta)) {
-    return false;
-  }
-  if (prepare.sequence > received_sequences_[prepare.sender]) {
-    received_sequences_[prepare.sender] = prepare.sequence;
-    log_prepare(prepare);
-  } else {
-    BATCHSTORE_PROBE("server.duplicate_prepare");
-  }
-  context_.replica.sync([this, connection, reply = PrepareReply{prepare.epoch, prepare.sequence}] {
-    context_.send(connection, reply);
-  });
-  return true;
+void Replicator::schedule_resend() {
+  if (resend_timer_->is_set()) return;
+  resend_timer_->set_deadline(context_.get_time() + context_.get_timing().get_retry_delay());
 }
 
 void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply) {
-  const auto replication = replications_.find(reply.sequence);
-  if (reply.epoch != context_.get_epoch() || replication == replications_.end()) return;
-  replication->second.awaited.erase(holder);
-  if (!replication->second.awaited.empty()) return;
-  const CommitEntry& entry = replication->second.entry;
-  if (!context_.state.get_tables().get_holders(entry.row).intersects(context_.state.get_unreachable())) {
-    replicated_deltas_[entry.row] = entry.version;
+  // A holder discards its pending deltas when it rejoins.
+  const bool is_copy =
+      reply.is_durable && reply.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
+  for (const uint64_t sequence : reply.sequences) {
+    const auto entry = units_.find(sequence);
+    if (entry == units_.end()) continue;
+    Unit& unit = entry->second;
+    if (is_copy) {
+      unit.commit.copies.insert(holder);
+      request_commit_if_ready(unit);
+    } else {
+      unit.recipients.erase(holder);
+      schedule_resend();
+    }
   }
-  context_.send(context_.session.leader_connection, CommitRequest{reply.epoch, entry});
-  replications_.erase(replication);
+}
+
+void Replicator::request_commit_if_ready(Unit& unit) {
+  if (unit.is_requested || !context_.session.is_following()) return;
+  const PositionSet lacking = unit.holders - unit.commit.copies;
+  const size_t awaited_count = (lacking & context_.state.get_active()).size();
+  const size_t skipped_count = awaited_count + (lacking & context_.state.get_unreachable()).size();
+  // A roll-forward that only unreachable holders lack cannot commit, but its copies permit promotions.
+  if (awaited_count != 0 && skipped_count > context_.session.get_admission().skip_limit) return;
+  if (awaited_count != 0) BATCHSTORE_PROBE("primary.holders_skipped");
+  unit.is_requested = true;
+  unsent_request_.units.push_back(unit.commit);
+  send_timer_->set_deadline({});
 }
 
 void Replicator::handle_commit_reply(const CommitReply& reply) {
-  if (reply.epoch != context_.get_epoch()) return;
-  auto callback = commit_callbacks_.extract(reply.entry.row);
-  if (callback.empty()) return;
-  replicated_deltas_.erase(reply.entry.row);
-  if (reply.entry.version != reply.entry.base_version) context_.replica.log_progress({{reply.entry}});
-  callback.mapped()();
+  ProgressRecord progress;
+  std::vector<ResultCallback> callbacks;
+  for (auto [sequence, index] : reply.units) {
+    auto unit = units_.extract(sequence);
+    if (unit.empty()) continue;
+    for (CommitEntry& entry : unit.mapped().commit.entries) {
+      entry.index = index++;
+      progress.add_commit(entry);
+    }
+    callbacks.push_back(std::move(unit.mapped().on_result));
+  }
+  context_.replica.log_progress(progress);
+  for (ResultCallback& on_result : callbacks) on_result(true);
+}
+
+void Replicator::abort_units(absl::FunctionRef<bool(const Unit&)> should_abort) {
+  std::vector<ResultCallback> callbacks;
+  for (auto entry = units_.begin(); entry != units_.end();) {
+    const bool is_aborted = should_abort(entry->second);
+    if (is_aborted) callbacks.push_back(std::move(entry->second.on_result));
+    entry = is_aborted ? units_.erase(entry) : std::next(entry);
+  }
+  std::erase_if(unsent_request_.units,
+                [&](const CommitUnit& unit) { return !units_.contains(unit.sequence); });
+  for (ResultCallback& on_result : callbacks) on_result(false);
+}
+
+void Replicator::start_epoch(bool is_continuous) {
+  const ReplicaState& state = context_.state;
+  PositionSet returned;
+  for (Position position = 0; position < reachable_epochs_.size(); ++position) {
+    const Epoch epoch = state.get_view().members[position].reachable_epoch;
+    if (std::exchange(reachable_epochs_[position], epoch) != epoch) returned.insert(position);
+  }
+  unsent_request_.units.clear();
+  abort_units([&](const Unit& unit) {
+    const auto is_dropped = [&](const CommitEntry& entry) {
+      return state.get_tables().get_holders(entry.row).empty();
+    };
+    if (!is_continuous || std::ranges::any_of(unit.commit.entries, is_dropped)) return true;
+    return !unit.commit.is_roll_forward &&
+           (!state.is_primary(unit.row) || unit.holders.intersects(state.get_unreachable()));
+  });
+  for (auto& [sequence, unit] : units_) {
+    BATCHSTORE_PROBE("primary.unit_survived_view");
+    unit.is_requested = false;
+    unit.commit.copies -= returned;
+    unit.recipients -= returned;
+    schedule_resend();
+  }
+}
+
+void Replicator::follow_leader(Epoch settled_epoch) {
+  const std::vector<DeltaId>& assigned = context_.session.get_admission().roll_forwards;
+  abort_units([&](const Unit& unit) {
+    if (!unit.commit.is_roll_forward) return unit.commit.prepare_epoch < settled_epoch;
+    return !std::ranges::binary_search(assigned, DeltaId{unit.row, unit.commit.entries.front().version});
+  });
+  for (auto& [sequence, unit] : units_) request_commit_if_ready(unit);
+  if (!assigned.empty()) start_roll_forwards();
+}
+
+void Replicator::start_roll_forwards() {
+  absl::btree_set<RowKey> started_rows;
+  for (const auto& [sequence, unit] : units_) {
+    for (const CommitEntry& entry : unit.commit.entries) started_rows.insert(entry.row);
+  }
+  absl::btree_map<DeltaId, std::vector<RowDelta>> deltas_by_anchor;
+  for (DeltaId id : context_.session.get_admission().roll_forwards) {
+    std::optional<RowDelta> delta = receiver_.find_row_delta(id);
+    // The leader has counted the reply of an earlier process. A new session corrects that.
+    if (!delta) return context_.environment.network.close(context_.session.get_leader_connection());
+    if (started_rows.contains(id.row)) continue;
+    if (delta->anchor_table != 0) id.row.table = delta->anchor_table;
+    deltas_by_anchor[id].push_back(*std::move(delta));
+  }
+  for (auto& [anchor, deltas] : deltas_by_anchor) {
+    BATCHSTORE_PROBE("recovery.delta_rolled_forward");
+    const RowKey row = deltas.front().row;
+    start_unit(row, std::move(deltas), true, [](bool) {});
+  }
 }
 
 void Replicator::handle_disconnect(Position holder) {
-  disconnected_.insert(holder);
-  if (resend_timer_->is_set()) return;
-  resend_timer_->set_deadline(context_.get_time() + context_.get_timing().heartbeat_interval);
-}
-
-void Replicator::resend_prepares() {
-  const PositionSet holders = std::exchange(disconnected_, {});
-  for (const auto& [sequence, replication] : replications_) {
-    for (const Position holder : replication.awaited& holders) send_frame(holder, replication.frame);
+  resume_times_[holder] = context_.get_time() + context_.get_timing().heartbeat_interval;
+  for (auto& [sequence, unit] : units_) {
+    if (unit.commit.copies.contains(holder)) continue;
+    unit.recipients.erase(holder);
+    schedule_resend();
   }
 }
 
 PositionSet Replicator::get_stalled_holders() const {
-  const Duration stall_time = context_.get_time() - context_.get_timing().eviction_timeout;
+  const Duration stall_time = context_.get_time() - context_.get_timing().get_blocking_timeout();
   PositionSet stalled;
-  for (const auto& [sequence, replication] : replications_) {
-    if (replication.start_time > stall_time) break;
-    stalled |= replication.awaited;
+  for (const auto& [sequence, unit] : units_) {
+    if (unit.start_time > stall_time) break;
+    if (!unit.is_requested) stalled |= unit.holders - unit.commit.copies;
   }
   stalled.erase(context_.state.get_position());
-  return stalled;
+  return stalled & context_.state.get_active();
 }
 
 }  // namespace batchstore

@@ -1,60 +1,72 @@
-// Both sides of the write protocol: makes a delta durable on every active holder and commits it at the
-// leader, and logs the deltas that other servers send.
+// The primary's side of the write protocol: makes deltas durable on a quorum of their holders, and commits
+// them at the leader. The units of one turn of the event loop share their messages.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <map>
 
+#include "server/delta_receiver.h"
 #include "server/peer_links.h"
 
 namespace batchstore {
 
 class Replicator {
  public:
-  Replicator(const ServerContext& context, PeerLinks& links);
+  // Never runs inside the starting call. After `false`, a later leader may still commit the deltas.
+  using ResultCallback = absl::AnyInvocable<void(bool is_committed)>;
 
-  // Fills in the epoch, sender, sequence and hash. One row has at most one call in progress. `on_committed`
-  // never runs if the epoch ends first; recovery then decides the delta's fate.
-  void replicate_delta(Prepare prepare, Callback on_committed);
-  // Calls `on_confirmed` once the leader has confirmed that this epoch is current.
-  void confirm_epoch(const RowKey& row, Callback on_confirmed);
-  // Replicates and commits this server's pending delta of `row` in the current epoch.
-  void roll_forward(const RowKey& row);
+  Replicator(const ServerContext& context, PeerLinks& links, DeltaReceiver& receiver);
 
-  // Returns false if the message is malformed.
-  bool handle_prepare(ConnectionId connection, const Prepare& prepare);
+  // Returns whether the server's ledger and write history have every commit of `row` from earlier epochs, and
+  // the leader admits writes. Only then may the primary load the row or start one of the next two calls.
+  bool can_write(const RowKey& row) const;
+  // Commits `deltas`, which have the same stripe, slot, holders and version, together or not at all. Fills in
+  // their anchor_table and hash. A row has at most one call in progress.
+  void replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result);
+  // Yields true if this server was the only primary of `row` at some time after the call.
+  void confirm_epoch(const RowKey& row, ResultCallback on_result);
+
+  // Aborts the units of rows that this server can no longer write, or all unless the session `is_continuous`.
+  void start_epoch(bool is_continuous);
+  // Call for each LogUpdate. Aborts the units of settled epochs, and starts and stops roll-forwards.
+  void follow_leader(Epoch settled_epoch);
   void handle_prepare_reply(Position holder, const PrepareReply& reply);
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
-  void start_epoch();
-  // Returns and forgets the deltas that every holder has made durable, and that await only the leader's
-  // reply.
-  absl::btree_map<RowKey, Version> take_replicated_deltas() { return std::exchange(replicated_deltas_, {}); }
-
   PositionSet get_stalled_holders() const;
-  bool needs_new_epoch() const { return needs_new_epoch_; }
 
  private:
-  struct Replication {
-    CommitEntry entry;
-    Buffer frame;
-    PositionSet awaited;
+  struct Unit {
+    CommitUnit commit;
+    RowKey row;  // Of the first delta.
+    Buffer encoded_deltas;
+    PositionSet holders;
+    PositionSet recipients;  // They have been sent the unit, and have not refused it.
     Duration start_time{};
+    bool is_requested = false;  // In the current epoch.
+    ResultCallback on_result;
   };
 
-  void log_prepare(const Prepare& prepare);
-  void send_frame(Position holder, Bytes frame);
-  void resend_prepares();
+  void start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
+                  ResultCallback on_result);
+  void start_roll_forwards();
+  void abort_units(absl::FunctionRef<bool(const Unit&)> should_abort);
+  void request_commit_if_ready(Unit& unit);
+  // Makes the next send_messages consider all units again.
+  void schedule_resend();
+  void send_messages();
+  void send_prepare(Position holder, const Prepare& prepare);
 
   const ServerContext& context_;
   PeerLinks& links_;
+  DeltaReceiver& receiver_;
+  std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> resend_timer_;
-  uint64_t last_sequence_ = 0;
-  bool needs_new_epoch_ = false;
-  absl::btree_map<uint64_t, Replication> replications_;
-  absl::btree_map<RowKey, Callback> commit_callbacks_;
-  absl::btree_map<RowKey, Version> replicated_deltas_;
-  PositionSet disconnected_;                  // Get nothing until resend_prepares, which keeps the order.
-  std::vector<uint64_t> received_sequences_;  // By sender.
+  std::map<uint64_t, Unit> units_;  // By sequence.
+  uint64_t next_sequence_ = 1;
+  uint64_t first_unsent_sequence_ = 1;
+  CommitRequest unsent_request_;
+  std::vector<Duration> resume_times_;   // By position: the holder gets nothing until then.
+  std::vector<Epoch> reachable_epochs_;  // By position, in the previous view.
 };
 
 }  // namespace batchstore

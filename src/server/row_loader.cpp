@@ -26,7 +26,7 @@ void read_from_peers(const ServerContext& context, TableId table_id, uint64_t ro
   call.spec.options.unwritten_rows = UnwrittenRows::kZeros;
   const MutableBytes content = MutableBytes(call.record).first(get_row_bytes(call.spec.options));
   context.peer_reader.get_rows(call.spec, {&call.id, 1}, content, {&call.version, 1},
-                               context.get_time() + 4 * context.get_timing().eviction_timeout,
+                               context.get_time() + context.get_timing().get_settle_timeout(),
                                [owner = std::move(owner), row, content,
                                 on_record = std::move(on_record)](const Status& status) mutable {
                                  if (!status.ok()) return on_record({});

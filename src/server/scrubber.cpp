@@ -35,7 +35,7 @@ std::optional<StripeKey> Scrubber::find_next_symbol() const {
 
 void Scrubber::scrub_next_symbol() {
   const auto& tables = context_.state.get_tables().get_entries();
-  if (!context_.session.is_serving || tables.empty() || context_.get_time() < get_due_time()) {
+  if (!context_.session.is_serving() || tables.empty() || context_.get_time() < get_due_time()) {
     return schedule_next_symbol();
   }
   last_scrub_time_ = std::max(get_due_time(), context_.get_time() - kMaxScrubLag);
@@ -72,7 +72,7 @@ void Scrubber::schedule_next_symbol() {
   }
   // The due time moves when the store grows, so it is computed again at least once a second.
   const Duration recheck_time = context_.get_time() + std::chrono::seconds(1);
-  const bool can_scrub = context_.session.is_serving && !context_.state.get_tables().get_entries().empty();
+  const bool can_scrub = context_.session.is_serving() && !context_.state.get_tables().get_entries().empty();
   timer_->set_deadline(can_scrub ? std::min(get_due_time(), recheck_time) : recheck_time);
 }
 

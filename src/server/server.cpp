@@ -1,7 +1,7 @@
 #include "server/server.h"
 
 #include "node/frame_guard.h"
-#include "server/server_parts.h"
+#include "server/follower.h"
 
 namespace batchstore {
 namespace {
@@ -16,7 +16,7 @@ class ServerProcess final : public Server, private NetworkHandler {
 
   absl::Status open() {
     if (absl::Status status = replica_.open(); !status.ok()) return status;
-    parts_.emplace(environment_, replica_, static_cast<NetworkHandler&>(*this));
+    follower_.emplace(environment_, replica_, static_cast<NetworkHandler&>(*this));
     return environment_.network.listen(environment_.config.servers[environment_.id].address, *this);
   }
 
@@ -24,24 +24,24 @@ class ServerProcess final : public Server, private NetworkHandler {
     if (shutdown_deadline_) return;
     const Timing& timing = environment_.config.timing;
     const Duration now = environment_.runtime.get_time();
-    parts_->announce_shutdown();
-    shutdown_deadline_ = now + 8 * timing.eviction_timeout;
+    follower_->announce_shutdown();
+    shutdown_deadline_ = now + 2 * timing.get_settle_timeout();
     shutdown_timer_->set_deadline(now + 4 * timing.heartbeat_interval);
   }
 
-  ServerStatus get_status() const override { return parts_->get_status(); }
+  ServerStatus get_status() const override { return follower_->get_status(); }
 
  private:
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
     if (is_stopped_) return;
     if (!dispatch_guarded(environment_.network, connection, peer_role, frame,
-                          [&] { return parts_->dispatch_frame(connection, frame); })) {
-      parts_->handle_disconnect(connection);
+                          [&] { return follower_->dispatch_frame(connection, frame); })) {
+      follower_->handle_disconnect(connection);
     }
   }
 
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {
-    parts_->handle_disconnect(connection);
+    follower_->handle_disconnect(connection);
   }
 
   void continue_shutdown() {
@@ -60,7 +60,7 @@ class ServerProcess final : public Server, private NetworkHandler {
 
   ServerEnvironment environment_;
   Replica replica_;
-  std::optional<ServerParts> parts_;
+  std::optional<Follower> follower_;
   std::unique_ptr<Timer> shutdown_timer_;
   std::optional<Duration> shutdown_deadline_;
   bool is_stopped_ = false;

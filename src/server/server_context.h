@@ -7,27 +7,16 @@
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/write_messages.h"
+#include "server/follower_state.h"
 #include "server/replica.h"
 #include "server/round_gate.h"
 
 namespace batchstore {
 
-// What the leader has said to this process. None of it survives a restart.
-struct SessionState {
-  ConnectionId leader_connection = 0;  // The connection of the last adopted Fence.
-  bool is_fenced = false;              // The logged view came from a Fence to this process.
-  bool is_resolved = false;            // The current epoch's recovery has passed this server's disk.
-  bool is_serving = false;
-  bool accepts_writes = false;
-  bool is_stopping = false;
-  PositionSet readable;
-  absl::btree_set<TableId> unsynced_tables;  // Their completion is logged, but a power loss would undo it.
-};
-
 struct ServerContext {
   const ServerEnvironment& environment;
   ServerStatus& status;
-  SessionState& session;
+  const FollowerState& session;
   Replica& replica;
   ReplicaState& state;
   RoundGate& gate;
@@ -43,17 +32,6 @@ struct ServerContext {
   }
   SlotSet get_own_slots(const TableEntry& table, StripeId stripe) const {
     return environment.layout->get_symbol_slots(table.placement.get_pattern(stripe), state.get_position());
-  }
-
-  void log_table_completion(TableId table) const {
-    session.unsynced_tables.insert(table);
-    replica.log_record(TableCompleteRecord{table});
-    replica.sync([&tables = session.unsynced_tables, table] { tables.erase(table); });
-  }
-  bool lacks_durable_table() const {
-    return state.lacks_table() || std::ranges::any_of(session.unsynced_tables, [&](TableId table) {
-             return state.get_tables().find_visible_table(table) != nullptr;
-           });
   }
 
   template <typename Message>

@@ -30,7 +30,7 @@ class WriteHistory {
     if (entries_.size() <= capacity_) return;
     BATCHSTORE_PROBE("history.entry_forgotten");
     const Entry& oldest = entries_.front();
-    forget_through(oldest.index);
+    truncate_through(oldest.index);
     versions_.erase(oldest.write.request_id);
     row_versions_.erase({oldest.row, oldest.write.version});
     entries_.pop_front();
@@ -41,20 +41,24 @@ class WriteHistory {
     return entry == versions_.end() ? std::nullopt : std::optional(entry->second);
   }
 
-  // Declares that `commit` arrived without its request ids. A new epoch repeats every commit that some member
-  // reports as unstable, so this server may have recorded the ids and folded the delta already.
-  void record_missing_commit(const CommitEntry& commit) {
-    if (!row_versions_.contains({commit.row, commit.version})) forget_through(commit.get_earliest_index());
+  // Returns true only if this server has had the bytes of the committed delta `id`.
+  bool contains_delta(const DeltaId& id) const { return row_versions_.contains({id.row, id.version}); }
+
+  // For a server that has discarded its symbols.
+  void clear_entries() {
+    entries_.clear();
+    versions_.clear();
+    row_versions_.clear();
   }
 
   // Declares that writes committed at or before `index` may be missing.
-  void forget_through(CommitIndex index) { forgotten_index_ = std::max(forgotten_index_, index); }
-  CommitIndex get_forgotten_index() const { return forgotten_index_; }
+  void truncate_through(CommitIndex index) { truncated_index_ = std::max(truncated_index_, index); }
+  CommitIndex get_truncated_index() const { return truncated_index_; }
   const std::deque<Entry>& get_entries() const { return entries_; }
 
  private:
   size_t capacity_;
-  CommitIndex forgotten_index_ = 0;
+  CommitIndex truncated_index_ = 0;
   std::deque<Entry> entries_;
   absl::flat_hash_map<uint64_t, Version> versions_;  // By request id.
   absl::flat_hash_set<std::pair<RowKey, Version>> row_versions_;

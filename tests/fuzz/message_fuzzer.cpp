@@ -77,7 +77,9 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(MetadataReply)
     BATCHSTORE_MESSAGE_CASE(HistoryRequest)
     BATCHSTORE_MESSAGE_CASE(HistoryReply)
-    BATCHSTORE_MESSAGE_CASE(LeaseRelease)
+    BATCHSTORE_MESSAGE_CASE(TermProbe)
+    BATCHSTORE_MESSAGE_CASE(DeltaRequest)
+    BATCHSTORE_MESSAGE_CASE(DeltaReply)
   }
 }
 

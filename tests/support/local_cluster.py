@@ -15,7 +15,7 @@ EXECUTABLE = Path(os.environ.get("BATCHSTORE_EXECUTABLE", REPOSITORY / "build/re
 COMMAND_TIMEOUT_SECONDS = 300
 
 # With the default timeouts, scheduling delays on a loaded 2-core machine would evict healthy servers.
-TOLERANT_TIMING = ("--set", "timing.eviction_timeout_ms=1500", "--set", "timing.lease_duration_ms=1500")
+TOLERANT_TIMING = ("--set", "timing.lag_timeout_ms=750", "--set", "timing.lease_duration_ms=1500")
 
 Value = TypeVar("Value")
 Json = dict[str, Any]

@@ -42,6 +42,10 @@ void Node::pause() {
   if (process_) process_->get_runtime().pause();
 }
 
+void Node::pause_with_clock() {
+  if (process_) process_->get_runtime().pause_with_clock();
+}
+
 void Node::resume() {
   if (process_) process_->get_runtime().resume();
 }

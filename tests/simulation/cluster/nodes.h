@@ -30,6 +30,7 @@ class Node {
   // As on SIGTERM. The process ends by itself once its program has stopped.
   virtual void begin_shutdown() { crash(); }
   void pause();
+  void pause_with_clock();
   void resume();
 
   const std::string& get_name() const { return name_; }

@@ -113,6 +113,9 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(PrepareReply);
   TRACE_TYPE(CommitRequest);
   TRACE_TYPE(CommitReply);
+  TRACE_TYPE(TermProbe);
+  TRACE_TYPE(DeltaRequest);
+  TRACE_TYPE(DeltaReply);
   TRACE_TYPE(DigestRequest);
   TRACE_TYPE(DigestReply);
   TRACE_TYPE(HistoryRequest);

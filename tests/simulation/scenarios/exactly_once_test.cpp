@@ -45,7 +45,7 @@ TEST_F(DeltaAppliedTwice, RollForwardDoesNotRepeatAPreparedDelta) {
   EXPECT_EQ(read_row(kRow), kOneAdd);
 }
 
-TEST_F(DeltaAppliedTwice, RecoveryCommitsAReplicatedDeltaOnceWithoutARollForward) {
+TEST_F(DeltaAppliedTwice, RollForwardDoesNotRepeatAReplicatedDelta) {
   start_cluster({});
   intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
   const PendingCall add = start_write(WriteKind::kAdd, {kRow});
@@ -53,7 +53,7 @@ TEST_F(DeltaAppliedTwice, RecoveryCommitsAReplicatedDeltaOnceWithoutARollForward
   cluster_->find_leader(0)->crash();
   cluster_->set_frame_hook(nullptr);
   EXPECT_EQ(wait_for_call(add), ErrorCode::kOk);
-  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 0);
+  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 1);
   EXPECT_EQ(read_row(kRow), kOneAdd);
 }
 

@@ -64,13 +64,12 @@ TEST_F(CpuOverload, MembersThatAreLateInTurnExtendTheEvictionTimeoutTemporarily)
     run_for(duration);
     cluster_->servers[server].resume();
   };
-  const Epoch epoch = cluster_->get_view(0).epoch;
   for (ServerId server = 0; server < 4; ++server) pause_server(server, 230ms);
   pause_server(4, 600ms);
-  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
+  EXPECT_EQ(get_eviction_count(), 0);
   run_for(3s);
   pause_server(4, 600ms);
-  EXPECT_GT(cluster_->get_view(0).epoch, epoch);
+  EXPECT_EQ(get_eviction_count(), 1);
 }
 
 class SlowMember : public Scenario {

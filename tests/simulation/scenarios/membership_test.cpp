@@ -65,6 +65,7 @@ TEST_F(UnreachableHolder, DelaysThePromotionOfAMemberThatCouldLackAPendingDelta)
   wait_for_state(2, MemberState::kCatchingUp);
   cluster_->world.metadata.is_available = false;  // Delays the promotion.
   wait_until([&] { return get_probe_count("catch_up.finished") == 1; });
+  run_for(2 * cluster_->config.timing.get_settle_timeout());  // It then no longer counts as restarted.
   write_row(WriteKind::kPut, kRow);
   for (const size_t index : {0, 1}) get_holder(index).crash();
   cluster_->find_leader(0)->crash();
@@ -73,7 +74,7 @@ TEST_F(UnreachableHolder, DelaysThePromotionOfAMemberThatCouldLackAPendingDelta)
   EXPECT_GT(get_probe_count("membership.promotion_awaits_holder"), 0);
 }
 
-TEST_F(UnreachableHolder, IsNotEvictedInFavorOfAMemberThatLacksACommit) {
+TEST_F(UnreachableHolder, IsReplacedOnlyByAMemberThatHasEveryCommit) {
   start_with_layout({.code = "replica3"});
   get_holder(2).crash();
   wait_for_state(2, MemberState::kOut);
@@ -81,7 +82,7 @@ TEST_F(UnreachableHolder, IsNotEvictedInFavorOfAMemberThatLacksACommit) {
   wait_for_state(2, MemberState::kCatchingUp);
   cluster_->world.metadata.is_available = false;  // Delays the promotion.
   wait_until([&] { return get_probe_count("catch_up.finished") == 1; });
-  // Holders 0 and 1 hear of the commit. Holder 2 discards its pending delta in the next view.
+  // Holders 0 and 1 hear of the commit. Holder 2 has the delta only as pending.
   write_row(WriteKind::kPut, kRow);
   intercept_frames(MessageType::kHeartbeat, FrameAction::kReset, get_holder(2).get_name());
   run_for(60ms);
@@ -89,19 +90,20 @@ TEST_F(UnreachableHolder, IsNotEvictedInFavorOfAMemberThatLacksACommit) {
   intercept_frames(MessageType::kReadRequest, FrameAction::kReset);  // Keeps it from repairing the symbol.
   cluster_->world.metadata.is_available = true;
   run_for(5s);
-  EXPECT_GT(get_holder(2).get_status().pending_repairs, 0);
-  EXPECT_EQ(cluster_->get_view(0).members[holders_[2]].state, MemberState::kCatchingUp);
+  ASSERT_EQ(cluster_->get_view(0).members[holders_[2]].state, MemberState::kInSync);
+  EXPECT_EQ(get_holder(2).get_status().pending_repairs + get_holder(2).get_status().retained_delta_bytes, 0);
+  EXPECT_EQ(get_holder(2).get_status().symbol_count, 1);
 }
 
-TEST_F(UnreachableHolder, KeepsARollForwardFromCommittingInTheNextView) {
+TEST_F(UnreachableHolder, KeepsAnAbortedWriteFromCommittingInTheNextView) {
   start_with_layout({.code = "replica3", .layout_server_count = 7});
   get_holder(2).crash();
   wait_for_state(2, MemberState::kOut);
   write_row(WriteKind::kPut, kRow);
   get_holder(1).crash();
   cluster_->clients[0].start_write(*table_, WriteKind::kPut, {kRow}, /*timeout=*/100ms, [](const Status&) {});
-  wait_until([&] { return get_probe_count("leader.roll_forward_awaits_holder") != 0; });
-  // Every active holder has answered the roll-forward, but that is only the primary.
+  wait_for_state(1, MemberState::kUnreachable);
+  // Every active holder has answered the Prepare, but that is only the primary.
   cluster_->request_drain(holders_[2], true);
   run_for(1s);
   EXPECT_EQ(read_row(kRow).put, 1);

@@ -18,7 +18,8 @@ class StableIndexReachesOnlyHolders : public OldCopy {
         return info.destination == cluster_->servers[id].get_name();
       };
       Heartbeat heartbeat;
-      const bool is_held = decode_message(info.frame, heartbeat) && heartbeat.stable_index >= write_index &&
+      const bool is_held = decode_message(info.frame, heartbeat) &&
+                           heartbeat.log.stable_index >= write_index &&
                            std::ranges::any_of(non_holders_, is_destination);
       return is_held ? FrameAction::kHold : FrameAction::kDeliver;
     });

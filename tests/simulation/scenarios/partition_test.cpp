@@ -25,16 +25,22 @@ class PeerPartition : public Scenario {
   }
 };
 
-TEST_F(PeerPartition, EvictsOneSideAtOnceUntilItEnds) {
+TEST_F(PeerPartition, DelaysNoWriteThatCanSkipTheOtherSide) {
   split_hosts(1, 1);
+  EXPECT_LT(measure_slowest_write(10ms, 10s), 100ms);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(PeerPartition, EvictsOneSideAtOnceUntilItEnds) {
+  split_hosts(2, 2);
   EXPECT_LT(measure_slowest_write(10ms, 10s), 1s);
-  EXPECT_EQ(get_eviction_count(), 7);
+  EXPECT_EQ(get_eviction_count(), 14);
 }
 
 TEST_F(PeerPartition, IsFoundByASingleWrite) {
-  split_hosts(1, 1);
+  split_hosts(2, 2);
   EXPECT_LT(measure_slowest_write(1s, 30s), 1s);
-  EXPECT_EQ(get_eviction_count(), 7);
+  EXPECT_EQ(get_eviction_count(), 14);
 }
 
 TEST_F(PeerPartition, EvictsTheSmallerSide) {

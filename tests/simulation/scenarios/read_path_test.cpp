@@ -167,7 +167,8 @@ TEST_F(DeposedLeader, CausesNoStaleReadWhenPartitioned) {
 }
 
 TEST_F(DeposedLeader, CannotFenceAServerAgain) {
-  const Fence old_fence{cluster_->config.cluster_id, 0, cluster_->get_view(0), cluster_->get_catalog(), true};
+  Fence old_fence{cluster_->config.cluster_id, cluster_->get_view(0), cluster_->get_catalog()};
+  old_fence.new_sessions.insert(0);
   write_row(WriteKind::kPut, kRow, 1);
   cluster_->message_client.send(cluster_->config.servers[0].address, old_fence);
   intercept_frames(MessageType::kFenceReply, FrameAction::kDeliver, "operator");

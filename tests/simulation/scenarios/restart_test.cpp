@@ -62,24 +62,27 @@ TEST_F(OldDiskLooksHealthy, ErasedDiskIsDetectedRightAfterTheFirstWrite) {
   server.crash();
   server.get_disk().wipe();
   restart_cluster_after_power_loss();
-  EXPECT_EQ(read_row(kRow).put, 1);
+  for (int count = 0; count < 100; ++count, run_for(10ms)) ASSERT_EQ(read_row(kRow).put, 1);
   EXPECT_EQ(get_probe_count("membership.old_disk_demoted"), 1);
 }
 
-TEST_F(RestartedServer, KeepsTheLeasePromiseThatItHasForgotten) {
+TEST_F(RestartedServer, ReportsTheLeaseThatItMayHaveGranted) {
   start_cluster({});
   std::ranges::for_each(cluster_->coordinators, &Node::crash);
   cluster_->servers[0].crash();
   cluster_->servers[0].start();
   const Duration restart_time = cluster_->world.events.get_time();
 
-  Fence fence{cluster_->config.cluster_id, 0, cluster_->get_view(0), cluster_->get_catalog()};
+  Fence fence{cluster_->config.cluster_id, cluster_->get_view(0), cluster_->get_catalog()};
   fence.view.term = ++fence.view.epoch;
+  fence.new_sessions.insert(0);
   cluster_->world.metadata.entries.at(get_view_key(0)).value = encode_metadata(fence.view);
   cluster_->message_client.send(cluster_->config.servers[0].address, fence);
-  intercept_frames(MessageType::kFenceReply, FrameAction::kDeliver);
-  wait_for_interception();
-  EXPECT_GE(cluster_->world.events.get_time() - restart_time, cluster_->config.timing.lease_duration);
+  FenceReply report;
+  cluster_->message_client.on_reply = [&](Bytes frame) { EXPECT_TRUE(decode_message(frame, report)); };
+  wait_until([&] { return report.epoch != 0; });
+  EXPECT_GE(cluster_->world.events.get_time() - restart_time + report.remaining_lease,
+            cluster_->config.timing.lease_duration);
 }
 
 TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
@@ -103,14 +106,15 @@ TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
   EXPECT_EQ(reply.code, ReplyCode::kRetry);
 }
 
-TEST_F(RestartedServer, InACrashLoopIsEvicted) {
+TEST_F(RestartedServer, InACrashLoopDelaysWritesOnlyBriefly) {
   start_cluster({});
-  const CoordinatorNode& leader = *cluster_->find_leader(0);
-  for (int count = 0; count < 4; ++count, run_for(150ms)) {
-    cluster_->servers[3].crash();
-    cluster_->servers[3].start();
+  for (int count = 0; count < 20; ++count) {
+    cluster_->world.events.schedule_after(count * 150ms, [this] {
+      cluster_->servers[3].crash();
+      cluster_->servers[3].start();
+    });
   }
-  EXPECT_EQ(leader.get_status().evictions, 1);
+  EXPECT_LT(measure_slowest_write(10ms, 3s), 350ms);
 }
 
 TEST_F(RestartedServer, InARollingRestartDoesNotBlockATakeover) {

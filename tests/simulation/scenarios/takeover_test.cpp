@@ -37,23 +37,18 @@ TEST_F(Takeover, IsNotAwaitedForeverByAStoppingLeader) {
   EXPECT_EQ(cluster_->coordinators[0].get_process(), nullptr);
 }
 
-TEST_F(Takeover, WaitsForTheLeaseDespiteAnEarlierLeadersRelease) {
-  start_cluster({.coordinators_per_group = 3, .timing = {.lease_duration = 2s}});
-  CoordinatorNode* first = cluster_->find_leader(0);
-  first->pause();
-  read_row(kRow);
-  CoordinatorNode* second = cluster_->find_leader(0);
-  const Epoch term = cluster_->get_view(0).term;
-  // The second leader does not learn of its successor, so it keeps its lease.
-  intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold, second->get_name());
-  second->begin_shutdown();
-  wait_until([&] { return cluster_->get_view(0).term != term; });
-  run_for(10ms);
-  first->resume();
-  run_for(100ms);
-  ASSERT_FALSE(first->get_status().is_leader);
-  ASSERT_TRUE(second->get_status().accepts_reads);
-  EXPECT_FALSE(cluster_->find_leader(0)->get_status().accepts_reads);
+TEST_F(Takeover, FromAKilledLeaderWaitsForNoTimeout) {
+  start_cluster({});
+  cluster_->find_leader(0)->crash();
+  EXPECT_LT(measure_slowest_read(1s), 100ms);
+}
+
+TEST_F(Takeover, FromAPausedLeaderWaitsForNoLease) {
+  start_cluster({});
+  CoordinatorNode* leader = cluster_->find_leader(0);
+  leader->pause();
+  EXPECT_LT(measure_slowest_read(1s), 300ms);
+  leader->resume();
 }
 
 TEST_F(Takeover, IsFoundByAClientWhoseCatalogRequestsTheOldLeaderAnswers) {
@@ -92,7 +87,7 @@ TEST_F(Takeover, ReplacesALeaderThatAloneCannotReachEtcd) {
   EXPECT_NE(cluster_->find_leader(0), leader);
 }
 
-// The leader's heartbeats still arrive, but must not prolong the promises that its successor waits for.
+// The leader's heartbeats still arrive, but must not keep the standbys from taking over.
 TEST_F(Takeover, FromALeaderThatHearsNoServerTakesOneTimeoutAndOneLease) {
   start_cluster({});
   write_row(WriteKind::kPut, kRow);
@@ -103,7 +98,7 @@ TEST_F(Takeover, FromALeaderThatHearsNoServerTakesOneTimeoutAndOneLease) {
   write_row(WriteKind::kPut, kRow);
   const Timing& timing = cluster_->config.timing;
   EXPECT_LT((cluster_->world.events.get_time() - start_time) / 1ms,
-            (timing.eviction_timeout + timing.lease_duration + 3 * timing.heartbeat_interval) / 1ms);
+            (timing.get_takeover_timeout() + timing.lease_duration + 3 * timing.heartbeat_interval) / 1ms);
 }
 
 TEST_F(Takeover, IsRepeatedIfTheSuccessorCrashesBeforeItsFirstFence) {

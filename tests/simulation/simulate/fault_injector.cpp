@@ -192,7 +192,7 @@ bool FaultInjector::end_faults() {
   // Requests that are in transit, such as a drain or a swap that seemed to fail, arrive meanwhile. A server
   // that is shutting down exits.
   const Duration settle_time =
-      cluster_.world.events.get_time() + 10 * cluster_.config.timing.eviction_timeout;
+      cluster_.world.events.get_time() + cluster_.config.timing.get_settle_timeout() * 5 / 2;
   return cluster_.wait_until_clear(
       [&]() -> std::optional<std::string> {
         std::optional<std::string> obstacle;

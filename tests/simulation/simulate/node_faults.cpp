@@ -54,7 +54,11 @@ void FaultInjector::cut_cluster_power() {
 void FaultInjector::pause_node() {
   Node& node = draw_node();
   schedule_undo("pause " + node.get_name(), [&node] { node.resume(); });
-  node.pause();
+  // Safety needs the leader's clock only if a majority of the witnesses can fail.
+  const bool stops_clock = mode_ == FaultMode::kSurvivable &&
+                           cluster_.layout->get_parameters().fault_limit <= 2 &&
+                           node.get_name().starts_with("coordinator");
+  stops_clock ? node.pause_with_clock() : node.pause();
 }
 
 void FaultInjector::pause_cluster() {

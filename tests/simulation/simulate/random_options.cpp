@@ -15,7 +15,8 @@ Timing draw_timing(Random& random) {
   Timing timing;
   if (random.draw_boolean(0.75)) {
     timing.heartbeat_interval = random.draw_element({20ms, 50ms});
-    timing.eviction_timeout = timing.heartbeat_interval * random.draw_integer(2, 8);
+    timing.lag_timeout = timing.heartbeat_interval * random.draw_integer(1, 4);
+    timing.eviction_timeout = timing.heartbeat_interval * random.draw_element({2, 5, 8, 20, 40});
     timing.lease_duration = timing.heartbeat_interval * random.draw_integer(2, 12);
     timing.delta_retention = random.draw_log_duration(5ms, 1s);
   }
@@ -37,6 +38,7 @@ Limits draw_limits(Random& random) {
   reduce_limit(limits.remembered_writes, {1, 8, 64});
   reduce_limit(limits.unstable_commits, {2, 32});
   reduce_limit(limits.remembered_changes, {1, 16});
+  limits.skipped_holder_percent = random.draw_element({50, 100, 100});
   if (random.draw_boolean(0.7)) limits.checkpoint_log_bytes = random.draw_element({4096, 32768, 262144});
   if (random.draw_boolean(0.7)) limits.symbol_cache_bytes = random.draw_element({0, 1024, 16384});
   return limits;
@@ -73,17 +75,20 @@ std::string describe_options(const ClusterOptions& options) {
   const Limits& limits = options.limits;
   return fmt::format(
       "code {}, {} groups, {} servers, {} coordinators, read_budget {}, max_drift_ppm {}; in ms: "
-      "heartbeat_interval {}, eviction_timeout {}, lease_duration {}, delta_retention {}, replacement_delay "
+      "heartbeat_interval {}, lag_timeout {}, eviction_timeout {}, lease_duration {}, delta_retention {}, "
+      "replacement_delay "
       "{}; "
       "token_burst {}, queued_reads {}, queued_write_bytes {}, retained_delta_bytes {}, remembered_writes "
       "{}, "
-      "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}",
+      "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
+      "skipped_holder_percent {}",
       options.code, config.group_count, config.servers.size(), config.coordinators.size(),
-      options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms,
+      options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
       timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
       timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
       limits.retained_delta_bytes, limits.remembered_writes, limits.unstable_commits,
-      limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes);
+      limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes,
+      limits.skipped_holder_percent);
 }
 
 void draw_environment(SimulatedCluster& cluster) {

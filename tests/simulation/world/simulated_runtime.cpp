@@ -61,6 +61,7 @@ class SimulatedTimer final : public Timer {
 }  // namespace
 
 Duration SimulatedRuntime::get_time() {
+  if (stopped_time_) return *stopped_time_;
   return clock_.offset + events_.get_time() + events_.get_time() * clock_.drift_ppm / kMillion;
 }
 
@@ -92,7 +93,14 @@ bool SimulatedRuntime::try_run(absl::FunctionRef<void()> callback) {
   return true;
 }
 
+void SimulatedRuntime::pause_with_clock() {
+  pause();
+  stopped_time_ = get_time();
+}
+
 void SimulatedRuntime::resume() {
+  if (const auto stopped_time = std::exchange(stopped_time_, std::nullopt))
+    clock_.offset -= get_time() - *stopped_time;
   is_paused_ = false;
   for (Callback& callback : std::exchange(deferred_callbacks_, {})) schedule_after({}, std::move(callback));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "simulation/world/event_queue.h"
@@ -32,6 +33,8 @@ class SimulatedRuntime final : public Runtime, public std::enable_shared_from_th
 
   // The clock keeps running. On resume, the callbacks that became due run in their original order.
   void pause() { is_paused_ = true; }
+  // Like pause, but the clock stands still, as that of a paused virtual machine can.
+  void pause_with_clock();
   void resume();
   void crash();
   bool is_paused() const { return is_paused_; }
@@ -46,6 +49,7 @@ class SimulatedRuntime final : public Runtime, public std::enable_shared_from_th
   ClockOptions clock_;
   Random random_;
   bool is_paused_ = false;
+  std::optional<Duration> stopped_time_;
   bool is_crashed_ = false;
   std::vector<Callback> deferred_callbacks_;
 };

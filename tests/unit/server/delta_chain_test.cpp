@@ -15,7 +15,7 @@ Buffer make_record(Version version) { return wire::encode(mix_bits(version)); }
 void prepare_delta(DeltaChain& chain, Version base_version, Version version) {
   Buffer delta = make_record(base_version);
   xor_bytes(delta, make_record(version));
-  chain.add_prepared({.base_version = base_version, .version = version, .delta = delta});
+  chain.add_prepared({.base_version = base_version, .version = version, .bytes = delta});
 }
 
 TEST(DeltaChain, AppliesAnyRangeInAnyOrder) {
@@ -31,41 +31,32 @@ TEST(DeltaChain, AppliesAnyRangeInAnyOrder) {
   }
 }
 
-TEST(DeltaChain, ALaterPrepareReplacesThePendingDelta) {
+TEST(DeltaChain, KeepsAllPendingDeltasUntilOneCommits) {
   DeltaChain chain;
   prepare_delta(chain, 0, 5);
   prepare_delta(chain, 0, 9);
-  ASSERT_EQ(chain.deltas.size(), 1U);
-  EXPECT_EQ(chain.find_pending()->version, 9U);
-}
-
-TEST(DeltaChain, APrepareImpliesTheCommitOfItsBaseButDoesNotAnnounceIt) {
-  DeltaChain chain;
-  prepare_delta(chain, 0, 5);
-  prepare_delta(chain, 5, 9);
-  EXPECT_TRUE(chain.find_delta(5)->is_committed);
+  prepare_delta(chain, 7, 8);  // The chain has not received version 7.
+  ASSERT_EQ(chain.deltas.size(), 3U);
+  Buffer record = make_record(0);
+  EXPECT_TRUE(chain.apply_range(0, 9, record));
+  EXPECT_EQ(record, make_record(9));
   EXPECT_EQ(chain.find_version_at(100), 0U);
+
+  chain.mark_committed({.base_version = 0, .version = 5, .index = 1});
+  prepare_delta(chain, 0, 9);
+  EXPECT_EQ(chain.find_delta(9), nullptr);
+  EXPECT_NE(chain.find_delta(8), nullptr);
 }
 
 TEST(DeltaChain, RefusesARangeWithAMissingDelta) {
   DeltaChain chain;
-  prepare_delta(chain, 0, 4);
-  EXPECT_TRUE(chain.mark_committed({.base_version = 0, .version = 5}).is_missing());
-  EXPECT_EQ(chain.find_pending(), nullptr);
+  chain.mark_committed({.base_version = 0, .version = 5, .index = 1});
   prepare_delta(chain, 5, 9);
   Buffer record = make_record(0);
   EXPECT_FALSE(chain.apply_range(0, 9, record));
   EXPECT_EQ(record, make_record(0));
-}
-
-TEST(DeltaChain, KeepsAnAbsorbedDeltaUntilItIsStable) {
-  DeltaChain chain;
   prepare_delta(chain, 0, 5);
-  prepare_delta(chain, 5, 9);
-  chain.find_delta(5)->is_stable = true;
-  chain.absorb_through(9);
-  ASSERT_EQ(chain.deltas.size(), 1U);
-  EXPECT_TRUE(chain.deltas[0].is_absorbed && chain.deltas[0].is_committed);
+  EXPECT_TRUE(chain.apply_range(0, 9, record));
 }
 
 }  // namespace

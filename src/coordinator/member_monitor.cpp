@@ -1,0 +1,125 @@
+#include "coordinator/member_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace batchstore {
+
+MemberMonitor::MemberMonitor(const CoordinatorContext& context, const GroupState& group)
+    : context_(context), group_(group), unjoined_durations_(group.view.members.size()) {}
+
+void MemberMonitor::record_reply(Position position, const HeartbeatReply& reply) {
+  detector_.record_reply(position, context_.get_time() - reply.request_time, reply.health.sync_delay);
+}
+
+std::vector<MemberDelay> MemberMonitor::measure_delays() {
+  std::vector<MemberDelay> delays;
+  for (Position position = 0; position < unjoined_durations_.size(); ++position) {
+    Duration& unjoined_duration = unjoined_durations_[position];
+    if (!group_.active.contains(position) || group_.joined.contains(position)) unjoined_duration = {};
+    if (!group_.active.contains(position)) {
+      detector_.reset_position(position);
+      continue;
+    }
+    const ServerLink& link = context_.links.get_link(group_.view.members[position].server);
+    const MemberHealth& health = group_.sessions[position].reply.health;
+    delays.push_back({.position = position,
+                      .silence = link.get_silence(context_.get_time()),
+                      .stall = std::max({unjoined_duration, health.sync_delay, health.fetch_delay}),
+                      .is_connected = link.has_replied,
+                      .is_stopping = health.is_stopping});
+    unjoined_duration += context_.get_timing().heartbeat_interval;
+  }
+  return delays;
+}
+
+void MemberMonitor::update_failed_members() {
+  const WaitingWork work{.skip_limit = group_.skip_limit,
+                         .uncovered_classes = group_.recovery.get_uncovered_classes(),
+                         .is_throttled = group_.is_throttled()};
+  if (work.is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
+  const MemberFailures previous = std::exchange(failures_, detector_.detect_failures(measure_delays(), work));
+  const PositionSet partitioned = partitions_.find_partitioned_members(
+      failures_.silent, context_.get_time(),
+      context_.get_timing().get_blocking_timeout() + detector_.get_allowance());
+  failures_.failed |= partitioned;
+  log_changes(previous, partitioned);
+}
+
+void MemberMonitor::log_changes(const MemberFailures& previous, const PositionSet& partitioned) const {
+  for (const Position position : failures_.failed - previous.failed) {
+    std::string_view symptom = "has a stalled sync or fetch";
+    if (!group_.joined.contains(position)) symptom = "cannot have its disk checked without more holders";
+    if (group_.recovery.get_disk_check(position) == DiskCheck::kOld)
+      symptom = "has an empty or outdated disk";
+    if (group_.sessions[position].reply.health.is_stopping) symptom = "is shutting down";
+    if (failures_.silent.contains(position)) symptom = "does not answer";
+    if (partitioned.contains(position)) symptom = "is cut off from a peer";
+    spdlog::info("{} {}", group_.config.servers[group_.view.members[position].server].name, symptom);
+  }
+}
+
+PositionSet MemberMonitor::find_responsive_members() const {
+  const Duration now = context_.get_time();
+  const Duration timeout = context_.get_timing().lag_timeout + detector_.get_allowance();
+  PositionSet responsive;
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    if (group_.sessions[position].connection != 0 &&
+        context_.links.get_link(group_.view.members[position].server).get_silence(now) <= timeout) {
+      responsive.insert(position);
+    }
+  }
+  return responsive;
+}
+
+PositionSet MemberMonitor::find_readable_members() const {
+  PositionSet readable;
+  for (const Position position :
+       group_.joined& group_.responsive& group_.view.get_positions(MemberState::kInSync)) {
+    const HeartbeatReply& reply = group_.sessions[position].reply;
+    if (reply.progress.is_serving && !reply.health.is_stopping) readable.insert(position);
+  }
+  // A member with a stalled disk still serves many reads, which matters when few others can.
+  const PositionSet current = readable - failures_.lagging;
+  return group_.sessions.size() - current.size() <= context_.get_parameters().fault_limit ? current
+                                                                                          : readable;
+}
+
+bool MemberMonitor::hears_majority(Duration timeout) const {
+  const auto is_heard = [&](const Member& member) {
+    const ServerLink& link = context_.links.get_link(member.server);
+    return link.has_replied && link.get_silence(context_.get_time()) <= timeout + detector_.get_allowance();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(group_.view.members, is_heard),
+                                context_.get_majority());
+}
+
+bool MemberMonitor::is_ready(ServerId server, const MemberSession* session) const {
+  const ServerLink& link = context_.links.get_link(server);
+  const Duration now = context_.get_time();
+  const Timing& timing = context_.get_timing();
+  const Duration timeout = timing.get_blocking_timeout() + detector_.get_allowance();
+  if (!link.has_replied || link.get_silence(now) > timeout || partitions_.is_cut_off(server)) return false;
+  if (session == nullptr) {
+    return link.probe_reply.is_ready &&
+           link.probe_reply.request_time > now - timeout - timing.heartbeat_interval;
+  }
+  const MemberHealth& health = session->reply.health;
+  return !health.is_stopping && health.sync_delay <= timing.lag_timeout;
+}
+
+MembershipInput MemberMonitor::make_membership_input() const {
+  absl::flat_hash_map<ServerId, const MemberSession*> sessions;
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    const MemberSession& session = group_.sessions[position];
+    if (session.connection != 0) sessions[group_.view.members[position].server] = &session;
+  }
+  MembershipInput input{.now = context_.get_time(), .failed = failures_.failed, .silent = failures_.silent};
+  for (const ServerId server : context_.links.get_servers()) {
+    if (is_ready(server, sessions[server])) input.ready_servers.push_back(server);
+  }
+  return input;
+}
+
+}  // namespace batchstore

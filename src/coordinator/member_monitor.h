@@ -1,0 +1,41 @@
+// Feeds a leader's failure detectors from its links and sessions, and derives which members get reads.
+#pragma once
+
+#include "coordinator/failure_detector.h"
+#include "coordinator/membership_policy.h"
+#include "coordinator/partition_detector.h"
+
+namespace batchstore {
+
+class MemberMonitor {
+ public:
+  MemberMonitor(const CoordinatorContext& context, const GroupState& group);
+
+  void record_reply(Position position, const HeartbeatReply& reply);
+  // Call once per heartbeat interval.
+  void update_failed_members();
+
+  const PositionSet& get_lagging() const { return failures_.lagging; }
+  // Returns the positions with a session that answer in time.
+  PositionSet find_responsive_members() const;
+  PositionSet find_readable_members() const;
+  PositionSet find_slow_members() const { return detector_.find_slow_members(group_.readable); }
+  // Without a majority, this leader may be the one that is cut off.
+  bool hears_majority(Duration timeout) const;
+  MembershipInput make_membership_input() const;
+  bool take_probe_request(Position position) { return partitions_.take_probe_request(position); }
+
+ private:
+  std::vector<MemberDelay> measure_delays();
+  bool is_ready(ServerId server, const MemberSession* session) const;
+  void log_changes(const MemberFailures& previous, const PositionSet& partitioned) const;
+
+  const CoordinatorContext& context_;
+  const GroupState& group_;
+  FailureDetector detector_{group_.classes, group_.config};
+  PartitionDetector partitions_{group_};
+  MemberFailures failures_;
+  std::vector<Duration> unjoined_durations_;  // By position, counted in this leader's heartbeat intervals.
+};
+
+}  // namespace batchstore

@@ -1,0 +1,196 @@
+#include "coordinator/row_recovery.h"
+
+#include <algorithm>
+
+namespace batchstore {
+namespace {
+
+// Spreads the roll-forwards over the holders. It ignores the table, so the rows of one unit have one source.
+uint64_t get_source_rank(const RowKey& row, Position source) {
+  return mix_bits(mix_bits(row.stripe) + (uint64_t{row.slot} << 16U | source));
+}
+
+}  // namespace
+
+RowRecovery::RowRecovery(const RowClasses& classes)
+    : classes_(classes), members_(classes.get_parameters().position_count) {
+  for (const PositionSet& holders : classes.get_holders()) {
+    uncovered_.push_back(static_cast<RowClass>(uncovered_.size()));
+    uncovered_holders_ |= holders;
+  }
+}
+
+void RowRecovery::add_report(const GroupView& view, Position position, FenceReply report) {
+  for (Position other = 0; other < std::min(members_.size(), report.required_indexes.size()); ++other) {
+    raise_required_index(other, report.required_indexes[other]);
+  }
+  if (!uncovered_.empty()) reported_index_ = std::max(reported_index_, report.stable_index);
+  const bool is_catching_up = view.members[position].state == MemberState::kCatchingUp;
+  for (const DeltaReport& delta : report.deltas) {
+    // A promotion relies on this copy, which with an earlier prepare epoch could lose against a superseded
+    // delta.
+    if (is_catching_up && delta.prepare_epoch < view.term) continue;
+    const auto undecided = roll_forwards_.find(delta.row);
+    if (undecided != roll_forwards_.end() && undecided->second.version == delta.version && delta.has_bytes) {
+      undecided->second.copies.insert(position);
+    }
+  }
+  members_[position].check = DiskCheck::kUndecided;
+  members_[position].report = std::move(report);
+}
+
+void RowRecovery::remove_report(Position position) {
+  members_[position].check = DiskCheck::kNoReport;
+  members_[position].report = {};
+  for (auto& [row, roll_forward] : roll_forwards_) roll_forward.copies.erase(position);
+}
+
+void RowRecovery::raise_required_index(Position position, CommitIndex index) {
+  members_[position].required_index = std::max(members_[position].required_index, index);
+}
+
+void RowRecovery::mark_old_disks(const GroupView& view) {
+  for (Position position = 0; position < members_.size(); ++position) {
+    auto& [check, report, required_index] = members_[position];
+    const Member& member = view.members[position];
+    // An index from before the member joined is that of a disk that it has rebuilt, or of another server.
+    const bool lacks_commits =
+        report.complete_index < required_index && get_stamp_epoch(required_index) >= member.joined_epoch;
+    const bool lacks_catch_up =
+        member.state != MemberState::kCatchingUp && report.caught_up_epoch != member.joined_epoch;
+    if (check == DiskCheck::kUndecided && (lacks_commits || lacks_catch_up)) check = DiskCheck::kOld;
+  }
+}
+
+RowRecovery::Reporters RowRecovery::classify_reporters(const GroupView& view) const {
+  Reporters reporters;
+  for (const Position position : view.get_copy_positions()) {
+    const MemberReport& member = members_[position];
+    if (member.check == DiskCheck::kNoReport) {
+      reporters.silent.insert(position);
+    } else if (member.check != DiskCheck::kOld) {
+      reporters.current.insert(position);
+      if (member.report.is_restarted) reporters.restarted.insert(position);
+    }
+  }
+  return reporters;
+}
+
+// By I1, at most w holders lack a commit, besides old copies. With none silent, more than f have it.
+bool RowRecovery::is_covered(const PositionSet& holders, const Reporters& reporters,
+                             uint32_t skip_limit) const {
+  const size_t old_copy_limit =
+      holders.intersects(reporters.silent) ? classes_.get_parameters().fault_limit : 0;
+  return (holders & reporters.current).size() >
+         skip_limit + std::min(old_copy_limit, (holders & reporters.restarted).size());
+}
+
+std::vector<CommitEntry> RowRecovery::apply_reports(const GroupView& view, const TableDirectory& tables) {
+  mark_old_disks(view);
+  const Reporters reporters = classify_reporters(view);
+  std::vector<RowClass> covered;
+  uncovered_holders_ = {};
+  for (const RowClass row_class : std::exchange(uncovered_, {})) {
+    const PositionSet& holders = classes_.get_holders()[row_class];
+    if (tables.get_entries().empty() || is_covered(holders, reporters, view.skip_limit)) {
+      covered.push_back(row_class);
+    } else {
+      uncovered_.push_back(row_class);
+      uncovered_holders_ |= holders;
+    }
+  }
+  for (Position position = 0; position < members_.size(); ++position) {
+    MemberReport& member = members_[position];
+    if (member.check == DiskCheck::kUndecided &&
+        (!member.report.is_restarted || !uncovered_holders_.contains(position) ||
+         view.members[position].joined_epoch >= view.term)) {
+      member.check = DiskCheck::kPassed;
+    }
+  }
+  return decide_rows(covered, reporters.current, tables);
+}
+
+std::vector<CommitEntry> RowRecovery::decide_rows(std::span<const RowClass> covered,
+                                                  const PositionSet& sources, const TableDirectory& tables) {
+  if (covered.empty() && !uncovered_.empty()) return {};
+  RecoveryRule rule;
+  for (Position position = 0; position < members_.size(); ++position) {
+    std::erase_if(members_[position].report.deltas, [&](const DeltaReport& delta) {
+      if (!tables.get_holders(delta.row).contains(position)) return true;
+      const RowClass row_class = tables.get_row_class(delta.row);
+      if (sources.contains(position) && std::ranges::binary_search(covered, row_class)) {
+        rule.add_report(position, delta);
+      }
+      return !std::ranges::binary_search(uncovered_, row_class);
+    });
+  }
+  Recovery recovery = rule.compute_recovery();
+  roll_forwards_.merge(recovery.roll_forwards);
+  return std::move(recovery.commits);
+}
+
+void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirectory& tables) {
+  mark_old_disks(view);
+  const Reporters reporters = classify_reporters(view);
+  absl::erase_if(roll_forwards_, [&](const auto& entry) {
+    const PositionSet holders = tables.get_holders(entry.first);  // Empty if the table has been dropped.
+    const bool is_lost =
+        !entry.second.copies.intersects(reporters.current) && is_covered(holders, reporters, view.skip_limit);
+    if (is_lost) BATCHSTORE_PROBE("recovery.lost_delta_abandoned");
+    return is_lost || holders.empty();
+  });
+}
+
+void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& lagging) {
+  for (auto& [row, roll_forward] : roll_forwards_) {
+    PositionSet candidates = roll_forward.copies & joined;
+    if (!(candidates - lagging).empty()) candidates -= lagging;
+    std::optional<Position>& source = roll_forward.source;
+    if (source && candidates.contains(*source)) continue;
+    source.reset();
+    for (const Position candidate : candidates) {
+      if (!source || get_source_rank(row, candidate) > get_source_rank(row, *source)) source = candidate;
+    }
+  }
+}
+
+void RowRecovery::add_copies(const RowKey& row, const PositionSet& copies) {
+  for (const Position position : copies) {
+    if (members_[position].check != DiskCheck::kNoReport) roll_forwards_.at(row).copies.insert(position);
+  }
+}
+
+bool RowRecovery::is_closed(const RowKey& row, RowClass row_class) const {
+  return roll_forwards_.contains(row) || std::ranges::binary_search(uncovered_, row_class);
+}
+
+bool RowRecovery::awaits_active_holders(const PositionSet& unreachable, const TableDirectory& tables) const {
+  const auto is_class_blocked = [&](RowClass index) {
+    return classes_.get_holders()[index].intersects(unreachable);
+  };
+  const auto is_row_blocked = [&](const auto& entry) {
+    return tables.get_holders(entry.first).intersects(unreachable);
+  };
+  return !std::ranges::all_of(uncovered_, is_class_blocked) ||
+         !std::ranges::all_of(roll_forwards_, is_row_blocked);
+}
+
+bool RowRecovery::may_lack_delta(Position position, const TableDirectory& tables) const {
+  return uncovered_holders_.contains(position) || std::ranges::any_of(roll_forwards_, [&](const auto& entry) {
+           return (tables.get_holders(entry.first) - entry.second.copies).contains(position);
+         });
+}
+
+void RowRecovery::list_closed_rows(Position position, const TableDirectory& tables,
+                                   WriteAdmission& admission) const {
+  for (const RowClass row_class : uncovered_) {
+    if (classes_.get_holders()[row_class].contains(position))
+      admission.uncovered_classes.push_back(row_class);
+  }
+  for (const auto& [row, roll_forward] : roll_forwards_) {
+    if (tables.get_holders(row).contains(position)) admission.undecided_rows.push_back(row);
+    if (roll_forward.source == position) admission.roll_forwards.push_back({row, roll_forward.version});
+  }
+}
+
+}  // namespace batchstore

@@ -1,0 +1,89 @@
+#include "coordinator/term_quorum.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace batchstore {
+namespace {
+
+// Returns the last of the majority of `values` that comes first in `order`.
+template <typename Value>
+Value find_majority_value(std::vector<Value> values, auto order) {
+  const auto last = values.begin() + static_cast<ptrdiff_t>(values.size() / 2);
+  std::nth_element(values.begin(), last, values.end(), order);
+  return *last;
+}
+
+}  // namespace
+
+TermQuorum::TermQuorum(const GroupView& view)
+    : sequences_(view.members.size()),
+      lease_expiry_times_(view.members.size(), Duration::min()),
+      predecessor_expiry_times_(view.members.size(), Duration::max()),
+      deposition_time_(view.term == 1 ? Duration::min() : Duration::max()) {
+  set_views(view, view);
+}
+
+void TermQuorum::set_views(const GroupView& installed, const GroupView& proposed) {
+  witnesses_ = installed.witnesses;
+  proposed_witnesses_ = proposed.witnesses;
+  voters_ = {};
+  for (Position position = 0; position < sequences_.size(); ++position) {
+    if (installed.members[position].server == proposed.members[position].server) {
+      voters_.insert(position);
+    } else {
+      sequences_[position] = 0;
+      lease_expiry_times_[position] = known_lease_expiry_time_ = Duration::min();
+    }
+  }
+}
+
+bool TermQuorum::has_witness_majorities(const PositionSet& positions) const {
+  return (positions & witnesses_).size() > witnesses_.size() / 2 &&
+         (positions & proposed_witnesses_).size() > proposed_witnesses_.size() / 2;
+}
+
+void TermQuorum::record_fence(Position position, Duration lease_expiry_time) {
+  if (fenced_.contains(position)) return;
+  fenced_.insert(position);
+  predecessor_expiry_times_[position] = lease_expiry_time;
+  if (fenced_.size() <= sequences_.size() / 2) return;
+  const Duration time = has_witness_majorities(fenced_)
+                            ? Duration::min()
+                            : find_majority_value(predecessor_expiry_times_, std::less());
+  deposition_time_ = std::min(deposition_time_, time);
+}
+
+void TermQuorum::record_lease(Position position, Duration expiry_time) {
+  if (voters_.contains(position)) lease_expiry_times_[position] = expiry_time;
+}
+
+bool TermQuorum::has_lease(Duration now) const {
+  if (now >= known_lease_expiry_time_) {
+    known_lease_expiry_time_ = find_majority_value(lease_expiry_times_, std::greater());
+  }
+  return now < known_lease_expiry_time_;
+}
+
+void TermQuorum::record_reply(Position position, uint64_t sequence, Duration now) {
+  if (!voters_.contains(position) || sequence <= confirmed_sequence_) return;
+  sequences_[position] = std::max(sequences_[position], sequence);
+  PositionSet confirming;
+  for (const Position witness : witnesses_ | proposed_witnesses_) {
+    if (sequences_[witness] >= sequence) confirming.insert(witness);
+  }
+  const auto is_newer = [&](uint64_t other) { return other > confirmed_sequence_; };
+  if (has_witness_majorities(confirming) && has_lease(now)) {
+    confirmed_sequence_ = sequence;
+  } else if (std::cmp_greater(std::ranges::count_if(sequences_, is_newer), sequences_.size() / 2)) {
+    confirmed_sequence_ = find_majority_value(sequences_, std::greater());
+  }
+}
+
+PositionSet TermQuorum::choose_probe_targets(const PositionSet& responsive, Duration now) const {
+  if (has_witness_majorities(responsive & voters_) && has_lease(now)) return witnesses_ | proposed_witnesses_;
+  BATCHSTORE_PROBE("leader.term_probed_without_witnesses");
+  return voters_;
+}
+
+}  // namespace batchstore

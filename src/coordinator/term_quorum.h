@@ -1,0 +1,47 @@
+// The quorums of I5: when a leader's term is confirmed, and when it has deposed its predecessor. Pure.
+#pragma once
+
+#include "protocol/group_view.h"
+
+namespace batchstore {
+
+class TermQuorum {
+ public:
+  // `view` is the term's first, which has the predecessor's witnesses and servers.
+  explicit TermQuorum(const GroupView& view);
+
+  // A successor may read either of these views from the metadata store. They can be the same.
+  void set_views(const GroupView& installed, const GroupView& proposed);
+  // The position refuses earlier terms, and no lease that it has granted them lasts until
+  // `lease_expiry_time`.
+  void record_fence(Position position, Duration lease_expiry_time);
+  // The position has granted this term a lease.
+  void record_lease(Position position, Duration expiry_time);
+  // The position was in this term after the probe `sequence` had been sent.
+  void record_reply(Position position, uint64_t sequence, Duration now);
+
+  bool has_deposed_predecessor(Duration now) const { return now >= deposition_time_; }
+  bool has_lease(Duration now) const;
+  // Returns the highest sequence such that no successor had committed anything when it was sent.
+  uint64_t get_confirmed_sequence() const { return confirmed_sequence_; }
+  // Returns the witnesses if those in `responsive` can confirm a probe, and otherwise all positions.
+  PositionSet choose_probe_targets(const PositionSet& responsive, Duration now) const;
+
+ private:
+  bool has_witness_majorities(const PositionSet& positions) const;
+
+  PositionSet witnesses_;
+  PositionSet proposed_witnesses_;
+  PositionSet voters_;  // The positions that have the same server in both views.
+  // By position.
+  std::vector<uint64_t> sequences_;
+  std::vector<Duration> lease_expiry_times_;
+  std::vector<Duration> predecessor_expiry_times_;
+
+  PositionSet fenced_;
+  Duration deposition_time_;
+  mutable Duration known_lease_expiry_time_ = Duration::min();
+  uint64_t confirmed_sequence_ = 0;
+};
+
+}  // namespace batchstore

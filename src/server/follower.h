@@ -1,0 +1,63 @@
+// A server whose store is open: follows its leader's views and commit log, and routes the other messages.
+#pragma once
+
+#include "server/catch_up.h"
+#include "server/delta_fetcher.h"
+#include "server/fold_worker.h"
+#include "server/leader_monitor.h"
+#include "server/peer_prober.h"
+#include "server/primary.h"
+#include "server/read_service.h"
+#include "server/scrubber.h"
+
+namespace batchstore {
+
+class Follower {
+ public:
+  Follower(const ServerEnvironment& environment, Replica& replica, NetworkHandler& handler)
+      : gate_(environment, status_),
+        peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
+                                        environment.network)),
+        context_{environment, status_, session_, replica, replica.get_state(), gate_, *peer_reader_},
+        links_(context_, handler) {}
+
+  bool dispatch_frame(ConnectionId connection, Bytes frame);
+  void handle_disconnect(ConnectionId connection);
+  ServerStatus get_status() const;
+  void announce_shutdown() { monitor_.announce_shutdown(); }
+
+ private:
+  bool dispatch_peer_reply(Position peer, Bytes frame);
+  bool is_valid_fence(const Fence& fence) const;
+  // Returns false if the Fence is not for this server.
+  bool handle_fence(ConnectionId connection, const Fence& fence);
+  FenceReply make_report(bool includes_deltas) const;
+  void handle_term_probe(ConnectionId connection, const TermProbe& probe);
+  void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
+  void follow_log(const Heartbeat& heartbeat);
+
+  ServerStatus status_;
+  FollowerState session_;
+  RoundGate gate_;
+  std::unique_ptr<PeerReader> peer_reader_;
+  ServerContext context_;
+  PeerLinks links_;
+  Repairer repairer_{context_};
+  ReadService reads_{context_, repairer_};
+  DeltaReceiver receiver_{context_, repairer_};
+  DeltaFetcher fetcher_{context_, links_, repairer_};
+  Replicator replicator_{context_, links_, receiver_};
+  HistoryQuery history_query_{context_, links_};
+  Primary primary_{context_, replicator_, repairer_, history_query_};
+  FoldWorker folds_{context_, repairer_};
+  Scrubber scrubber_{context_, repairer_};
+  ImportReceiver imports_{context_};
+  DigestComparison comparison_{context_, links_};
+  CatchUp catch_up_{context_, comparison_, repairer_, imports_};
+  PeerProber prober_{context_};
+  LeaderMonitor monitor_{context_.environment, context_.replica};
+  // The previous process may have granted a lease just before it ended.
+  Duration lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,47 @@
+// What the leader has said to a server's process. Pure; none of it survives a restart.
+#pragma once
+
+#include "io/network.h"
+#include "node/table_directory.h"
+#include "protocol/leader_messages.h"
+
+namespace batchstore {
+
+enum class FollowerPhase : uint8_t {
+  kUnfenced,   // No leader has contacted this process, so the logged view may be outdated.
+  kFenced,     // It logs Prepares if it is active, but gets no commits.
+  kFollowing,  // Its disk has passed the check, and it has applied the commit log into the current epoch.
+};
+
+class FollowerState {
+ public:
+  // `has_rejoined`: the view makes the server catch up anew.
+  void apply_fence(ConnectionId connection, Epoch epoch, bool has_rejoined);
+  // For a heartbeat with a LogUpdate.
+  void apply_heartbeat(const Heartbeat& heartbeat, MemberState state);
+
+  bool is_fenced() const { return phase_ != FollowerPhase::kUnfenced; }
+  bool is_following() const { return phase_ == FollowerPhase::kFollowing; }
+  // Outlasts sessions and evictions: a plan that names this server pins all that it may lack.
+  bool is_serving() const { return is_serving_; }
+  // See FenceReply::is_restarted.
+  bool is_restarted() const { return is_restarted_; }
+  ConnectionId get_leader_connection() const { return leader_connection_; }
+  const PositionSet& get_readable() const { return readable_; }
+  Epoch get_first_epoch() const { return first_epoch_; }
+  const WriteAdmission& get_admission() const { return admission_; }
+  // Returns whether the server is following, and the commits that it has applied include all of `row`'s
+  // commits from earlier terms.
+  bool is_row_open(const TableDirectory& tables, const RowKey& row) const;
+
+ private:
+  FollowerPhase phase_ = FollowerPhase::kUnfenced;
+  ConnectionId leader_connection_ = 0;
+  Epoch first_epoch_ = 0;  // Of the first Fence to this process.
+  bool is_serving_ = false;
+  bool is_restarted_ = true;
+  PositionSet readable_;
+  WriteAdmission admission_;
+};
+
+}  // namespace batchstore

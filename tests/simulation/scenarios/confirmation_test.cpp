@@ -1,0 +1,65 @@
+// A deposed leader that has not noticed, and a client whose cache only a leader validates.
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class Confirmation : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster({.code = "simplex15"}, {.cache_bytes = 1 << 20});
+    write_row(WriteKind::kPut, kRow, 1);
+    for (int count = 0; count < 5; ++count) read_row(kRow);
+    leader_ = cluster_->find_leader(0);
+    witnesses_ = cluster_->get_view(0).witnesses;
+    ASSERT_EQ(witnesses_.size(), 5);
+  }
+
+  void separate_hosts(const std::string& first, const std::string& second) {
+    cluster_->world.links.block_link(first, second);
+    cluster_->world.links.block_link(second, first);
+  }
+
+  CoordinatorNode& get_standby() {
+    return cluster_->coordinators[leader_ == &cluster_->coordinators[0] ? 1 : 0];
+  }
+
+  CoordinatorNode* leader_ = nullptr;
+  PositionSet witnesses_;
+};
+
+TEST_F(Confirmation, ALeaderWhoseClockStoppedAnswersNoLookup) {
+  leader_->pause_with_clock();
+  separate_hosts(get_standby().get_name(), cluster_->clients[0].get_name());
+  for (const ServerNode& server : cluster_->servers) separate_hosts(server.get_name(), leader_->get_name());
+  write_row(WriteKind::kPut, kRow, 1);
+  leader_->resume();
+  ASSERT_TRUE(leader_->get_status().accepts_reads);
+  EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kOk);
+}
+
+TEST_F(Confirmation, ASuccessorWithoutTheWitnessesWaitsForTheLease) {
+  separate_hosts(get_standby().get_name(), cluster_->clients[0].get_name());
+  for (const Position witness : witnesses_)
+    separate_hosts(cluster_->servers[witness].get_name(), get_standby().get_name());
+  leader_->begin_shutdown();
+  wait_until([&] { return get_standby().get_status().is_leader; });
+  for (const Position position : cluster_->get_view(0).get_active_positions() - witnesses_) {
+    separate_hosts(cluster_->servers[position].get_name(), leader_->get_name());
+  }
+  EXPECT_EQ(read_row(kRow).put, 1);
+  wait_until([&] { return get_standby().get_status().accepts_reads; });
+  EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kOk);
+}
+
+TEST_F(Confirmation, LookupsContinueWithoutWitnessesAndEtcd) {
+  cluster_->world.metadata.is_available = false;
+  for (const Position witness : witnesses_) cluster_->servers[witness].crash();
+  for (int count = 0; count < 20; ++count, run_for(50ms)) {
+    EXPECT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/60ms)), ErrorCode::kOk);
+  }
+  cluster_->world.metadata.is_available = true;
+}
+
+}  // namespace
+}  // namespace batchstore::simulation

@@ -1,0 +1,36 @@
+// Servers start once on empty directories, and then with their untouched disks.
+#include <numeric>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+// The parameter is the number of late servers, of 7.
+class LateMount : public Scenario, public ::testing::WithParamInterface<ServerId> {};
+
+TEST_P(LateMount, LosesNoRow) {
+  start_cluster({});
+  std::vector<int64_t> ids(100);
+  std::iota(ids.begin(), ids.end(), 0);
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
+  std::ranges::for_each(cluster_->servers, &Node::crash);
+  std::vector<DiskSnapshot> disks;
+  for (ServerId id = 0; id < GetParam(); ++id) {
+    disks.push_back(cluster_->servers[id].get_disk().take_snapshot());
+    cluster_->servers[id].get_disk().wipe();
+  }
+  restart_cluster_after_power_loss();
+  wait_for_call(start_read(ids, 0, /*timeout=*/5s));  // It may fail, but its history is checked.
+  run_for(5s);
+
+  std::ranges::for_each(cluster_->servers, &Node::crash);
+  for (ServerId id = 0; id < GetParam(); ++id) cluster_->servers[id].get_disk().restore_snapshot(disks[id]);
+  restart_cluster_after_power_loss();
+  for (const int64_t id : ids) ASSERT_EQ(read_row(id).put, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, LateMount, ::testing::Range<ServerId>(1, 8));
+
+}  // namespace
+}  // namespace batchstore::simulation

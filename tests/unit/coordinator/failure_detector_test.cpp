@@ -1,0 +1,61 @@
+#include "coordinator/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/coordinator/position_range.h"
+
+namespace batchstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Every row has all 14 positions as holders, with f = 5 and w = 2.
+class FailureDetectorTest : public testing::Test {
+ protected:
+  // The first `count` members have `delay`.
+  MemberFailures detect_failures(size_t count, const MemberDelay& delay,
+                                 const WaitingWork& work = {.skip_limit = 2}) {
+    std::vector<MemberDelay> delays(count, delay);
+    delays.resize(14);
+    for (Position position = 0; position < delays.size(); ++position) delays[position].position = position;
+    return detector_.detect_failures(delays, work);
+  }
+
+  ClusterConfig config_;
+  std::shared_ptr<const Layout> layout_ = make_layout("replica14", 0).value();
+  RowClasses classes_{*layout_, config_.limits.skipped_holder_percent};
+  FailureDetector detector_{classes_, config_};
+};
+
+TEST_F(FailureDetectorTest, KeepsLaggingMembersThatCommitsCanSkipUntilTheEvictionTimeout) {
+  EXPECT_TRUE(detect_failures(2, {.stall = 100ms}).lagging.empty());
+  const MemberFailures failures = detect_failures(2, {.stall = 2s});
+  EXPECT_EQ(failures.lagging, make_range(0, 2));
+  EXPECT_TRUE(failures.failed.empty() && failures.silent.empty());
+  EXPECT_EQ(detect_failures(2, {.stall = 2001ms}).failed, make_range(0, 2));
+}
+
+TEST_F(FailureDetectorTest, RemovesMembersThatBlockWorkAfterTheBlockingTimeout) {
+  EXPECT_TRUE(detect_failures(3, {.silence = 250ms}).failed.empty());
+  EXPECT_EQ(detect_failures(3, {.silence = 251ms}).failed.size(), 3);
+  EXPECT_EQ(detect_failures(1, {.silence = 251ms}, {.skip_limit = 2, .is_throttled = true}).failed.size(), 1);
+  const std::vector<RowClass> uncovered = {0};
+  EXPECT_EQ(
+      detect_failures(1, {.silence = 251ms}, {.skip_limit = 2, .uncovered_classes = uncovered}).failed.size(),
+      1);
+}
+
+TEST_F(FailureDetectorTest, TakesManyLaggingMembersForOverloadUnlessTheirConnectionsClosed) {
+  EXPECT_TRUE(detect_failures(6, {.silence = 1s}).failed.empty());
+  EXPECT_EQ(detect_failures(6, {.silence = 1s, .is_connected = false}).failed.size(), 6);
+}
+
+TEST_F(FailureDetectorTest, ExtendsAllTimeoutsWhileMostMembersHaveBeenSlow) {
+  for (Position position = 0; position < 8; ++position) detector_.record_reply(position, 300ms, 0ms);
+  EXPECT_TRUE(detect_failures(3, {.silence = 700ms}).lagging.empty());
+  for (int tick = 0; tick < 200; ++tick) detect_failures(0, {});
+  EXPECT_EQ(detect_failures(3, {.silence = 300ms}).failed.size(), 3);
+}
+
+}  // namespace
+}  // namespace batchstore

@@ -1,0 +1,122 @@
+#include "unit/coordinator/group_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using GroupStateTest = GroupFixture;
+
+TEST_F(GroupStateTest, CoversARowWithMoreThanWReportsOfRunningServers) {
+  add_reports(make_range(0, 2));
+  EXPECT_TRUE(is_row_closed());
+  add_reports(make_range(2, 3));
+  EXPECT_FALSE(is_row_closed());
+}
+
+TEST_F(GroupStateTest, NeedsFMoreReportsOfRestartedServersAndJoinsThemOnlyThen) {
+  add_reports(make_range(0, 7), {.is_restarted = true});
+  EXPECT_TRUE(is_row_closed() && group_.joined.empty());
+  add_reports(make_range(7, 8), {.is_restarted = true});
+  EXPECT_FALSE(is_row_closed());
+  EXPECT_EQ(group_.joined, make_range(0, 8));
+}
+
+TEST_F(GroupStateTest, FindsAnOldDiskByALaterReportAndIgnoresItsDeltas) {
+  FenceReply old_copy = make_pending_report();
+  old_copy.complete_index = make_stamp(4, 8);
+  old_copy.is_restarted = true;
+  add_reports(make_range(0, 1), old_copy);
+  add_reports(make_range(1, 14), {.required_indexes = {make_stamp(4, 9)}});
+  EXPECT_EQ(group_.recovery.get_disk_check(0), DiskCheck::kOld);
+  EXPECT_FALSE(is_row_closed());
+}
+
+TEST_F(GroupStateTest, RejectsACopyFromTheMiddleOfACatchUp) {
+  group_.view.members[0].joined_epoch = group_.view.members[1].joined_epoch = 4;
+  add_reports(make_range(0, 1), {.caught_up_epoch = 4});
+  add_reports(make_range(1, 14));
+  EXPECT_EQ(group_.recovery.get_disk_check(0), DiskCheck::kPassed);
+  EXPECT_EQ(group_.recovery.get_disk_check(1), DiskCheck::kOld);
+}
+
+TEST_F(GroupStateTest, CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor) {
+  add_reports(make_range(3, 14), {.remaining_lease = kNow});
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kDeferred);
+  add_reports(make_range(2, 3), {.remaining_lease = kNow});
+  EXPECT_EQ(commit_write(make_range(0, 11)), CommitDecision::kIgnored);
+  EXPECT_EQ(commit_write(make_range(0, 12)), CommitDecision::kCommitted);
+}
+
+TEST_F(GroupStateTest, KeepsToTheLowerWOfAViewInDoubt) {
+  add_reports(make_range(0, 14));
+  GroupView proposed = group_.view;
+  proposed.skip_limit = 1;
+  group_.begin_view_write(proposed);
+  EXPECT_EQ(commit_write(make_range(0, 12)), CommitDecision::kIgnored);
+  EXPECT_EQ(commit_write(make_range(0, 13)), CommitDecision::kCommitted);
+}
+
+TEST_F(GroupStateTest, CommitsNothingFromASettledEpoch) {
+  add_reports(make_range(0, 14));
+  ++group_.view.epoch;
+  install_view(group_.view);
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kCommitted);
+  group_.advance_watermarks(kNow + config_.timing.get_settle_timeout());
+  EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kIgnored);
+}
+
+TEST_F(GroupStateTest, KeepsACommitUnstableForASilentMember) {
+  add_reports(make_range(0, 13));
+  ASSERT_EQ(commit_write(make_range(0, 13)), CommitDecision::kCommitted);
+  group_.lagging = make_range(13, 14);
+  report_progress(make_range(0, 13), {.durable_index = group_.commits.get_commit_index()});
+  EXPECT_EQ(group_.commits.get_unstable_count(), 1);
+  report_progress(make_range(13, 14), {.durable_index = group_.commits.get_commit_index()});
+  EXPECT_EQ(group_.commits.get_unstable_count(), 0);
+}
+
+TEST_F(GroupStateTest, KeepsARowClosedAndTheStableIndexBackUntilItsRollForward) {
+  add_reports(make_range(0, 1), make_pending_report());
+  add_reports(make_range(1, 14));
+  report_progress(make_range(0, 14), {.durable_index = make_stamp(kTerm, 0)});
+  EXPECT_TRUE(is_row_closed());
+  EXPECT_EQ(group_.commits.get_stable_index(), 0);
+  EXPECT_EQ(group_.recovery.get_roll_forwards().at(kRow).source, 0);
+  const CommitUnit unit{.is_roll_forward = true,
+                        .copies = make_range(0, 12),
+                        .entries = {{.row = kRow, .version = kOldVersion}}};
+  EXPECT_EQ(group_.commit_unit(unit, kNow), CommitDecision::kCommitted);
+  EXPECT_FALSE(is_row_closed());
+  EXPECT_EQ(group_.commit_unit(unit, kNow), CommitDecision::kIgnored);
+}
+
+TEST_F(GroupStateTest, SpreadsRollForwardsOverTheHolders) {
+  FenceReply report{.is_restarted = true};
+  for (StripeId stripe = 0; stripe < 100; ++stripe)
+    report.deltas.push_back({.row = {stripe, 1}, .version = kOldVersion});
+  add_reports(make_range(0, 14), report);
+  std::vector<int> counts(14);
+  for (const auto& [row, roll_forward] : group_.recovery.get_roll_forwards())
+    ++counts.at(roll_forward.source.value());
+  EXPECT_GT(std::ranges::min(counts), 0);
+  EXPECT_LT(std::ranges::max(counts), 20);
+}
+
+TEST_F(GroupStateTest, AbandonsALostDeltaInTheNextEpoch) {
+  add_reports(make_range(0, 1), make_pending_report());
+  add_reports(make_range(1, 14));
+  group_.end_session(0);
+  group_.advance_recovery(kNow);
+  EXPECT_TRUE(is_row_closed());
+  ++group_.view.epoch;
+  install_view(group_.view);
+  EXPECT_FALSE(is_row_closed());
+}
+
+TEST_F(GroupStateTest, IgnoresThePendingDeltaOfALateReport) {
+  add_reports(make_range(0, 13));
+  add_reports(make_range(13, 14), make_pending_report());
+  EXPECT_FALSE(is_row_closed());
+}
+
+}  // namespace
+}  // namespace batchstore

@@ -1,0 +1,64 @@
+#include "coordinator/membership_policy.h"
+
+#include "unit/coordinator/group_fixture.h"
+
+namespace batchstore {
+namespace {
+
+class MembershipPolicyTest : public GroupFixture {
+ protected:
+  GroupView choose_view(const PositionSet& failed = {}) {
+    return policy_.choose_view({.now = kNow, .failed = failed, .silent = failed});
+  }
+
+  MembershipPolicy policy_{group_};
+};
+
+TEST_F(MembershipPolicyTest, LowersWOnlyOnceTheRemainingHoldersHaveEveryCommit) {
+  add_reports(make_range(0, 14));
+  ASSERT_EQ(commit_write(make_range(0, 12)), CommitDecision::kCommitted);
+  GroupView view = choose_view(make_range(0, 9));
+  EXPECT_EQ(view.skip_limit, 2);
+  EXPECT_EQ(view.get_positions(MemberState::kOut), make_range(0, 6));
+  EXPECT_EQ(policy_.get_target_skip_limit(), 0);
+
+  report_progress(make_range(9, 14), {.durable_index = group_.commits.get_commit_index()});
+  view = choose_view(make_range(0, 9));
+  EXPECT_EQ(view.skip_limit, 0);
+  EXPECT_EQ(view.get_positions(MemberState::kOut), make_range(0, 8));
+  EXPECT_EQ(view.get_positions(MemberState::kUnreachable), make_range(8, 9));
+}
+
+TEST_F(MembershipPolicyTest, KeepsWWhileARowIsClosed) {
+  add_reports(make_range(0, 14), make_pending_report());
+  const GroupView view = choose_view(make_range(0, 9));
+  EXPECT_EQ(view.skip_limit, 2);
+  EXPECT_EQ(view.get_positions(MemberState::kOut).size(), 6);
+}
+
+TEST_F(MembershipPolicyTest, NeitherEvictsNorRebuildsOldDisksWithoutACurrentOne) {
+  add_reports(make_range(0, 13), {.complete_index = make_stamp(0, 1), .is_restarted = true});
+  EXPECT_EQ(choose_view(make_range(0, 13)).get_positions(MemberState::kUnreachable), make_range(0, 13));
+  add_reports(make_range(13, 14));
+  EXPECT_EQ(choose_view().get_positions(MemberState::kCatchingUp), make_range(0, 13));
+}
+
+TEST_F(MembershipPolicyTest, TakesThePrimariesAndTheWitnessRoleOfALaggingMember) {
+  add_reports(make_range(0, 14));
+  group_.responsive = make_range(0, 14);
+  group_.lagging = make_range(0, 1);
+  const GroupView view = choose_view();
+  EXPECT_EQ(view.get_lagging_positions(), make_range(0, 1));
+  EXPECT_EQ(view.members[0].state, MemberState::kInSync);
+  EXPECT_EQ(view.witnesses & make_range(0, 5), make_range(1, 5));
+  EXPECT_EQ(view.witnesses.size(), 5);
+}
+
+TEST_F(MembershipPolicyTest, KeepsTheWitnessesUntilThePredecessorIsDeposed) {
+  add_reports(make_range(5, 14), {.remaining_lease = kNow});
+  group_.responsive = make_range(5, 14);
+  EXPECT_EQ(choose_view(make_range(0, 5)).witnesses, make_range(0, 5));
+}
+
+}  // namespace
+}  // namespace batchstore
