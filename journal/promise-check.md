@@ -339,3 +339,64 @@ each build, alternately, and showed no clear difference. The rebuild test was no
 |---|---|---|---|
 | Before the change | 26; 32; 27 | 0.86; 0.91; 0.89 | 1.3; 1.5; 1.4 |
 | 2ecdb28 | 41; 30; 31 | 1.00; 0.88; 0.84 | 1.3; 1.3; 1.4 |
+
+## Release 0.3.0, measured on one machine
+
+The full scale: 480 servers at 500 symbols/s, 300 workers without caches, 150,000 rows/s at Zipf 1.1, 200 updates/s and
+50,000 rows of 4 KiB. The latency bound is 100 ms. All servers share one disk of an otherwise idle 32-core VM, whose host withheld about
+5% of the CPU time. p99 is taken per 100 ms. Before the faults, its median was already 41 to 121 ms, and single writes took up to 0.97 s.
+[Other runs](#the-check-of-the-straggler-rules) had lower latencies, before the faults too.
+
+At commit 2ecdb28, all 46 tests passed. The 755,418 recorded row operations and 38 million rows from `bench` had no wrong or stale
+row and no lost write. The audit logs had no violation, and lookups failed only in the overload or with all of a row's holders down.
+The 41 tests of the quick set passed with ASan and UBSan, and with TSan. Each row is one run, unless stated.
+
+| fault | p99 within the bound after | worst p99 | worst lookup | worst write |
+|---|---|---|---|---|
+| 24 servers of a group killed at random | 0.4 s | 0.23 s | 0.29 s | 0.64 s |
+| 24 of the hot row's holders killed | 0.3 s | 0.25 s | 0.27 s | 0.69 s |
+| 24 paused at random | 0.2 s | 0.36 s | 0.37 s | 0.54 s |
+| 24 of the hot row's holders paused | 0.2 s | 0.42 s | 0.43 s | 0.57 s |
+| 24 killed and their disks erased (3 runs) | 0.4, 0.8 and 3.8 s | 0.30 to 0.34 s | 0.30 to 0.37 s | 0.78 to 0.92 s |
+| 24 killed, 150 ms apart | always | 0.07 s | 0.07 s | 0.81 s |
+| 24 paused, 150 ms apart | always | 0.08 s | 0.11 s | 1.73 s |
+| Both leaders killed | 2.3 s | 1.22 s | 1.28 s | 0.98 s |
+| Both leaders paused | 2.0 s | 1.05 s | 1.05 s | 0.81 s |
+| 24 killed, 150 ms apart, and their leader halfway | over 4.9 s | 1.85 s | 1.93 s | 2.40 s |
+| 24 paused, 150 ms apart, and their leader killed halfway | over 5.8 s | 4.69 s | 4.72 s | 3.43 s |
+| All nodes killed and restarted; the same with 24 lost disks | over 5 s | 9.2 s; 10.5 s | 9.8 s; 10.6 s | 10.3 s; 10.9 s |
+
+- **Takeover.** No lookup completed for 0.4 s. The open loop's backlog drains only at the spare rate, so p99 recovers later. Each
+  group changed its leader once, and one healthy server was evicted. While servers failed in turn, the gap was 0.9 s for kills, and 2.7 s
+  for pauses: that takeover ended only after the last pause.
+- **Reconnection**, at commit 37ed792. In the 2 s around the kill of both leaders, the whole machine made 1,900 to 2,800 connection attempts
+  (`ActiveOpens` in `/proc/net/snmp`), which is under 10 per worker. No listen queue overflowed, even after all nodes restarted.
+- **Rebuild.** Under load, 24 empty servers each rebuild 118 to 299 symbols/s. The median p99 was 71, 122 and 161 ms in the three
+  rebuilds, the worst 362 ms, and the worst write 2.8 s. Five healthy servers were evicted. If the rate scales with the budget, a 256 GB server
+  at 5,000 symbols/s takes 6 to 15 hours as one of 24. That is a projection.
+- **Rolling restart**, 24 at a time: p99 exceeded the bound in 21 of the first 149 intervals. The worst lookup took
+  0.25 s, and the worst write 0.65 s.
+- **Degraded reads.** With 0, 24, 25, 39, 40 and 63 holders of a row down, t - down repeats of it took under 19 ms, and at
+  most one symbol from each server. A group with 168 servers down was healthy 1.7 s after they were started.
+- **Without etcd** for 60 s, no call failed. p99 exceeded the bound in 3 of 595 intervals, with at most 129 ms.
+- **Overload.** At 675,000 rows/s, three times all tokens, and a 2 s timeout, completed lookups carried 220,000 rows/s. In two
+  periods of 8 s, 1 and 12 writes failed, 14 healthy servers were evicted, and no node used more than 29 MiB.
+
+## Release 0.3.0, measured on separate machines
+
+`simplex7,simplex15` with 112 servers on 16 VMs, three more VMs with a coordinator and an etcd member each, and the recorder
+and 3,000 rows/s on another, at commit 4aa9de2. The round trip is 2 ms or more. The 495,714 recorded row operations were
+linearizable, and no lookup failed. The partitions and power losses came from outside the VMs, so `tests/faults` does not
+repeat them.
+
+| fault | worst lookup | worst write |
+|---|---|---|
+| One host of 7 servers cut off, both ways or one way; paused; or without power | 38 to 45 ms | 0.40 to 0.67 s |
+| Two hosts cut off from each other only (3 runs) | 31 ms | 0.66 to 0.72 s |
+| The leader killed, paused, or unable to send to the servers | 0.39 to 0.58 s | 0.48 to 0.57 s |
+| The servers unable to send to the leader (3 runs) | 0.53 to 0.80 s | 0.70, 0.76 and 1.07 s |
+| The leader's host cut off, with its etcd member (6 runs, 4 with etcd's leader) | 0.45 to 0.63 s | 0.48 to 0.61 s |
+| etcd without a quorum for 60 s | 39 ms | 59 ms |
+| Power loss on all nodes, restarted 2.6 s later (3 runs, one with a host's disks erased) | 5.3 to 8.2 s | 4.5 to 5.0 s |
+
+The 1.07 s case has since been shortened. It takes 0.69 s in simulation, and was not repeated on separate machines.

@@ -104,3 +104,17 @@ replaced by one that accepts old fences. No seed of 400 detected that either, so
 - Two scenarios at first passed their reads without entering the state that they name: a symbol file that was
   never written was "removed", and a write ran before the eviction that it was meant to follow. Assertions on probes
   and on the expected error exposed them.
+
+## Runs of release 0.3.0
+
+Release build on a busy 32-core machine. A small seed takes about 0.23 CPU-seconds, and one of the default code 10.
+
+| run | commit | result |
+|---|---|---|
+| `simulate --seed 5000001 --count 10000 --require-probes` | 2ecdb28 | None failed, in 41 simulated hours and 83 million successful row operations. All 86 probes were reached. |
+| `--seed 5100001 --count 300 --layout simplex15,simplex15 --mode survivable` | 2ecdb28 | None failed. |
+| `--seed 4000001 --count 20000 --require-probes` | 6066b38 | None failed. |
+| `--seed 4100001 --count 2000 --mode outage` | 6066b38 | None failed. |
+| `--seed 4300001 --count 200 --layout simplex15,simplex15` | 6066b38 | None failed. |
+| `--seed 4200001 --count 600 --layout simplex15,simplex15 --mode survivable` | 6066b38 | None failed. |
+| `check_mutations.py --seeds 400` | 8129f2a | All 46 planted bugs were found: 24 by a seed, and 22 only by a scripted test. |

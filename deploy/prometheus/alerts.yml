@@ -66,7 +66,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} keeps evicting servers. Look for a failing host, or raise eviction_timeout_ms."
+          summary: "Group {{ $labels.group }} keeps evicting servers. Look for a failing host, or raise lag_timeout_ms."
       - alert: BatchstoreEtcdMemberDown
         expr: max by (cluster) (batchstore_coordinator_etcd_failed_endpoints) > 0
         for: 2m

@@ -37,7 +37,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorStatus get_status() const override {
     CoordinatorStatus status = status_;
     if (is_leader()) leader_->fill_status(status);
-    if (!can_decode_every_row(*environment_.layout, status.readable))
+    if (status.has_closed_rows || !can_decode_every_row(*environment_.layout, status.readable))
       status.accepts_reads = status.accepts_writes = false;
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
     return status;

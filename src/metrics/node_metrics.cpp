@@ -66,6 +66,8 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
     builder.add_gauge("group_members", "Positions by state.", status.view.get_positions(state).size())
         .label.push_back({"state", name});
   }
+  builder.add_gauge("group_lagging_servers", "Servers in sync that have lost their primaries.",
+                    status.view.get_lagging_positions().size());
   builder.add_gauge("group_unstable_commits", "Commits that not all holders have logged.",
                     status.unstable_commits);
   const double round_seconds = std::chrono::duration<double>(config.get_round_duration()).count();
@@ -94,6 +96,8 @@ MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig
   builder.add_gauge("server_queued_reads", "Reads that wait for their round.", status.queued_reads);
   builder.add_counter("server_writes_committed", "Writes committed as primary.", status.writes_committed);
   builder.add_counter("server_deltas_prepared", "Deltas logged as a holder.", status.deltas_prepared);
+  builder.add_counter("server_deltas_fetched", "Deltas fetched after a commit skipped the server.",
+                      status.deltas_fetched);
   builder.add_gauge("server_retained_delta_bytes", "Deltas not yet folded.", status.retained_delta_bytes);
   builder.add_gauge("server_stored_symbols", "Symbols in the store.", status.symbol_count);
   builder.add_counter("server_corrupt_symbols", "Symbols that failed their checksum.",
