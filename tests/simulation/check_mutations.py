@@ -13,6 +13,7 @@ from pathlib import Path
 import tomllib
 
 SOURCE_ROOT = Path(__file__).resolve().parents[2]
+SCRIPTED_TESTS = ("coordinator_test", "server_test", "scenarios_test")
 
 
 def load_mutations() -> list[dict[str, str]]:
@@ -46,10 +47,10 @@ def find_failed_seed(root: Path, seed_count: int, job_count: int) -> str | None:
     return f"{failure[0]} ({invariant[0]})" if invariant else failure[0]
 
 
-def find_failed_scenario(root: Path) -> str | None:
+def find_failed_scenario(program: Path) -> str | None:
     """Returns the first scripted test that fails or aborts, or None if all pass."""
     result = subprocess.run(
-        [root / "build/release/scenarios_test", "--gtest_fail_fast"],
+        [program, "--gtest_fail_fast"],
         capture_output=True,
         text=True,
         check=False,
@@ -62,11 +63,12 @@ def find_failed_scenario(root: Path) -> str | None:
 
 def find_failure(root: Path, seed_count: int, job_count: int) -> str | None:
     """Builds `root`, and runs the seeds and then, if they all pass, the scripted tests."""
-    build = ["cmake", "--build", "build/release", "--target", "simulate", "scenarios_test"]
+    build = ["cmake", "--build", "build/release", "--target", "simulate", *SCRIPTED_TESTS]
     result = subprocess.run([*build, f"-j{job_count}"], cwd=root, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         sys.exit(f"the build failed:\n{result.stdout}")
-    return find_failed_seed(root, seed_count, job_count) or find_failed_scenario(root)
+    scripted_failures = (find_failed_scenario(root / "build/release" / name) for name in SCRIPTED_TESTS)
+    return find_failed_seed(root, seed_count, job_count) or next(filter(None, scripted_failures), None)
 
 
 def check_mutation(root: Path, mutation: dict[str, str], seed_count: int, job_count: int) -> bool:
