@@ -70,7 +70,7 @@ absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SpaceReserve& re
   // The oldest intact store wins, because a complete replacement would have erased it.
   for (const uint32_t number : numbers) {
     RecoveredStore store = make_empty_store({files, reserve, number}, options);
-    const absl::Status status = replay_into_observer(store, observer);
+    absl::Status status = replay_into_observer(store, observer);
     if (status.ok()) {
       BATCHSTORE_RETURN_IF_ERROR(start_new_log(store, observer, kNextCheckpointName, new_salt));
       store.has_other_stores = numbers.size() > 1;

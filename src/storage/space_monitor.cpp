@@ -6,7 +6,8 @@ namespace batchstore::storage {
 namespace {
 
 constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
-constexpr uint64_t kMinReserveBytes = uint64_t{512} << 10U;
+constexpr uint64_t kLogReserveBytes = uint64_t{256} << 10U;
+constexpr uint64_t kMinCheckpointReserveBytes = uint64_t{256} << 10U;
 // The disk is full when only its headroom is left, which takes the writes that are already on their way.
 constexpr uint64_t kHeadroomDivisor = 8;
 constexpr uint64_t kMaxHeadroomBytes = uint64_t{256} << 20U;
@@ -28,7 +29,8 @@ absl::Status SpaceMonitor::initialize() {
 // The next checkpoint coexists with the last, and with a log that is too small to compact. A pending byte may
 // be written to that checkpoint, to the log and to a slot.
 uint64_t SpaceMonitor::get_reserve_bytes() const {
-  return kMinReserveBytes + checkpointer_.get_permanent_bytes() * 5 / 4 +
+  return kLogReserveBytes +
+         std::max(kMinCheckpointReserveBytes, checkpointer_.get_permanent_bytes() * 5 / 4) +
          3 * store_.observer.get_pending_bytes() + store_.log.get_buffered_bytes() +
          store_.buffer.get_buffered_bytes();
 }

@@ -36,10 +36,10 @@ absl::StatusOr<DiskSpace> SpaceReserve::resize_reserve(uint64_t min_bytes) {
   space.available_bytes += *size;
   const uint64_t new_size =
       std::min(min_bytes + min_bytes / 8, space.available_bytes) / kBlockBytes * kBlockBytes;
-  if (*size > 2 * min_bytes) {
+  if (*size > min_bytes + min_bytes / 4) {
     BATCHSTORE_RETURN_IF_ERROR(file_->truncate(new_size));
   } else if (*size < std::min(min_bytes, new_size)) {
-    const absl::Status status = file_->allocate(0, new_size);
+    absl::Status status = file_->allocate(0, new_size);
     if (!status.ok() && !absl::IsResourceExhausted(status)) return status;
   }
   return space;

@@ -18,7 +18,7 @@ class SpaceReserve {
   // Runs `operation`, which must be idempotent. While it fails with ResourceExhausted, shrinks the reserve
   // and repeats it. A sync is not idempotent, because a failed one may discard the data.
   absl::Status run_with_reserve(absl::FunctionRef<absl::Status()> operation);
-  // Resizes the reserve to between `min_bytes` and twice that, as far as the disk has space. Returns the
+  // Resizes the reserve to between `min_bytes` and 5/4 of that, as far as the disk has space. Returns the
   // disk's space, with the reserve counted as available.
   absl::StatusOr<DiskSpace> resize_reserve(uint64_t min_bytes);
 
