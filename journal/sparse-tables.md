@@ -26,9 +26,9 @@ size with an empty table. The ratio is to 16 holders times the symbol size. One 
 
 | Table | Before | After |
 |---|---|---|
-| 2 billion rows of 512 B | 168,299 B per row, 17.5x | SPACE_A |
-| 2^36 rows of 256 B | 157,689 B per row, 28.7x | SPACE_B |
-| Restarting one server of the second, until it is in sync | 11.7 s | SPACE_C |
+| 2 billion rows of 512 B | 168,299 B per row, 17.5x | 11,834 B per row, 1.23x |
+| 2^36 rows of 256 B | 157,689 B per row, 28.7x | 7,973 B per row, 1.45x |
+| Restarting one server of the second, until it is in sync | 11.7 s | 0.6 s, as for the first |
 
 Packing alone brought the symbol files to 1.05x and 1.10x, but the log files kept 2.9x and 3.3x. An idle store now
 compacts its log. The first [reserve](full-disks.md) grew with the checkpoint from its first byte and shrank only at twice its

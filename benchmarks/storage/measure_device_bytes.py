@@ -37,7 +37,12 @@ def has_served_symbols(executable: str, directory: str) -> bool:
 
 def measure_bytes_per_update(arguments: argparse.Namespace, directory: str) -> float:
     command = [arguments.executable, "bench", "--cluster", f"{directory}/cluster.toml", "--rows=56000"]
-    command += ["--rate=640", "--workers=4", f"--zipf={arguments.zipf}", f"--update-rate={arguments.update_rate}"]
+    command += [
+        "--rate=640",
+        "--workers=4",
+        f"--zipf={arguments.zipf}",
+        f"--update-rate={arguments.update_rate}",
+    ]
     command += [f"--seconds={arguments.warmup_seconds + arguments.seconds + 5}"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as bench:
         while bench.poll() is None and not has_served_symbols(arguments.executable, directory):
