@@ -74,7 +74,14 @@ struct TableInfo {
 // nonzero entry in CallOptions::versions were written, and unless the code is kOutcomeUnknown no others.
 class Table {
  public:
+  // As of the last time that the handle read the catalog. It does so in resize and refresh_info, and in a
+  // call with an id beyond the row count that it knows. The reference stays valid as long as the table's
+  // handles.
   const TableInfo& get_info() const;
+  Status refresh_info() const;
+  // Adds unwritten rows, to the optimizer states too. Takes constant time and moves no data. A table cannot
+  // shrink.
+  Status resize(uint64_t row_count) const;
   // Differs between tables that had the same name at different times.
   uint64_t get_creation_id() const;
 
@@ -152,6 +159,18 @@ struct RowSource {
   uint64_t source_id = 0;
 };
 
+// What to do if a table has the name already. kReplace drops it in the step that gives the name to the new
+// table.
+enum class IfExists : uint8_t { kFail, kReplace };
+
+struct OpenOptions {
+  // By default a handle stays with its table, whatever the table's name. With this, each lookup reads the one
+  // table that has the name, provided that the dimension and data type stay. Such a handle cannot write.
+  bool follows_name = false;
+  // If not 0, opens the table with this Table::get_creation_id(), even if it has been renamed.
+  uint64_t creation_id = 0;
+};
+
 // Destroying the last Client and Table handle cancels the calls in progress. Outside on_complete, it first
 // waits for the queued writes, and prints an error that nobody has received to standard error.
 class Client {
@@ -165,11 +184,13 @@ class Client {
   // To share the work, make this call at the same time with each part.index below part.count, and with equal
   // options and rows. Each call reads its share of the rows, and returns when the whole import has ended.
   Result<Table> import_table(const std::string& name, const TableOptions& options, const RowSource& source,
-                             ImportPart part = {}) const;
-  Result<Table> open_table(const std::string& name) const;
+                             ImportPart part = {}, IfExists if_exists = IfExists::kFail) const;
+  Result<Table> open_table(const std::string& name, const OpenOptions& options = {}) const;
   Result<std::vector<TableInfo>> list_tables() const;
   // Like create_table, returns when every group has applied the change, or kOutcomeUnknown at the timeout.
   Status drop_table(const std::string& name) const;
+  Status rename_table(const std::string& name, const std::string& new_name,
+                      IfExists if_exists = IfExists::kFail) const;
 
   // One call on rows of several tables of this client. It completes when every table's share has ended, with
   // kOutcomeUnknown if any share did, else with the first error. If one write is invalid or has a non-finite

@@ -51,3 +51,8 @@ class Connection:
         return _handles.get(self) or _handles.setdefault(
             self, NativeHandles(_native.Client.connect(self.cluster_file, *self._options))
         )
+
+    def _find_native_table(self, table: object) -> _native.Table | None:
+        """Returns None unless this process has opened `table`."""
+        handles = _handles.get(self)
+        return handles.tables.get(table) if handles else None

@@ -80,8 +80,21 @@ class Client(Connection):
         )
         return Table(self, native_table)
 
-    def open_table(self, name: str) -> Table:
-        return Table(self, self._get_handles().client.open_table(check_text("name", name)))
+    def open_table(self, name: str, *, follow_name: bool = False) -> Table:
+        """A handle stays with its table, whatever the table's name.
+
+        With `follow_name`, it only reads, and each lookup reads the one table that has the name then.
+        """
+        native_table = self._get_handles().client.open_table(
+            check_text("name", name), check_type("follow_name", follow_name, bool), 0
+        )
+        return Table(self, native_table, follow_name)
+
+    def rename_table(self, name: str, new_name: str, *, replace: bool = False) -> None:
+        """With `replace`, a table that has `new_name` is dropped in the same atomic step."""
+        self._get_handles().client.rename_table(
+            check_text("name", name), check_text("new_name", new_name), check_type("replace", replace, bool)
+        )
 
     def list_tables(self) -> list[TableInfo]:
         """Sorted by name."""
@@ -101,6 +114,7 @@ class Client(Connection):
         part_index: int = 0,
         part_count: int = 1,
         order: str = "checked",
+        replace: bool = False,
         progress: bool | ProgressCallback = True,
     ) -> Table:
         """Creates a table from .npy or .safetensors files, concatenated in order; it appears when complete.
@@ -108,6 +122,7 @@ class Client(Connection):
         `tensor` selects a tensor of a .safetensors file. With `shape` and `dtype`, the files are raw rows.
         `part_count` processes can share the import: each makes this call with its own `part_index`.
         Numbered files out of numeric order are refused, unless `order` is "numeric" (sort) or "given".
+        With `replace`, a table that has the name is dropped in the step in which the new one appears.
         `progress` prints to standard error every 5 s, or is a function of (row_count, total_row_count).
         """
         if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
@@ -126,6 +141,7 @@ class Client(Connection):
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
             find_member("order", order, _native.ShardOrder),
+            check_type("replace", replace, bool),
             convert_progress(progress, f"importing {name!r}"),
         )
         return Table(self, native_table)

@@ -31,7 +31,7 @@ _STOCHASTIC_ADD = OptimizerStep("sgd", learning_rate=-1, stochastic_rounding=Tru
 
 @dataclass(frozen=True)
 class TableInfo:
-    """The arguments with which a table was created."""
+    """The current name and row count of a table, and the other arguments with which it was created."""
 
     name: str
     rows: int
@@ -67,12 +67,32 @@ class Table:
     ids.shape + (dim,). `timeout` is in seconds and defaults to the client's.
     """
 
-    def __init__(self, client: Connection, native_table: _native.Table) -> None:
+    def __init__(self, client: Connection, native_table: _native.Table, follows_name: bool = False) -> None:
         self.client = client
-        self.info = TableInfo(*native_table.get_info())
+        self._follows_name = follows_name
+        self._info = TableInfo(*native_table.get_info())
         self.creation_id = native_table.get_creation_id()
-        """Differs between tables that had the same name at different times."""
+        """Of the table that was opened. Differs between tables that had the same name at different times."""
         client._get_handles().tables[self] = native_table
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**self.__dict__, "_info": self.info}
+
+    @property
+    def info(self) -> TableInfo:
+        """As of the last resize, refresh_info, or call with an id beyond the known row count."""
+        if native_table := self.client._find_native_table(self):
+            self._info = TableInfo(*native_table.get_info())
+        return self._info
+
+    def refresh_info(self) -> TableInfo:
+        """Reads the name and row count from the cluster."""
+        self._get_native_table().refresh_info()
+        return self.info
+
+    def resize(self, row_count: int) -> None:
+        """Adds unwritten rows, which every open handle can use at once. A table cannot shrink."""
+        self._get_native_table().resize(convert_unsigned("row_count", row_count))
 
     @property
     def name(self) -> str:
@@ -86,11 +106,11 @@ class Table:
 
     @property
     def dim(self) -> int:
-        return self.info.dim
+        return self._info.dim
 
     @property
     def dtype(self) -> str:
-        return self.info.dtype
+        return self._info.dtype
 
     def __len__(self) -> int:
         return self.row_count
@@ -170,20 +190,21 @@ class Table:
         )
 
     def _open_native_table(self) -> _native.Table:
-        return self.client._get_handles().client.open_table(self.name)
+        creation_id = 0 if self._follows_name else self.creation_id
+        return self.client._get_handles().client.open_table(self.name, self._follows_name, creation_id)
 
     def _get_native_table(self) -> _native.Table:
         native_tables = self.client._get_handles().tables
         native_table = native_tables.get(self)
         if native_table is None:
             native_table = self._open_native_table()
-            if native_table.get_creation_id() != self.creation_id:
+            if not self._follows_name and native_table.get_creation_id() != self.creation_id:
                 raise NotFoundError(f"{self!r} was dropped; its name now refers to another table")
             native_tables[self] = native_table
         return native_table
 
     def _prepare_output(self, ids: NDArray[np.int64], as_tensor: bool, out: Any) -> Output:
-        info = self.info
+        info = self._info
         if out is None:
             return allocate_output(ids, info.dim, info.dtype, as_tensor)
         return wrap_output(out, ids, info.dim, info.dtype)

@@ -104,8 +104,24 @@ Table create_table(const Client& client, const std::string& name, uint64_t row_c
   return get_value(run_interruptibly([=](const CancelFlag&) { return client.create_table(name, options); }));
 }
 
-Table open_table(const Client& client, const std::string& name) {
-  return get_value(run_interruptibly([=](const CancelFlag&) { return client.open_table(name); }));
+Table open_table(const Client& client, const std::string& name, bool follows_name, uint64_t creation_id) {
+  return get_value(run_interruptibly([=](const CancelFlag&) {
+    return client.open_table(name, {follows_name, creation_id});
+  }));
+}
+
+void rename_table(const Client& client, const std::string& name, const std::string& new_name, bool replaces) {
+  const IfExists if_exists = replaces ? IfExists::kReplace : IfExists::kFail;
+  check_status(
+      run_interruptibly([=](const CancelFlag&) { return client.rename_table(name, new_name, if_exists); }));
+}
+
+void resize_table(const Table& table, uint64_t row_count) {
+  check_status(run_interruptibly([=](const CancelFlag&) { return table.resize(row_count); }));
+}
+
+void refresh_info(const Table& table) {
+  check_status(run_interruptibly([=](const CancelFlag&) { return table.refresh_info(); }));
 }
 
 nb::list list_tables(const Client& client) {
@@ -122,14 +138,15 @@ void drop_table(const Client& client, const std::string& name) {
 Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
                    std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count,
-                   ShardOrder order, const nb::callable& on_progress) {
+                   ShardOrder order, bool replaces, const nb::callable& on_progress) {
   return get_value(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return import_files(client, name, paths,
                         {{tensor_name, data_type, raw_dimension},
                          expected_row_count,
                          record_progress,
                          {part_index, part_count},
-                         order});
+                         order,
+                         replaces ? IfExists::kReplace : IfExists::kFail});
   }));
 }
 
@@ -172,6 +189,8 @@ void bind_classes(nb::module_& module) {
   const auto nullable = nb::arg().none();
   nb::class_<Table>(module, "Table")
       .def("get_info", [](const Table& table) { return convert_info(table.get_info()); })
+      .def("refresh_info", &refresh_info)
+      .def("resize", &resize_table)
       .def("get_creation_id", &Table::get_creation_id)
       .def("open_optimizer_state", &open_optimizer_state)
       .def("drop_optimizer_state", &drop_optimizer_state)
@@ -183,9 +202,10 @@ void bind_classes(nb::module_& module) {
       .def("create_table", &create_table)
       .def("open_table", &open_table)
       .def("list_tables", &list_tables)
+      .def("rename_table", &rename_table)
       .def("drop_table", &drop_table)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
-           required, required, required, required)
+           required, required, required, required, required)
       .def("start_lookups", &BufferedOperation::start_lookups, required, nullable)
       .def("start_writes", &BufferedOperation::start_writes, required, nullable)
       .def("start_compare_and_set", &BufferedOperation::start_compare_and_set, required, required, nullable)

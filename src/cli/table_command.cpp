@@ -1,4 +1,4 @@
-// batchstore table list, describe, create and drop.
+// batchstore table list, describe, create, resize, rename and drop.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +15,8 @@ constexpr std::array<const char*, 3> kUnwrittenRowsNames = {"zeros", "random", "
 struct TableArguments {
   ConnectionArguments connection;
   std::string name;
+  std::string new_name;
+  bool replaces_existing = false;
   TableOptions options;
   std::string data_type = "float32";
   std::string unwritten_rows = "zeros";
@@ -77,10 +79,20 @@ void run_drop(TableArguments& arguments) {
   fmt::print("Dropped {}\n", arguments.name);
 }
 
+void run_resize(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  exit_on_error(table.resize(arguments.options.row_count));
+  fmt::print("Resized {} to {} rows\n", arguments.name, arguments.options.row_count);
+}
+
+void run_rename(TableArguments& arguments) {
+  const IfExists if_exists = arguments.replaces_existing ? IfExists::kReplace : IfExists::kFail;
+  exit_on_error(
+      connect_or_exit(arguments.connection).rename_table(arguments.name, arguments.new_name, if_exists));
+  fmt::print("Renamed {} to {}\n", arguments.name, arguments.new_name);
+}
+
 void add_create_options(CLI::App& command, TableArguments& arguments) {
-  command.add_option("--rows", arguments.options.row_count, "Number of rows")
-      ->required()
-      ->check(make_range_validator(1, kMaxRowCount));
   command.add_option("--dim", arguments.options.dimension, "Elements per row")->required();
   command.option_defaults()->always_capture_default();
   command.add_option("--dtype", arguments.data_type, "Element type");
@@ -102,7 +114,7 @@ void add_create_options(CLI::App& command, TableArguments& arguments) {
 
 void add_table_command(CLI::App& app) {
   auto arguments = std::make_shared<TableArguments>();
-  CLI::App& table = *app.add_subcommand("table", "List, describe, create or drop tables");
+  CLI::App& table = *app.add_subcommand("table", "List, describe, create, resize, rename or drop tables");
   table.require_subcommand(1);
   const auto add_action = [&](const char* name, const char* description, void (*run)(TableArguments&)) {
     CLI::App* command = table.add_subcommand(name, description);
@@ -113,11 +125,21 @@ void add_table_command(CLI::App& app) {
   CLI::App* describe = add_action("describe", "Show a table's shape and options", run_describe);
   CLI::App* create = add_action("create", "Create a table with no row written", run_create);
   CLI::App* drop = add_action("drop", "Delete a table and free its space", run_drop);
-  for (CLI::App* command : {describe, create, drop}) {
+  CLI::App* resize = add_action("resize", "Add unwritten rows to a table", run_resize);
+  CLI::App* rename = add_action("rename", "Give a table another name", run_rename);
+  for (CLI::App* command : {describe, create, drop, resize, rename}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }
   for (CLI::App* command : {list, describe})
     command->add_flag("--json", arguments->prints_json, "Print JSON");
+  for (CLI::App* command : {create, resize}) {
+    command->add_option("--rows", arguments->options.row_count, "Number of rows")
+        ->required()
+        ->check(make_range_validator(1, kMaxRowCount));
+  }
+  rename->add_option("new_name", arguments->new_name, "Its new name")->required();
+  rename->add_flag("--replace", arguments->replaces_existing,
+                   "Atomically drop a table that has the new name");
   add_create_options(*create, *arguments);
 }
 

@@ -86,6 +86,9 @@ void add_import_command(CLI::App& app) {
   command.add_option("--shape", arguments->shape, "ROWS,DIMENSION of all raw files together");
   command.add_option("--order", arguments->order, "Sort the files by their numbers, or keep any given order")
       ->check(CLI::IsMember({"numeric", "given"}));
+  command.add_flag_callback(
+      "--replace", [arguments] { arguments->options.if_exists = IfExists::kReplace; },
+      "Atomically replace a table of this name when the import is complete");
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_import(*arguments); });
 }

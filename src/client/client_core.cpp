@@ -116,10 +116,12 @@ CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, 
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
-                                ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
-  return state_->start_call<client::ImportCall>(Role::kClient, client::CallRegistry::kNoDeadline,
-                                                TableSpec{.name = name, .options = options},
-                                                std::move(source), part, std::move(on_complete));
+                                ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
+                                IfExists if_exists) {
+  return state_->start_call<client::ImportCall>(
+      Role::kClient, client::CallRegistry::kNoDeadline,
+      TableSpec{.name = name, .options = options, .replaces_existing = if_exists == IfExists::kReplace},
+      std::move(source), part, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

@@ -50,7 +50,8 @@ class ClientCore final : public PeerReader {
 
   // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,
-                      absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
+                      absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
+                      IfExists if_exists = IfExists::kFail);
 
   CallId open_connections(Duration deadline, StatusCallback on_complete);
 

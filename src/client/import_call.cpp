@@ -67,7 +67,8 @@ void ImportCall::handle_catalog(Result<Catalog> catalog) {
   }
   if (phase_ == Phase::kCreating && part_.index != 0) {
     const auto existing = std::ranges::find(catalog->tables, spec_.name, &TableSpec::name);
-    if (existing == catalog->tables.end() || !is_published(existing->state)) return join_parts();
+    if (existing == catalog->tables.end() || !is_published(existing->state) || spec_.replaces_existing)
+      return join_parts();
     return finish({ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", spec_.name)});
   }
   const auto table = std::ranges::find(catalog->tables, spec_.creation_id, &TableSpec::creation_id);

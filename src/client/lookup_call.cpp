@@ -75,7 +75,7 @@ Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes 
 
 bool LookupCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
   const TableSpec& table = get_table().spec;
-  if (has_imported_rows(table.state) && attempt.trailer.version == 0) return false;
+  if (attempt.trailer.version == 0 && table.is_imported_row(attempt.target->row)) return false;
   return verify_row(table.id, attempt.target->row, content, attempt.trailer);
 }
 

@@ -52,8 +52,8 @@ void TableRegistry::on_view_change(GroupId group) {
 void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {
   auto on_catalog = [this, creation_ids = std::move(creation_ids)](const Result<Catalog>& catalog) {
     for (const uint64_t creation_id : creation_ids) {
-      if (!catalog.ok() || std::ranges::count(catalog->tables, creation_id, &TableSpec::creation_id) != 0)
-        continue;
+      const auto is_table = [&](const TableSpec& table) { return has_identity(table, creation_id); };
+      if (!catalog.ok() || std::ranges::any_of(catalog->tables, is_table)) continue;
       missing_creation_ids_.insert(creation_id);
       context_.calls.abort_table_calls(creation_id, make_missing_table_error());
     }

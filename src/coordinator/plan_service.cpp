@@ -42,7 +42,7 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
 
 ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
   if (const TableEntry* entry = group_.tables.find_visible_table(table)) {
-    return creation_id == 0 || creation_id == entry->spec.creation_id ? ReplyCode::kOk
+    return creation_id == 0 || has_identity(entry->spec, creation_id) ? ReplyCode::kOk
                                                                       : ReplyCode::kUnknownTable;
   }
   const ReplyCode code = group_.tables.get_missing_table_code(table);

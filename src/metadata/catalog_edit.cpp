@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "placement/placement.h"
 #include "placement/state_table.h"
@@ -13,6 +14,24 @@ namespace batchstore {
 namespace {
 
 CatalogReply make_reply(ReplyCode code, std::string cause = {}) { return {0, code, std::move(cause)}; }
+
+CatalogReply make_name_conflict(const std::string& name) {
+  return make_reply(ReplyCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name));
+}
+
+void erase_table(Catalog& catalog, TableId id) {
+  std::erase_if(catalog.tables,
+                [&](const TableSpec& table) { return table.id == id || table.parent_id == id; });
+}
+
+// Invalidates `owner`, which is an element of `catalog`.
+void erase_tables_of_same_name(Catalog& catalog, const TableSpec& owner) {
+  std::vector<TableId> ids;
+  for (const TableSpec& table : catalog.tables) {
+    if (table.name == owner.name && table.id != owner.id) ids.push_back(table.id);
+  }
+  for (const TableId id : ids) erase_table(catalog, id);
+}
 
 CatalogReply add_table(Catalog& catalog, TableSpec table) {
   if (catalog.tables.size() >= kMaxTableCount) {
@@ -33,27 +52,17 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
     return make_reply(ReplyCode::kInvalidArgument, "a new table must be empty or importing");
   }
   auto& tables = catalog.tables;
-  const auto existing = std::find_if(tables.begin(), tables.end(),
-                                     [&](const TableSpec& other) { return other.name == table.name; });
-  if (existing != tables.end()) {
-    if (existing->creation_id == table.creation_id) return make_reply(ReplyCode::kOk);
-    if (is_published(existing->state)) {
-      return make_reply(ReplyCode::kAlreadyExists, fmt::format("table \"{}\" already exists", table.name));
-    }
-    tables.erase(existing);
+  const auto has_name = [&](const TableSpec& other) { return other.name == table.name; };
+  for (const TableSpec& existing : tables | std::views::filter(has_name)) {
+    if (existing.creation_id == table.creation_id) return make_reply(ReplyCode::kOk);
+    if (is_published(existing.state) && (!table.replaces_existing || is_published(table.state)))
+      return make_name_conflict(table.name);
   }
+  std::erase_if(tables,
+                [&](const TableSpec& other) { return has_name(other) && !is_published(other.state); });
   table.shard_groups = assign_shards(catalog.next_table_id, group_count);
-  if (table.placement_id != 0) {
-    const auto source = std::ranges::find(tables, table.placement_id, &TableSpec::id);
-    if (source == tables.end()) {
-      return make_reply(ReplyCode::kUnknownTable,
-                        fmt::format("table \"{}\" is to be placed like table {}, which does not exist",
-                                    table.name, table.placement_id));
-    }
-    table.placement_id = source->get_placement_id();
-    table.shard_groups = source->shard_groups;
-  }
-  table.parent_id = 0;
+  table.placement_id = table.parent_id = 0;
+  table.extents.clear();
   return add_table(catalog, std::move(table));
 }
 
@@ -75,7 +84,8 @@ CatalogReply create_state_table(Catalog& catalog, const TableSpec& request) {
                              .creation_id = request.creation_id,
                              .placement_id = parent->get_placement_id(),
                              .parent_id = parent->id,
-                             .optimizer = request.optimizer});
+                             .optimizer = request.optimizer,
+                             .extents = parent->extents});
 }
 
 CatalogReply advance_import(Catalog& catalog, TableSpec& table, CatalogAction action) {
@@ -83,9 +93,41 @@ CatalogReply advance_import(Catalog& catalog, TableSpec& table, CatalogAction ac
   if (table.state == (is_seal ? TableState::kImporting : TableState::kSealed)) {
     table.state = is_seal ? TableState::kSealed : TableState::kImported;
     ++catalog.generation;
+    if (!is_seal) erase_tables_of_same_name(catalog, table);
+    return make_reply(ReplyCode::kOk);
   }
   if (has_imported_rows(table.state)) return make_reply(ReplyCode::kOk);
   return make_reply(ReplyCode::kInvalidArgument, fmt::format("table \"{}\" is not sealed", table.name));
+}
+
+CatalogReply resize_table(Catalog& catalog, TableSpec& table, uint64_t row_count, uint32_t group_count) {
+  if (row_count < table.options.row_count || row_count > kMaxRowCount) {
+    return make_reply(ReplyCode::kInvalidArgument,
+                      fmt::format("row_count is {}; table \"{}\" has {} rows and can only grow, up to {}",
+                                  row_count, table.name, table.options.row_count, kMaxRowCount));
+  }
+  if (row_count == table.options.row_count) return make_reply(ReplyCode::kOk);
+  for (TableSpec& other : catalog.tables) {
+    if (other.id == table.id || other.parent_id == table.id) grow_table(other, row_count, group_count);
+  }
+  ++catalog.generation;
+  return make_reply(ReplyCode::kOk);
+}
+
+CatalogReply rename_table(Catalog& catalog, TableSpec& table, const TableSpec& request) {
+  if (const absl::Status status = validate_table(request.name, table.options); !status.ok()) {
+    return make_reply(ReplyCode::kInvalidArgument, std::string(status.message()));
+  }
+  if (table.name == request.name) return make_reply(ReplyCode::kOk);
+  const auto has_name = [&](const TableSpec& other) {
+    return other.name == request.name && is_published(other.state);
+  };
+  if (!request.replaces_existing && std::ranges::any_of(catalog.tables, has_name))
+    return make_name_conflict(request.name);
+  table.name = request.name;
+  erase_tables_of_same_name(catalog, table);
+  ++catalog.generation;
+  return make_reply(ReplyCode::kOk);
 }
 
 }  // namespace
@@ -107,13 +149,25 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
         return make_reply(ReplyCode::kUnknownTable, "the import was dropped or replaced before it finished");
       }
       return advance_import(catalog, *table, request.action);
+    case CatalogAction::kResize:
+    case CatalogAction::kRename:
+      if (table == catalog.tables.end() || !is_published(table->state))
+        return make_reply(ReplyCode::kUnknownTable, "the table was dropped");
+      if (table->parent_id != 0)
+        return make_reply(ReplyCode::kInvalidArgument,
+                          "an optimizer state takes its size and name from its table");
+      return request.action == CatalogAction::kResize
+                 ? resize_table(catalog, *table, request.table.options.row_count, group_count)
+                 : rename_table(catalog, *table, request.table);
     case CatalogAction::kDrop:
+      if (table != catalog.tables.end() && !request.table.name.empty() && table->name != request.table.name) {
+        return make_reply(ReplyCode::kUnknownTable,
+                          fmt::format("table \"{}\" was renamed to \"{}\"", request.table.name, table->name));
+      }
       // A request that names an unfinished import must not drop the table if it has been published since.
       if (table != catalog.tables.end() &&
           (request.table.state != TableState::kImporting || !is_published(table->state))) {
-        std::erase_if(catalog.tables, [id = table->id](const TableSpec& other) {
-          return other.id == id || other.parent_id == id;
-        });
+        erase_table(catalog, table->id);
         ++catalog.generation;
       }
       return make_reply(ReplyCode::kOk);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "code/layout.h"
-#include "placement/divisor.h"
+#include "placement/rotation.h"
 #include "placement/table_spec.h"
 
 namespace batchstore {
@@ -22,6 +22,7 @@ struct RowLocation {
 // Stripes are numbered from 0 over the whole table. A bucket is a run of get_bucket_stripes() consecutive
 // stripes with one group and one pattern. A shard is a run of buckets. The stripe count is rounded up to
 // give every pattern of every group equally many, so a stripe may hold fewer than k rows, or none.
+// Growing the table appends buckets, and moves no row.
 // docs/formats/placement.md defines the mapping.
 class Placement {
  public:
@@ -40,25 +41,46 @@ class Placement {
   Pattern get_pattern(StripeId stripe) const;
 
  private:
-  uint64_t get_rotation(uint64_t key, const Divisor& modulus) const;
+  struct Extent {
+    uint64_t first_row = 0;
+    uint64_t end_row = 0;
+    uint64_t first_bucket = 0;
+    Divisor lane_count;
+    std::vector<GroupId> lane_groups;
+  };
+  struct ExtentBucket {
+    const Extent& extent;
+    uint64_t layer = 0;
+    uint64_t lane = 0;
+    uint64_t cell = 0;
+  };
+
+  RowLocation locate_added_row(uint64_t row) const;
+  std::optional<uint64_t> find_added_row(StripeId stripe, Slot slot) const;
+  ExtentBucket locate_added_bucket(uint64_t bucket) const;
   GroupId get_bucket_group(uint64_t bucket) const;
   Pattern get_cell_pattern(uint64_t cell) const;
 
-  uint64_t row_count_;
-  uint64_t seed_;
-  uint32_t slot_count_;
-  uint32_t pattern_count_;
+  uint64_t base_row_count_;
+  DigitRotation rotation_;
+  Divisor slot_count_;
+  Divisor pattern_count_;
   uint32_t first_pattern_;
   Divisor lane_count_;  // The group count when the table was created.
   Divisor cell_count_;  // The patterns that the table uses: all, unless it has too few rows.
   Divisor cell_stripes_;
   Divisor bucket_stripes_;
   Divisor lane_buckets_;
-  Divisor bucket_count_;
+  Divisor base_bucket_count_;
+  uint64_t bucket_count_ = 0;
   std::vector<GroupId> shard_groups_;
+  std::vector<Extent> extents_;
 };
 
 // Returns TableSpec::shard_groups for a new table.
 std::vector<GroupId> assign_shards(TableId table, uint32_t group_count);
+
+// Raises the row count. The added rows are spread over the groups below `group_count`.
+void grow_table(TableSpec& table, uint64_t row_count, uint32_t group_count);
 
 }  // namespace batchstore

@@ -7,6 +7,7 @@
 
 #include "batchstore/optimizer.h"
 #include "batchstore/table_options.h"
+#include "common/bytes.h"
 #include "common/wire.h"
 
 namespace batchstore {
@@ -28,6 +29,16 @@ constexpr bool has_imported_rows(TableState state) {
   return state == TableState::kSealed || state == TableState::kImported;
 }
 
+// Rows that were added to a table, up to the next extent's. A table gains one whenever it grows into a new
+// set of groups.
+struct TableExtent {
+  uint64_t first_row = 0;
+  std::vector<GroupId> lane_groups;
+  std::string unknown_fields;
+  bool operator==(const TableExtent&) const = default;
+};
+BATCHSTORE_DECLARE_PROTOBUF(TableExtent);
+
 struct TableSpec {
   TableId id = 0;
   std::string name;
@@ -35,24 +46,47 @@ struct TableSpec {
   TableOptions options;
   std::vector<GroupId> shard_groups;  // The group that stores each shard.
   uint64_t creation_id = 0;           // Random. Unlike `id`, not reused after a cold restore.
-  // Tables with equal placement ids, row counts and shard_groups store each row id on the same servers.
+  // Tables with equal placement ids, row counts, shard_groups and extents store each row id on the same
+  // servers.
   TableId placement_id = 0;  // 0 stands for `id`.
   // Nonzero for a table that holds the state of `optimizer` for that parent. Such a table has no name.
   TableId parent_id = 0;
   OptimizerKind optimizer = OptimizerKind::kSgd;
   uint64_t generation = 0;  // Of the catalog in which this entry last changed.
+  std::vector<TableExtent> extents;
+  // In an import or a kRename: a published table of this name is dropped in the step that gives this one the
+  // name.
+  bool replaces_existing = false;
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
   // The table's rows are in the groups below this number.
-  uint32_t get_group_count() const { return shard_groups.empty() ? 0 : std::ranges::max(shard_groups) + 1; }
+  uint32_t get_group_count() const {
+    const std::vector<GroupId>& groups = extents.empty() ? shard_groups : extents.back().lane_groups;
+    return groups.empty() ? 0 : std::ranges::max(groups) + 1;
+  }
+  // The row count at creation.
+  uint64_t get_base_row_count() const {
+    return extents.empty() ? options.row_count : extents.front().first_row;
+  }
+  bool is_imported_row(uint64_t row) const { return has_imported_rows(state) && row < get_base_row_count(); }
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableOptions);
 BATCHSTORE_DECLARE_PROTOBUF(TableSpec);
 
 inline bool is_same_table(const TableSpec& left, const TableSpec& right) {
   return left.id == right.id && left.creation_id == right.creation_id;
+}
+
+// A reader that follows a name uses this in place of creation_id, so that a rename ends its use of the table
+// as a drop does.
+inline uint64_t get_named_identity(const TableSpec& table) {
+  return (table.creation_id ^ hash_bytes(std::as_bytes(std::span(table.name)))) | 1U;
+}
+
+inline bool has_identity(const TableSpec& table, uint64_t identity) {
+  return identity == table.creation_id || identity == get_named_identity(table);
 }
 
 }  // namespace batchstore

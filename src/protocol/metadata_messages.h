@@ -50,8 +50,7 @@ BATCHSTORE_DECLARE_PROTOBUF(ViewReply);
 enum class CatalogAction : uint8_t {
   kList,
   // Uses name, state (kCreated or kImporting), options and creation_id. Replaces an unfinished import of
-  // that name. ImportRegistry drops an unfinished import that no process runs. A nonzero placement_id is
-  // the id of an existing table, whose placement the new one takes.
+  // that name. ImportRegistry drops an unfinished import that no process runs.
   kCreate,
   kPublish,  // Uses id: kSealed becomes kImported.
   kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
@@ -59,6 +58,8 @@ enum class CatalogAction : uint8_t {
   // Uses parent_id, optimizer and creation_id. Succeeds if that state table exists. kDrop of the parent drops
   // it.
   kCreateOptimizerState,
+  kResize,  // Uses id and options.row_count, which must not decrease.
+  kRename,  // Uses id, name and replaces_existing.
 };
 
 // These only move one table, which they name by identity, towards its end, so a late copy changes nothing.

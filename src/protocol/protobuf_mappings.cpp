@@ -16,8 +16,10 @@ BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, memb
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)
 
+BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
+
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
-                           parent_id, optimizer, generation)
+                           parent_id, optimizer, generation, extents, replaces_existing)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes)
 

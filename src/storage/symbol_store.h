@@ -16,11 +16,13 @@ namespace batchstore {
 
 class FileSystem;  // The data directory; see storage/file_system.h.
 
+inline constexpr uint64_t kMaxStripeCount = uint64_t{1} << 40U;
+
 struct TableShape {
   TableId id = 0;
   uint32_t symbol_bytes = 0;
   uint32_t bucket_stripes = 0;  // At most 256.
-  uint64_t stripe_count = 0;    // Up to 2^36; a server may store only a small part of them.
+  uint64_t stripe_count = 0;    // At creation. The table may grow up to kMaxStripeCount.
   // Whether the store will hold all symbols of a bucket or none. New buckets then get a slot for each stripe,
   // at a computed offset. Otherwise slots are allocated as symbols are written. It is a hint, and is not
   // stored.

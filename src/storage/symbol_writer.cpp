@@ -94,7 +94,7 @@ void SymbolWriter::import_symbols(TableIndex& table, StripeId first_stripe, std:
   const TableShape& shape = table.get_shape();
   const size_t first_index = table.get_index_in_bucket(first_stripe);
   BATCHSTORE_CHECK(first_index + tags.size() <= shape.bucket_stripes &&
-                   first_stripe + tags.size() <= shape.stripe_count);
+                   first_stripe + tags.size() <= kMaxStripeCount);
   BATCHSTORE_CHECK(symbols.size() == tags.size() * shape.symbol_bytes);
   const BucketSummary summary = table.get_summary(table.get_bucket(first_stripe));
   for (size_t start = 0; start < tags.size();) {

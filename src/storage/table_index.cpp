@@ -120,8 +120,7 @@ std::shared_ptr<MovedPage> TableIndex::make_moved_page(const MovePageEntry& entr
 }
 
 bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
-  if (entry.stripe >= get_shape().stripe_count || entry.symbol.size() != get_shape().symbol_bytes)
-    return false;
+  if (entry.stripe >= kMaxStripeCount || entry.symbol.size() != get_shape().symbol_bytes) return false;
   const size_t index = get_index_in_bucket(entry.stripe);
   BucketSummary& summary = buckets_[get_bucket(entry.stripe)];
   if (has_tag(entry.stripe)) {

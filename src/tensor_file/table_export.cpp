@@ -135,6 +135,7 @@ class Exporter {
 }  // namespace
 
 Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options) {
+  if (Status status = table.refresh_info(); !status.ok()) return status;
   return Exporter(table, options).export_rows(path);
 }
 

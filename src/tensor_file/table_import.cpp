@@ -43,7 +43,7 @@ Result<Table> import_files(const Client& client, const std::string& name,
   Result<Table> table = client.import_table(
       name, table_options,
       {.read_row = read_row, .on_progress = report_progress, .is_thread_safe = true, .source_id = *source_id},
-      options.part);
+      options.part, options.if_exists);
   const bool has_changed =
       table.get_status().code == ErrorCode::kCancelled && final_check && !final_check->ok();
   return has_changed ? convert_file_status(*final_check) : table;

@@ -18,6 +18,7 @@ struct ImportOptions {
   ProgressCallback on_progress;                // Optional.
   ImportPart part;                             // Every part is given all files.
   ShardOrder order = ShardOrder::kChecked;
+  IfExists if_exists = IfExists::kFail;
 };
 
 // Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before

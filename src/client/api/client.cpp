@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "client/api/handle_states.h"
+#include "client/api/row_calls.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
 
@@ -37,20 +37,23 @@ Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const
 }
 
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
-                         std::shared_ptr<const TableSpec> parent = nullptr) {
+                         const TableSpec* parent = nullptr, bool follows_name = false) {
   if (!spec.ok()) return spec.get_status();
-  return Table(std::make_shared<Table::State>(Table::State{
-      client, std::make_shared<const TableSpec>(*spec), {spec->name, spec->options}, std::move(parent)}));
+  return Table(std::make_shared<Table::State>(
+      Table::State{client, std::make_shared<client::TableBinding>(*spec, parent, follows_name)}));
+}
+
+Status update_binding(const Table::State& table, CatalogAction action, const TableSpec& request) {
+  const Result<std::vector<TableSpec>> tables = update_catalog(*table.client, action, request);
+  return tables.ok() ? table.binding->update_entry(*tables) : tables.get_status();
 }
 
 Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables, const TableSpec& parent,
                                    OptimizerKind optimizer) {
   if (!tables.ok()) return tables.get_status();
   const std::string name = fmt::format("{}.{}", parent.name, get_optimizer_name(optimizer));
-  for (TableSpec table : *tables) {
-    if (!is_state_table_of(table, parent, optimizer)) continue;
-    table.name = name;
-    return table;
+  for (const TableSpec& table : *tables) {
+    if (is_state_table_of(table, parent, optimizer)) return table;
   }
   return Status{ErrorCode::kNotFound, fmt::format("optimizer state '{}' was dropped", name)};
 }
@@ -82,15 +85,18 @@ Result<Table> Client::create_table(const std::string& name, const TableOptions& 
 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
-                                   const RowSource& source, ImportPart part) const {
+                                   const RowSource& source, ImportPart part, IfExists if_exists) const {
   const auto engine = client::ClientEngine::create(state_->access, state_->options, kImportIoThreadCount);
   if (!engine.ok()) return engine.get_status();
   EventLoop& loop = *(*engine)->loop;
   std::optional<Result<TableSpec>> spec;
-  (*engine)->core->import_table(name, options, source, part, [&](Result<TableSpec> result) {
-    spec = std::move(result);
-    loop.stop();
-  });
+  (*engine)->core->import_table(
+      name, options, source, part,
+      [&](Result<TableSpec> result) {
+        spec = std::move(result);
+        loop.stop();
+      },
+      if_exists);
   loop.run();
   if (!spec->ok()) return spec->get_status();
   // The handle uses the client's own core, which learns the cluster's layout in this call.
@@ -100,9 +106,34 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
                 fmt::format("table '{}' was imported, but cannot be opened: {}", name, status.message)};
 }
 
-Result<Table> Client::open_table(const std::string& name) const {
-  return make_table(state_, find_table(update_catalog(*state_, CatalogAction::kList, {}), name));
+Result<Table> Client::open_table(const std::string& name, const OpenOptions& options) const {
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CatalogAction::kList, {});
+  if (!tables.ok() || options.creation_id == 0)
+    return make_table(state_, find_table(tables, name), nullptr, options.follows_name);
+  const auto table = std::ranges::find(*tables, options.creation_id, &TableSpec::creation_id);
+  if (table != tables->end() && table->parent_id == 0)
+    return make_table(state_, *table, nullptr, options.follows_name);
+  return Status{ErrorCode::kNotFound,
+                fmt::format("table '{}' was dropped{}", name,
+                            find_table(tables, name).ok() ? "; its name now refers to another table" : "")};
 }
+
+Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
+  Result<TableSpec> table = find_table(update_catalog(*state_, CatalogAction::kList, {}), name);
+  if (!table.ok()) return table.get_status();
+  table->name = new_name;
+  table->replaces_existing = if_exists == IfExists::kReplace;
+  return update_catalog(*state_, CatalogAction::kRename, *table).get_status();
+}
+
+Status Table::resize(uint64_t row_count) const {
+  if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
+  TableSpec request = *state_->binding->get_spec();
+  request.options.row_count = row_count;
+  return update_binding(*state_, CatalogAction::kResize, request);
+}
+
+Status Table::refresh_info() const { return update_binding(*state_, CatalogAction::kList, {}); }
 
 Result<std::vector<TableInfo>> Client::list_tables() const {
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CatalogAction::kList, {});
@@ -123,7 +154,7 @@ Status Client::drop_table(const std::string& name) const {
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
   const Client::State& client = *state_->client;
-  const TableSpec& parent = *state_->spec;
+  const TableSpec parent = *state_->binding->get_spec();
   absl::Status status = validate_optimizer_step(parent.options, {.kind = optimizer});
   if (optimizer == OptimizerKind::kSgd) status = absl::InvalidArgumentError("sgd has no state");
   if (parent.parent_id != 0) status = absl::InvalidArgumentError("it is an optimizer state itself");
@@ -131,20 +162,22 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
     return Status{ErrorCode::kInvalidArgument, fmt::format("cannot open an optimizer state of table '{}': {}",
                                                            parent.name, std::string(status.message()))};
   }
-  Result<TableSpec> spec =
-      find_state_table(update_catalog(client, CatalogAction::kList, {}), parent, optimizer);
-  if (spec.get_status().code == ErrorCode::kNotFound) {
-    const TableSpec request{.name = parent.name, .parent_id = parent.id, .optimizer = optimizer};
-    spec = find_state_table(update_catalog(client, CatalogAction::kCreateOptimizerState, request), parent,
-                            optimizer);
+  Result<std::vector<TableSpec>> tables = update_catalog(client, CatalogAction::kList, {});
+  if (!tables.ok()) return tables.get_status();
+  if (Status updated = state_->binding->update_entry(*tables); !updated.ok()) return updated;
+  if (!find_state_table(tables, parent, optimizer).ok()) {
+    tables = update_catalog(client, CatalogAction::kCreateOptimizerState,
+                            {.name = parent.name, .parent_id = parent.id, .optimizer = optimizer});
   }
-  return make_table(state_->client, spec, state_->spec);
+  const Result<TableSpec> spec = find_state_table(tables, parent, optimizer);
+  if (!spec.ok()) return spec.get_status();
+  return make_table(state_->client, spec, &*std::ranges::find(*tables, parent.id, &TableSpec::id));
 }
 
 Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
   const Client::State& client = *state_->client;
-  const Result<TableSpec> spec =
-      find_state_table(update_catalog(client, CatalogAction::kList, {}), *state_->spec, optimizer);
+  const Result<TableSpec> spec = find_state_table(update_catalog(client, CatalogAction::kList, {}),
+                                                  *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, CatalogAction::kDrop, *spec).get_status();
   return spec.get_status().code == ErrorCode::kNotFound ? Status{} : spec.get_status();
 }

@@ -5,10 +5,16 @@
 #include <atomic>
 #include <csignal>
 
+#include "client/backoff.h"
+#include "client/row_ids.h"
+
 namespace batchstore::client {
 namespace {
 
 using Phase = Operation::State::Phase;
+
+// The groups apply a rename or a replacement a few milliseconds apart.
+constexpr Backoff kRestartBackoff{std::chrono::milliseconds(1), std::chrono::milliseconds(100)};
 
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
@@ -102,15 +108,52 @@ void ClientThread::schedule_operation(const OperationPointer& operation) {
 
 void ClientThread::start_operation(const OperationPointer& operation) {
   operation->waiting_timer.reset();
+  const auto is_outdated = [](const CallPart& part) {
+    return part.binding && requires_larger_table(*part.binding->get_spec(), part.ids);
+  };
+  std::ranges::any_of(operation->request.parts, is_outdated) ? refresh_bindings(operation)
+                                                             : start_parts(operation);
+}
+
+void ClientThread::refresh_bindings(const OperationPointer& operation) {
+  operation->phase = Phase::kRefreshing;
+  operation->refresh_call = engine_->core->update_catalog(
+      CatalogAction::kList, {}, operation->deadline, [this, operation](const Result<Catalog>& catalog) {
+        if (operation->phase != Phase::kRefreshing) return;
+        Status status = catalog.get_status();
+        for (const CallPart& part : operation->request.parts) {
+          if (status.ok()) status = part.binding->update_entry(catalog->tables);
+          if (status.ok()) status = validate_row_arguments(*part.binding->get_spec(), 0, part.ids, 0, 0);
+        }
+        status.ok() ? start_parts(operation) : complete_operation(operation, std::move(status));
+      });
+}
+
+void ClientThread::start_parts(const OperationPointer& operation) {
   operation->phase = Phase::kRunning;
   operation->pending_count = operation->request.parts.size();
   if (operation->pending_count == 0) return complete_operation(operation, {});
   for (CallPart& part : operation->request.parts) {
     part.call = part.start_call(*engine_->core, operation->deadline, [this, operation](Status status) {
       merge_status(operation->status, std::move(status));
-      if (--operation->pending_count == 0) complete_operation(operation, std::move(operation->status));
+      if (--operation->pending_count == 0) finish_parts(operation);
     });
   }
+}
+
+void ClientThread::finish_parts(const OperationPointer& operation) {
+  Status status = std::exchange(operation->status, {});
+  const auto follows_name = [](const CallPart& part) { return part.binding && part.binding->follows_name(); };
+  if (status.code != ErrorCode::kNotFound || operation->phase == Phase::kCancelling ||
+      std::ranges::none_of(operation->request.parts, follows_name)) {
+    return complete_operation(operation, std::move(status));
+  }
+  EventLoop& loop = *engine_->loop;
+  operation->phase = Phase::kRefreshing;
+  operation->waiting_timer =
+      loop.create_timer([this, waiting = std::weak_ptr(operation)] { refresh_bindings(waiting.lock()); });
+  operation->waiting_timer->set_deadline(loop.get_time() +
+                                         kRestartBackoff.draw_delay(loop, operation->restart_count++));
 }
 
 void ClientThread::complete_operation(const OperationPointer& operation, Status status) {
@@ -141,11 +184,13 @@ void ClientThread::release_dependents(const Operation::State& write) {
 }
 
 void ClientThread::cancel_operation(const OperationPointer& operation) {
-  if (operation->phase == Phase::kWaiting) {
-    return complete_operation(operation, {ErrorCode::kCancelled, "the call was cancelled"});
+  if (operation->phase == Phase::kWaiting || operation->phase == Phase::kRefreshing) {
+    complete_operation(operation, {ErrorCode::kCancelled, "the call was cancelled"});
+    return engine_->core->cancel_call(operation->refresh_call);
   }
+  if (operation->phase == Phase::kRunning) operation->phase = Phase::kCancelling;
   for (const CallPart& part : operation->request.parts) {
-    if (operation->phase == Phase::kRunning) engine_->core->cancel_call(part.call);
+    if (operation->phase == Phase::kCancelling) engine_->core->cancel_call(part.call);
   }
 }
 

@@ -9,11 +9,12 @@
 #include <thread>
 
 #include "client/api/client_engine.h"
+#include "client/api/table_binding.h"
 
 namespace batchstore {
 namespace client {
 
-// Starts a call on the I/O thread.
+// Starts a call on the I/O thread. A lookup may be started again.
 using CallStarter =
     absl::AnyInvocable<CallId(ClientCore& core, Duration deadline, StatusCallback on_complete)>;
 
@@ -22,7 +23,8 @@ struct CallPart {
   CallStarter start_call;
   TableId table = 0;
   std::span<const int64_t> ids;
-  CallId call = 0;  // Set when it starts.
+  std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.
+  CallId call = 0;                        // Set when it starts.
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
 
@@ -70,6 +72,10 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // Starts `operation`, or makes it a dependent of the queued writes with which it shares a row.
   void schedule_operation(const OperationPointer& operation);
   void start_operation(const OperationPointer& operation);
+  void start_parts(const OperationPointer& operation);
+  void finish_parts(const OperationPointer& operation);
+  // Reads the catalog into the parts' bindings, and starts the parts if all their ids are then in range.
+  void refresh_bindings(const OperationPointer& operation);
   void cancel_operation(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
   void release_dependents(const Operation::State& write);
@@ -92,12 +98,14 @@ struct Operation::State {
   std::shared_ptr<client::ClientThread> thread;
 
   // I/O thread only.
-  enum class Phase : uint8_t { kWaiting, kRunning, kCompleted };
+  enum class Phase : uint8_t { kWaiting, kRefreshing, kRunning, kCancelling, kCompleted };
   Phase phase = Phase::kWaiting;
   client::OperationRequest request;
   Duration deadline{};
   size_t pending_count = 0;  // kWaiting: the queued writes that it follows. kRunning: its calls in progress.
   std::unique_ptr<Timer> waiting_timer;
+  CallId refresh_call = 0;
+  uint32_t restart_count = 0;
   Status status;  // Of the calls that have ended.
 
   std::mutex mutex;

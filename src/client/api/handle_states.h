@@ -24,9 +24,7 @@ struct Client::State {
 
 struct Table::State {
   std::shared_ptr<Client::State> client;
-  std::shared_ptr<const TableSpec> spec;
-  TableInfo info;
-  std::shared_ptr<const TableSpec> parent;  // Null unless this is an optimizer's state.
+  std::shared_ptr<client::TableBinding> binding;
 };
 
 }  // namespace batchstore

@@ -15,34 +15,49 @@ Status refuse_write(const TableSpec& table, std::string_view cause,
   return {code, fmt::format("cannot write to table '{}': {}", table.name, cause)};
 }
 
-Status validate_optimizer(const TableWrite& write) {
-  const TableSpec& table = *write.table.get_state().spec;
+Status validate_optimizer(const TableSpec& table, const TableWrite& write) {
   const OptimizerKind kind = write.step.kind;
   if (const absl::Status status = validate_optimizer_step(table.options, write.step); !status.ok()) {
     return refuse_write(table, std::string(status.message()));
   }
   if (!write.optimizer_state && kind == OptimizerKind::kSgd) return {};
   if (write.optimizer_state) {
-    const Table::State& state = write.optimizer_state->get_state();
-    if (is_state_table_of(*state.spec, table, kind) && state.parent->creation_id == table.creation_id)
+    const TableBinding& state = *write.optimizer_state->get_state().binding;
+    if (is_state_table_of(*state.get_spec(), table, kind) &&
+        state.get_parent()->creation_id == table.creation_id)
       return {};
   }
   return refuse_write(table,
                       fmt::format("optimizer_state is not its state for {}", get_optimizer_name(kind)));
 }
 
+// An optimizer's state is written through its parent.
+std::shared_ptr<const TableSpec> get_written_table(const TableBinding& binding) {
+  std::shared_ptr<const TableSpec> table = binding.get_spec();
+  return table->parent_id == 0 ? table : binding.get_parent();
+}
+
 }  // namespace
+
+Status check_writable(const TableBinding& binding) {
+  return binding.follows_name() ? refuse_write(*binding.get_spec(), "a handle that follows a name only reads")
+                                : Status{};
+}
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
                           std::span<Version> versions) {
-  return {[=, spec = table.spec](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-            return core.get_rows(*spec, ids, rows, versions, deadline, std::move(on_complete));
-          },
-          (table.parent ? table.parent : table.spec)->id, ids};
+  return {
+      [=, binding = table.binding.get()](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+        return core.get_rows(*binding->get_spec(), ids, rows, versions, deadline, std::move(on_complete));
+      },
+      get_written_table(*table.binding)->id, ids, table.binding};
 }
 
 Status validate_write(const TableWrite& write) {
-  const TableSpec& table = *write.table.get_state().spec;
+  const TableBinding& binding = *write.table.get_state().binding;
+  if (Status status = check_writable(binding); !status.ok()) return status;
+  const std::shared_ptr<const TableSpec> spec = binding.get_spec();
+  const TableSpec& table = *spec;
   const DataType data_type = table.options.data_type;
   const bool is_gradient = write.type == WriteType::kGradient;
   if (table.parent_id != 0 && write.type != WriteType::kPut) {
@@ -52,10 +67,14 @@ Status validate_write(const TableWrite& write) {
     return refuse_write(
         table, fmt::format("add requires a floating-point table, not {}", get_data_type_name(data_type)));
   }
-  if (Status status = is_gradient ? validate_optimizer(write) : Status{}; !status.ok()) return status;
+  if (Status status = is_gradient ? validate_optimizer(table, write) : Status{}; !status.ok()) return status;
   const size_t input_bytes = is_gradient ? get_update_bytes(table.options, {}) : get_row_bytes(table.options);
   Status status =
       validate_row_arguments(table, input_bytes, write.ids, write.values.size(), write.versions.size());
+  if (!status.ok() && requires_larger_table(table, write.ids)) {  // ClientThread checks the range.
+    status = validate_row_arguments({.options = {kMaxRowCount}}, input_bytes, write.ids, write.values.size(),
+                                    write.versions.size());
+  }
   if (status.ok() && (is_gradient || table.parent_id != 0) &&
       !is_all_finite(get_gradient_type(data_type), write.values)) {
     return refuse_write(table, "the update contains an infinity or a NaN; nothing was written",
@@ -67,21 +86,22 @@ Status validate_write(const TableWrite& write) {
 CallPart make_write_part(const TableWrite& write) {
   const Table::State& table = write.table.get_state();
   std::optional<RowUpdate> update;
-  if (table.parent) {
-    update = {.step = {.kind = table.spec->optimizer}, .state_table = table.spec->id, .replaces_state = true};
+  if (const std::shared_ptr<const TableSpec> spec = table.binding->get_spec(); spec->parent_id != 0) {
+    update = {.step = {.kind = spec->optimizer}, .state_table = spec->id, .replaces_state = true};
   } else if (write.type == WriteType::kGradient) {
-    update = {write.step, write.optimizer_state ? write.optimizer_state->get_state().spec->id : 0};
+    update = {write.step,
+              write.optimizer_state ? write.optimizer_state->get_state().binding->get_spec()->id : 0};
   }
-  const std::shared_ptr<const TableSpec>& spec = table.parent ? table.parent : table.spec;
   const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
-  return {[spec, update, kind, ids = write.ids, values = write.values, versions = write.versions](
-              ClientCore& core, Duration deadline, StatusCallback on_complete) {
+  return {[binding = table.binding.get(), update, kind, ids = write.ids, values = write.values,
+           versions = write.versions](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+            const std::shared_ptr<const TableSpec> spec = get_written_table(*binding);
             if (update)
               return core.update_rows(*spec, *update, ids, values, versions, deadline,
                                       std::move(on_complete));
             return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete));
           },
-          spec->id, write.ids};
+          get_written_table(*table.binding)->id, write.ids, table.binding};
 }
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {

@@ -17,9 +17,9 @@ Operation submit_part(const Table::State& table, client::CallPart part, CallOpti
 
 }  // namespace
 
-const TableInfo& Table::get_info() const { return state_->info; }
+const TableInfo& Table::get_info() const { return state_->binding->get_info(); }
 
-uint64_t Table::get_creation_id() const { return state_->spec->creation_id; }
+uint64_t Table::get_creation_id() const { return state_->binding->get_creation_id(); }
 
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {
@@ -39,13 +39,18 @@ Operation Table::add_async(std::span<const int64_t> ids, std::span<const std::by
 Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                                        CallOptions options) const {
   std::ranges::fill(options.versions, 0);
+  if (Status status = client::check_writable(*state_->binding); !status.ok())
+    return client::fail_operation(std::move(status), options.on_complete);
   const auto id_owner = std::make_shared<const int64_t>(id);
-  auto start_call = [id_owner, expected_version, row, spec = state_->spec, versions = options.versions](
-                        ClientCore& core, Duration deadline, StatusCallback on_complete) {
-    return core.write_rows(*spec, WriteKind::kCompareAndSet, {id_owner.get(), 1}, row, expected_version,
-                           versions, deadline, std::move(on_complete));
+  auto start_call = [id_owner, expected_version, row, binding = state_->binding.get(),
+                     versions = options.versions](ClientCore& core, Duration deadline,
+                                                  StatusCallback on_complete) {
+    return core.write_rows(*binding->get_spec(), WriteKind::kCompareAndSet, {id_owner.get(), 1}, row,
+                           expected_version, versions, deadline, std::move(on_complete));
   };
-  return submit_part(*state_, {std::move(start_call), state_->spec->id, {id_owner.get(), 1}}, options);
+  return submit_part(
+      *state_, {std::move(start_call), state_->binding->get_spec()->id, {id_owner.get(), 1}, state_->binding},
+      options);
 }
 
 Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallOptions options) const {

@@ -15,7 +15,8 @@ namespace {
 std::set<StripeId> list_used_stripes(const RecordedTable& table, const Placement& placement) {
   std::set<StripeId> stripes;
   for (const auto& [id, row] : table.rows) stripes.insert(placement.locate_row(id).stripe);
-  if (table.spec.state != TableState::kImported) return stripes;
+  for (uint64_t id = 0; table.spec.is_imported_row(id); ++id) stripes.insert(placement.locate_row(id).stripe);
+  if (table.spec.state != TableState::kImported || !table.spec.extents.empty()) return stripes;
   for (StripeId stripe = 0; stripe < placement.get_stripe_count(); ++stripe) stripes.insert(stripe);
   return stripes;
 }
@@ -23,10 +24,9 @@ std::set<StripeId> list_used_stripes(const RecordedTable& table, const Placement
 // Returns the rows that can differ from zeros.
 std::vector<int64_t> list_used_rows(const RecordedTable& table) {
   std::vector<int64_t> ids;
-  if (table.spec.state == TableState::kImported) {
-    for (uint64_t id = 0; id < table.spec.options.row_count; ++id) ids.push_back(static_cast<int64_t>(id));
-  } else {
-    for (const auto& [id, row] : table.rows) ids.push_back(id);
+  for (int64_t id = 0; table.spec.is_imported_row(id); ++id) ids.push_back(id);
+  for (const auto& [id, row] : table.rows) {
+    if (!table.spec.is_imported_row(id)) ids.push_back(id);
   }
   return ids;
 }

@@ -14,9 +14,9 @@ history::RowCodec make_row_codec(const std::string& table_name, const TableOptio
 RecordedRow& RecordedTable::get_row(int64_t id) {
   auto row = rows.find(id);
   if (row == rows.end()) {
-    const bool is_imported = spec.state == TableState::kImported;
+    const bool is_imported = spec.is_imported_row(id);
     row = rows.emplace(id, RecordedRow{make_row_codec(spec.name, spec.options, id, is_imported)}).first;
-    row->second.newest_version = get_initial_version();
+    row->second.newest_version = get_initial_version(id);
   }
   return row->second;
 }

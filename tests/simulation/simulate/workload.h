@@ -52,6 +52,7 @@ class Workload {
   std::vector<int64_t> draw_ids(const Target& target, size_t count);
   void start_read(Worker& worker, Target& target, Duration timeout);
   void start_write(Worker& worker, Target& target, Duration timeout);
+  void adopt_added_rows();
   void start_table_change(Worker& worker, Duration timeout);
   void start_new_table(ClientNode& client, bool is_imported, Duration timeout, StatusCallback on_complete);
   void start_import(ClientNode& client, const std::string& name, const TableOptions& options,

@@ -56,7 +56,35 @@ void Workload::add_target_once(const TableSpec& spec) {
   if (std::ranges::none_of(cluster_.tables, is_same_table)) add_target(spec);
 }
 
+// The added rows are used once etcd has them, which after a timeout is before every group has applied the
+// resize.
+void Workload::adopt_added_rows() {
+  for (const TableSpec& stored : cluster_.get_catalog().tables) {
+    for (Target& target : targets_) {
+      TableSpec& spec = target.table->spec;
+      if (spec.id != stored.id || spec.options.row_count == stored.options.row_count) continue;
+      const auto draw_row = [&] {
+        return static_cast<int64_t>(
+            random_.draw_integer(spec.options.row_count, stored.options.row_count - 1));
+      };
+      target.hot_rows.push_back(draw_row());
+      std::generate_n(std::back_inserter(target.cold_rows), 10, draw_row);
+      spec = stored;
+    }
+  }
+}
+
 void Workload::start_table_change(Worker& worker, Duration timeout) {
+  adopt_added_rows();
+  if (random_.draw_boolean(0.25)) {
+    TableSpec request = targets_[random_.draw_index(targets_.size())].table->spec;
+    request.options.row_count += random_.draw_element({1, 20, 1000, 1'000'000});
+    return worker.client->start_catalog_action(CatalogAction::kResize, request, timeout,
+                                               [this, &worker](const Result<Catalog>&) {
+                                                 adopt_added_rows();
+                                                 schedule_call(worker);
+                                               });
+  }
   if (targets_.size() - dropped_tables_.size() < kMaxLiveTables && random_.draw_boolean(0.7)) {
     return start_new_table(*worker.client, random_.draw_boolean(0.7), timeout,
                            [this, &worker](const Status&) { schedule_call(worker); });

@@ -56,6 +56,23 @@ TEST(Catalog, AbandoningAnImportSparesThePublishedTable) {
   EXPECT_TRUE(catalog.tables.empty());
 }
 
+TEST(Catalog, AReplacingImportDropsTheOldTableOnlyWhenItIsPublished) {
+  Catalog catalog;
+  create_table(catalog, TableState::kCreated, 1);
+  TableSpec table{
+      .name = "items", .state = TableState::kImporting, .options = {10, 4}, .replaces_existing = true};
+  for (const CatalogAction last_action :
+       {CatalogAction::kDrop, CatalogAction::kList, CatalogAction::kPublish}) {
+    EXPECT_EQ(catalog.tables.front().id, 1U);
+    table.creation_id = table.id = catalog.next_table_id;
+    for (const CatalogAction action : {CatalogAction::kCreate, CatalogAction::kSeal, last_action}) {
+      EXPECT_EQ(edit_catalog(catalog, {0, action, table}, 2).code, ReplyCode::kOk);
+    }
+  }
+  ASSERT_EQ(catalog.tables.size(), 1U);
+  EXPECT_EQ(catalog.tables.front().id, 4U);
+}
+
 CatalogRequest make_creation(const Catalog& catalog, uint64_t id, std::string name = "items") {
   return {.action = CatalogAction::kCreate,
           .table = {.name = std::move(name), .options = {10, 4}, .creation_id = id},

@@ -59,6 +59,48 @@ TEST(PlacementTest, LargeTablesRoundTripWithDenseStripes) {
   }
 }
 
+TEST(PlacementTest, GrowingMovesNoRowAndFillsItsStripes) {
+  for (const char* spec : {"simplex7", "simplex15,simplex15", "replica3"}) {
+    const LayoutParameters parameters = make_layout(spec, 480).value()->get_parameters();
+    TableSpec table{.id = 1, .options = {.row_count = 20'000}, .shard_groups = assign_shards(1, 2)};
+    std::vector<RowLocation> locations;
+    for (const auto& [added_count, group_count] :
+         {std::pair(0, 2), {1, 2}, {1, 2}, {30'000, 2}, {7, 3}, {40'000, 3}}) {
+      if (added_count != 0) grow_table(table, table.options.row_count + added_count, group_count);
+      const Placement placement(table, parameters);
+      while (locations.size() < table.options.row_count)
+        locations.push_back(placement.locate_row(locations.size()));
+      std::set<StripeId> stripes;
+      for (uint64_t row = 0; row < locations.size(); ++row) {
+        expect_round_trip(placement, row);
+        const auto [stripe, group, pattern, slot] = locations[row];
+        ASSERT_EQ(std::tuple(placement.find_row(stripe, slot), placement.get_group(stripe),
+                             placement.get_pattern(stripe)),
+                  std::tuple(row, group, pattern));
+        stripes.insert(stripe);
+      }
+      // The base and each extent leave at most one stripe per group and pattern partly filled.
+      EXPECT_LE(stripes.size(), locations.size() / parameters.slot_count + 7 * parameters.pattern_count);
+      size_t used_slot_count = 0;
+      for (uint64_t index = 0; index < placement.get_stripe_count() * parameters.slot_count; ++index) {
+        if (placement.find_row(index / parameters.slot_count, index % parameters.slot_count))
+          ++used_slot_count;
+      }
+      EXPECT_EQ(used_slot_count, locations.size());
+    }
+    EXPECT_EQ(table.extents.size(), 2U);
+  }
+}
+
+TEST(PlacementTest, AnExtentMatchesDiskFormat) {
+  TableSpec table{.id = 7, .options = {.row_count = 1'000'000}, .shard_groups = assign_shards(7, 2)};
+  grow_table(table, 2'000'000'000, 3);
+  const auto [stripe, group, pattern, slot] =
+      Placement(table, make_layout("simplex15,simplex15", 480).value()->get_parameters())
+          .locate_row(1'234'567'890);
+  EXPECT_EQ(std::tuple(stripe, group, pattern, slot), std::tuple(77113686U, 0U, 78U, 3U));
+}
+
 // Returns, per server, how many of the rows 0, stride, 2 * stride, ... it stores in plain form.
 std::vector<int> count_plain_rows(const Layout& layout, uint64_t row_count, uint64_t stride, uint64_t count) {
   const uint32_t position_count = layout.get_parameters().position_count;

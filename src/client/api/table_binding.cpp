@@ -1,0 +1,73 @@
+#include "client/api/table_binding.h"
+
+#include <fmt/core.h>
+
+#include "protocol/row_update.h"
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+
+TableBinding::TableBinding(const TableSpec& table, const TableSpec* parent, bool follows_name)
+    : follows_name_(follows_name) {
+  set_entry(table, parent);
+}
+
+void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
+  creation_id_ = table.creation_id;
+  if (follows_name_) table.creation_id = get_named_identity(table);
+  if (parent != nullptr) {
+    table.name = fmt::format("{}.{}", parent->name, get_optimizer_name(table.optimizer));
+    parent_ = std::make_shared<const TableSpec>(*parent);
+  }
+  infos_.push_back({table.name, table.options});
+  spec_ = std::make_shared<const TableSpec>(std::move(table));
+}
+
+std::shared_ptr<const TableSpec> TableBinding::get_spec() const {
+  const std::scoped_lock lock(mutex_);
+  return spec_;
+}
+
+std::shared_ptr<const TableSpec> TableBinding::get_parent() const {
+  const std::scoped_lock lock(mutex_);
+  return parent_;
+}
+
+const TableInfo& TableBinding::get_info() const {
+  const std::scoped_lock lock(mutex_);
+  return infos_.back();
+}
+
+uint64_t TableBinding::get_creation_id() const {
+  const std::scoped_lock lock(mutex_);
+  return creation_id_;
+}
+
+Status TableBinding::update_entry(const std::vector<TableSpec>& tables) {
+  const std::scoped_lock lock(mutex_);
+  const auto table = std::ranges::find_if(tables, [&](const TableSpec& other) {
+    return is_published(other.state) &&
+           (follows_name_ ? other.name == spec_->name : is_same_table(other, *spec_));
+  });
+  if (table == tables.end())
+    return {ErrorCode::kNotFound, fmt::format("table '{}' no longer exists", spec_->name)};
+  const TableOptions& options = table->options;
+  if (options.dimension != spec_->options.dimension || options.data_type != spec_->options.data_type) {
+    return {ErrorCode::kNotFound,
+            fmt::format("table '{}' was replaced by one with rows of {} {}; open it again", spec_->name,
+                        options.dimension, get_data_type_name(options.data_type))};
+  }
+  // Concurrent calls can deliver their catalogs out of order.
+  if (table->creation_id == creation_id_ && table->generation <= spec_->generation) return {};
+  const auto parent = std::ranges::find(tables, table->parent_id, &TableSpec::id);
+  set_entry(*table, parent == tables.end() ? nullptr : &*parent);
+  return {};
+}
+
+bool requires_larger_table(const TableSpec& table, std::span<const int64_t> ids) {
+  uint64_t max_id = 0;
+  for (const int64_t id : ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
+  return max_id >= table.options.row_count && max_id < kMaxRowCount;
+}
+
+}  // namespace batchstore::client

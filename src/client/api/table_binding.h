@@ -1,0 +1,43 @@
+// The catalog entry behind a Table handle, which a resize, a rename or a replacement changes.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "batchstore/client.h"
+#include "placement/table_spec.h"
+
+namespace batchstore::client {
+
+// Thread-safe.
+class TableBinding {
+ public:
+  // `parent` is null unless `table` is an optimizer's state.
+  TableBinding(const TableSpec& table, const TableSpec* parent, bool follows_name);
+
+  // What the core is called with. If the binding follows a name, creation_id is get_named_identity().
+  std::shared_ptr<const TableSpec> get_spec() const;
+  std::shared_ptr<const TableSpec> get_parent() const;
+  // The reference stays valid as long as the binding.
+  const TableInfo& get_info() const;
+  uint64_t get_creation_id() const;
+  bool follows_name() const { return follows_name_; }
+
+  // Adopts the entry in the catalog's `tables`. Fails if there is none, or if its rows have another shape.
+  Status update_entry(const std::vector<TableSpec>& tables);
+
+ private:
+  void set_entry(TableSpec table, const TableSpec* parent);
+
+  const bool follows_name_;
+  mutable std::mutex mutex_;
+  uint64_t creation_id_ = 0;
+  std::shared_ptr<const TableSpec> spec_;
+  std::shared_ptr<const TableSpec> parent_;
+  std::deque<TableInfo> infos_;
+};
+
+// Returns whether `ids` exceed the table, and would be valid after it has grown.
+bool requires_larger_table(const TableSpec& table, std::span<const int64_t> ids);
+
+}  // namespace batchstore::client
