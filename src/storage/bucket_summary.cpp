@@ -13,7 +13,7 @@ uint64_t load_word(Bytes page, size_t word_index) {
   return word;
 }
 
-void append_word(uint64_t word, Buffer& output) {
+void append_word(uint64_t word, EntryBuffer& output) {
   const Bytes bytes = std::as_bytes(std::span(&word, 1));
   output.insert(output.end(), bytes.begin(), bytes.end());
 }
@@ -31,16 +31,23 @@ std::pair<IndexEntry, size_t> decode_packed_entry(Bytes page, size_t page_index)
           address & 0xffU};
 }
 
+IndexEntry find_packed_entry(Bytes page, size_t index_in_bucket) {
+  size_t offset = sizeof(uint64_t);
+  while (offset < page.size() && page[offset] != static_cast<std::byte>(index_in_bucket))
+    offset += kPackedEntryBytes;
+  return decode_packed_entry(page, offset / kPackedEntryBytes).first;
+}
+
 IndexEntry decode_dense_entry(Bytes page, size_t page_index) {
   return {.tag = load_word(page, page_index), .page_index = static_cast<uint8_t>(page_index)};
 }
 
-void append_packed_entry(const IndexEntry& entry, size_t index_in_bucket, Buffer& entries) {
+void append_packed_entry(const IndexEntry& entry, size_t index_in_bucket, EntryBuffer& entries) {
   append_word(entry.tag, entries);
   append_word(entry.slot_offset << 8U | index_in_bucket, entries);
 }
 
-void append_dense_entry(uint64_t tag, Buffer& entries) { append_word(tag, entries); }
+void append_dense_entry(uint64_t tag, EntryBuffer& entries) { append_word(tag, entries); }
 
 void encode_stripe_set(const StripeSet& stripes, std::vector<uint8_t>& output) {
   output.push_back(static_cast<uint8_t>(std::min<size_t>(stripes.size(), kBitmapMarker)));

@@ -4,7 +4,7 @@
 // is detected like any other damage.
 #pragma once
 
-#include "storage/log_entry.h"
+#include "storage/slot_format.h"
 
 namespace batchstore::storage {
 
@@ -32,9 +32,11 @@ struct BucketSummary {
 
 // Returns the entry at `page_index` of a packed page, and the index of its stripe in the bucket.
 std::pair<IndexEntry, size_t> decode_packed_entry(Bytes page, size_t page_index);
+// Returns the first entry of the stripe `index_in_bucket`, which `page` must have.
+IndexEntry find_packed_entry(Bytes page, size_t index_in_bucket);
 IndexEntry decode_dense_entry(Bytes page, size_t page_index);
-void append_packed_entry(const IndexEntry& entry, size_t index_in_bucket, Buffer& entries);
-void append_dense_entry(uint64_t tag, Buffer& entries);
+void append_packed_entry(const IndexEntry& entry, size_t index_in_bucket, EntryBuffer& entries);
+void append_dense_entry(uint64_t tag, EntryBuffer& entries);
 
 // Takes one byte for an empty set, one more for each member of a small set, and at most 33.
 void encode_stripe_set(const StripeSet& stripes, std::vector<uint8_t>& output);

@@ -1,6 +1,8 @@
 // The layout of the symbol files. Does no I/O. See docs/formats/symbols.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "storage/log_entry.h"
 
 namespace batchstore::storage {
@@ -46,6 +48,9 @@ void append_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, Buffe
 // Returns the slot's tag, or nullopt unless append_slot made `slot` with `identity`.
 std::optional<uint64_t> verify_slot(const SlotIdentity& identity, Bytes slot);
 
+// Encoded entries of an index page. One of them needs no allocation.
+using EntryBuffer = absl::InlinedVector<std::byte, 16>;
+
 // The index entries and slots of consecutive stripes of one bucket, as they are written to the file.
 struct SlotRun {
   InstanceKey get_key() const { return {table.instance, first_stripe}; }
@@ -57,7 +62,7 @@ struct SlotRun {
   StripeId first_stripe = 0;
   FileLocation page_location;
   size_t offset_in_page = 0;  // Of `entries`.
-  Buffer entries;
+  EntryBuffer entries;
   FileLocation slot_location;
   Buffer slots;
 };

@@ -86,11 +86,8 @@ void TableIndex::visit_page(uint64_t bucket, Bytes page,
 
 IndexEntry TableIndex::find_entry(StripeId stripe, Bytes page) const {
   const size_t stripe_index = get_index_in_bucket(stripe);
-  if (!get_summary(get_bucket(stripe)).is_packed()) return decode_dense_entry(page, stripe_index);
-  for (size_t page_index = 0;; ++page_index) {
-    const auto [entry, index] = decode_packed_entry(page, page_index);
-    if (index == stripe_index) return entry;
-  }
+  return get_summary(get_bucket(stripe)).is_packed() ? find_packed_entry(page, stripe_index)
+                                                     : decode_dense_entry(page, stripe_index);
 }
 
 SlotRun TableIndex::start_run(StripeId stripe, const IndexEntry& entry) const {

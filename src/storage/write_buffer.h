@@ -67,8 +67,9 @@ class WriteBuffer {
   const uint64_t flush_bytes_;
   FailureHandler on_failure_;
 
-  RunMap logged_runs_;     // The newest slot of each stripe. Takes precedence over imported_runs_.
-  RunMap unflushed_runs_;  // The subset of logged_runs_ that no flush has taken yet.
+  RunMap logged_runs_;  // The newest slot of each stripe. Takes precedence over imported_runs_.
+  // The subset of logged_runs_ that no flush has taken yet. SymbolFiles sorts them.
+  absl::flat_hash_map<InstanceKey, std::shared_ptr<const SlotRun>> unflushed_runs_;
   RunMap imported_runs_;
   absl::flat_hash_map<InstanceKey, std::shared_ptr<const MovedPage>>
       moved_pages_;  // The newest of each bucket.
