@@ -23,7 +23,7 @@ RecordedRow& RecordedTable::get_row(int64_t id) {
 
 absl::Status RecordedTable::check_histories() const {
   for (const auto& [id, row] : rows) {
-    const absl::Status status = history::check_row_history(get_initial_version(), row.operations);
+    const absl::Status status = history::check_row_history(get_initial_version(id), row.operations);
     if (status.ok()) continue;
     for (const history::RowOperation& operation : row.operations) {
       spdlog::debug("{}", history::format_operation(operation));
