@@ -68,6 +68,7 @@ void add_cluster_command(CLI::App& app) {
   add_status_command(cluster);
   add_deployment_commands(cluster);
   add_maintenance_commands(cluster);
+  add_topology_commands(cluster);
   add_secrets_command(cluster);
   add_audit_command(cluster);
 }

@@ -26,6 +26,9 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options);
 void add_ssh_option(CLI::App& command, std::vector<std::string>& ssh_command);
 
 void print_warnings(const std::vector<std::string>& warnings);
+// Prints the list's warnings.
+absl::StatusOr<std::vector<Host>> read_host_list(const std::string& path,
+                                                 std::optional<uint32_t> servers_per_host);
 
 // Adds a subcommand that passes a new Options object to `add_options`, and after parsing to `run`.
 template <typename Options>
@@ -42,6 +45,7 @@ void add_status_command(CLI::App& cluster);
 void add_deployment_commands(CLI::App& cluster);
 void add_maintenance_commands(CLI::App& cluster);
 void add_secrets_command(CLI::App& cluster);
+void add_topology_commands(CLI::App& cluster);
 void add_audit_command(CLI::App& cluster);
 
 }  // namespace batchstore

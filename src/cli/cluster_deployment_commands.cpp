@@ -97,13 +97,11 @@ std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
 }
 
 absl::Status run_plan(const PlanRequest& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.host_file, kMaxHostListBytes));
-  const absl::StatusOr<HostList> list = parse_host_list(text, options.servers_per_host);
-  if (!list.ok()) return add_error_context(options.host_file, list.status());
-  print_warnings(list->warnings);
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Host> hosts,
+                              read_host_list(options.host_file, options.servers_per_host));
   PlanOptions plan_options = options.plan;
   plan_options.directory = options.deploy.location.directory;
-  BATCHSTORE_ASSIGN_OR_RETURN(const DeploymentPlan plan, write_deployment_plan(list->hosts, plan_options));
+  BATCHSTORE_ASSIGN_OR_RETURN(const DeploymentPlan plan, write_deployment_plan(hosts, plan_options));
   fmt::print("{}", format_plan(plan, options.prints_json));
   std::fflush(stdout);
   print_warnings(plan.warnings);
@@ -151,6 +149,15 @@ absl::Status run_start_host(const StartHostOptions& options) {
 }
 
 }  // namespace
+
+absl::StatusOr<std::vector<Host>> read_host_list(const std::string& path,
+                                                 std::optional<uint32_t> servers_per_host) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxHostListBytes));
+  const absl::StatusOr<HostList> list = parse_host_list(text, servers_per_host);
+  if (!list.ok()) return add_error_context(path, list.status());
+  print_warnings(list->warnings);
+  return list->hosts;
+}
 
 void add_deployment_commands(CLI::App& cluster) {
   add_subcommand(cluster, "plan", "Turn a host list into configuration, secrets and systemd units",

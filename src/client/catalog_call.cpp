@@ -4,6 +4,7 @@
 
 #include "client/backoff.h"
 #include "client/cluster_finder.h"
+#include "config/cluster_layout.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
@@ -106,6 +107,7 @@ bool CatalogCall::handle_reply(Bytes frame) {
       break;
     default:
       last_failure_ = {ErrorCode::kUnavailable, reply.cause.empty() ? "etcd did not answer" : reply.cause};
+      group_ = (group_ + 1) % groups_.size();
   }
   retry_timer_->set_deadline(context_.runtime.get_time() +
                              kRetryBackoff.draw_delay(context_.runtime, retry_count_++));
@@ -117,7 +119,10 @@ void CatalogCall::begin_confirmation() {
       !is_published(request_.table.state) &&
       (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop);
   if (request_.action == CatalogAction::kList || is_invisible) return finish({});
-  for (GroupId group = 0; group < groups_.size(); ++group) unconfirmed_groups_.push_back(group);
+  const size_t group_count =
+      get_active_group_count(context_.config, context_.layout->get_parameters(), catalog_.group_count);
+  for (GroupId group = 0; group < std::min(group_count, groups_.size()); ++group)
+    unconfirmed_groups_.push_back(group);
   retry_count_ = 0;
   poll_unconfirmed_groups();
 }

@@ -24,7 +24,10 @@ struct ClientCore::State {
   void on_topology_change() {
     servers.on_topology_change();
     context.lookup_queue.set_group_count(context.config.group_count);
-    for (const auto& group : groups) group->get_leader().on_topology_change();
+    for (const auto& group : groups) {
+      group->get_leader().on_topology_change();
+      group->get_reader().on_topology_change();
+    }
     for (GroupId group = groups.size(); group < context.config.group_count; ++group) {
       groups.push_back(std::make_unique<client::GroupClient>(
           context, group, servers, [this, group] { tables.on_view_change(group); }));

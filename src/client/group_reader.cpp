@@ -48,6 +48,15 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
 
+void GroupReader::on_topology_change() {
+  const ClusterConfig& config = context_.config;
+  if (std::exchange(round_duration_, config.get_round_duration()) == config.get_round_duration()) return;
+  const size_t open_cost = window_.get_open_cost();
+  window_ = ReadWindow(config, context_.layout->get_parameters());
+  window_.add_open_cost(open_cost);
+  hedging_ = HedgePolicy(config, context_.layout->get_parameters());
+}
+
 void GroupReader::add_part(ReadPart& part) {
   admission_.add_part(part);
   schedule_admission();

@@ -25,6 +25,7 @@ class GroupReader {
   void on_view_change();
   // Returns false if the reply is malformed.
   bool handle_symbol(ServerId server, const SymbolReply& reply);
+  void on_topology_change();
   void on_server_failure(const PeerLink& server);
 
  private:

@@ -210,7 +210,7 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
     is_leader_recovering_ = true;
     schedule_check(kProbeBackoff.max_delay);
   } else if (code == ReplyCode::kOk && get_message_type(frame) != MessageType::kCatalogReply) {
-    is_leader_recovering_ = false;  // Only these replies require a lease.
+    is_leader_recovering_ = false;  // Only these replies require a recovered group.
   }
   ReplyHandler on_reply = std::move(entry->second);
   requests_.erase(entry);

@@ -55,6 +55,15 @@ TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Lay
 }
 
 absl::Status TopologyTracker::merge_topology(const Topology& topology) {
+  BATCHSTORE_RETURN_IF_ERROR(merge_nodes(topology));
+  config_.read_budget = topology.read_budget;
+  config_.limits.queued_reads = std::max(topology.queued_reads, 1U);
+  config_.limits.datagram_bytes = std::min(max_datagram_bytes_, topology.datagram_bytes);
+  on_change_();
+  return absl::OkStatus();
+}
+
+absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
   std::shared_ptr<const Layout> layout = layout_;
   if (layout) {
     BATCHSTORE_RETURN_IF_ERROR(check_same_cluster(config_, topology));
@@ -69,9 +78,6 @@ absl::Status TopologyTracker::merge_topology(const Topology& topology) {
   config_.code = topology.code;
   config_.layout_server_count = topology.layout_server_count;
   config_.group_count = std::max(config_.group_count, topology.group_count);
-  config_.read_budget = topology.read_budget;
-  config_.limits.queued_reads = std::max(topology.queued_reads, 1U);
-  config_.limits.datagram_bytes = std::min(max_datagram_bytes_, topology.datagram_bytes);
   for (size_t server = 0; server < topology.servers.size(); ++server) {
     merge_node(topology.servers[server], server, topology.sender_group, config_.servers);
   }
@@ -83,7 +89,6 @@ absl::Status TopologyTracker::merge_topology(const Topology& topology) {
     merge_node(node, std::ranges::find_if(coordinators, is_same) - coordinators.begin(),
                topology.sender_group, coordinators);
   }
-  on_change_();
   return absl::OkStatus();
 }
 

@@ -1,4 +1,5 @@
-// A client's copy of the cluster's configuration, kept up to date from the coordinators' Topology messages.
+// A client's or a server's copy of the cluster's configuration, kept up to date from the coordinators'
+// Topology messages.
 #pragma once
 
 #include "code/layout.h"
@@ -19,6 +20,9 @@ class TopologyTracker {
 
   // Calls `on_change`. Fails, with no effect, if `topology` is inconsistent or contradicts an earlier one.
   absl::Status merge_topology(const Topology& topology);
+  // Like merge_topology, but leaves the read budget and the limits, and does not call `on_change`.
+  absl::Status merge_nodes(const Topology& topology);
+  void set_read_budget(uint32_t read_budget) { config_.read_budget = read_budget; }
 
  private:
   ClusterConfig config_;

@@ -47,6 +47,18 @@ std::vector<NodeReply> AdminClient::query_status(const std::vector<Node>& nodes)
   return replies;
 }
 
+absl::Status AdminClient::activate_groups(const Node& leader) {
+  const CatalogRequest request{.action = CatalogAction::kAddGroups,
+                               .change_id = loop_->generate_random(),
+                               .group_count = config_.group_count};
+  const NodeReply reply = exchange_messages({leader}, request).front();
+  const auto* catalog_reply = reply.ok() ? std::get_if<CatalogReply>(&*reply) : nullptr;
+  if (catalog_reply != nullptr && catalog_reply->code == ReplyCode::kOk) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{} cannot activate the new groups: {}", leader.get_name(),
+                  catalog_reply != nullptr ? catalog_reply->cause : std::string(reply.status().message())));
+}
+
 std::vector<NodeReply> AdminClient::query_metadata(const std::vector<Node>& servers) {
   return exchange_messages(servers, MetadataRequest{});
 }
@@ -114,7 +126,8 @@ void AdminClient::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes fr
   if (!entry) return;
   NodeReply reply = absl::UnavailableError("the reply is malformed; the node may run another release");
   decode_reply<ServerStatus>(frame, reply) || decode_reply<CoordinatorStatus>(frame, reply) ||
-      decode_reply<DrainReply>(frame, reply) || decode_reply<MetadataReply>(frame, reply);
+      decode_reply<DrainReply>(frame, reply) || decode_reply<MetadataReply>(frame, reply) ||
+      decode_reply<CatalogReply>(frame, reply);
   finish_request(entry.mapped(), std::move(reply));
 }
 

@@ -13,8 +13,8 @@
 namespace batchstore {
 
 // std::monostate is the reply of an etcd member that served a linearizable read.
-using NodeReply =
-    absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, DrainReply, MetadataReply>>;
+using NodeReply = absl::StatusOr<
+    std::variant<std::monostate, ServerStatus, CoordinatorStatus, DrainReply, MetadataReply, CatalogReply>>;
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds(2);
 
@@ -28,6 +28,9 @@ class AdminClient : private NetworkHandler {
 
   // Returns one reply per node, of the type that matches its role.
   std::vector<NodeReply> query_status(const std::vector<Node>& nodes);
+
+  // Lets new rows use all groups of the configuration.
+  absl::Status activate_groups(const Node& leader);
 
   // These require Role::kNode.
   std::vector<NodeReply> query_metadata(const std::vector<Node>& servers);

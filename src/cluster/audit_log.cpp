@@ -24,11 +24,10 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::open(
   log->path_ = get_audit_log_path(server);
   log->file_ =
       FileDescriptor(::open(log->path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode));
-  // The leading newline ends a line that a crash has torn.
-  const std::string header =
-      fmt::format("\n{}{} server={} round_ns={} token_burst={}\n", kAuditHeaderPrefix, kAuditFormatVersion,
-                  server.name, config.get_round_duration().count(), config.limits.token_burst);
-  if (!log->file_.is_open() || !write_fully(log->file_.get(), header)) {
+  log->server_name_ = server.name;
+  log->token_burst_ = config.limits.token_burst;
+  log->round_duration_ = config.get_round_duration();
+  if (!log->file_.is_open() || !write_fully(log->file_.get(), log->format_header())) {
     return absl::ErrnoToStatus(errno, "cannot write " + log->path_.string());
   }
   log->runtime_ = &runtime;
@@ -37,8 +36,16 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::open(
   return log;
 }
 
+// The leading newline ends a line that a crash has torn.
+std::string AuditLog::format_header() const {
+  return fmt::format("\n{}{} server={} round_ns={} token_burst={}\n", kAuditHeaderPrefix, kAuditFormatVersion,
+                     server_name_, round_duration_.count(), token_burst_);
+}
+
 void AuditLog::append_entry(const AuditEntry& entry) {
   if (buffer_.empty()) flush_timer_->set_deadline(runtime_->get_time() + kFlushDelay);
+  if (std::exchange(round_duration_, entry.round_duration) != entry.round_duration)
+    buffer_ += format_header();
   fmt::format_to(std::back_inserter(buffer_), FMT_COMPILE("{} {} {} {} {} {}\n"), entry.term, entry.round,
                  entry.time.count(), entry.is_maintenance ? 'M' : 'R', entry.table, entry.stripe);
   if (buffer_.size() >= kMaxBufferBytes) flush_buffer();

@@ -32,10 +32,14 @@ class AuditLog {
 
  private:
   AuditLog() = default;
+  std::string format_header() const;
   void flush_buffer();
 
   std::filesystem::path path_;
   FileDescriptor file_;
+  std::string server_name_;
+  uint32_t token_burst_ = 0;
+  Duration round_duration_{};
   std::string buffer_;
   std::unique_ptr<Timer> flush_timer_;
   Runtime* runtime_ = nullptr;

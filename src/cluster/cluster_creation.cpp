@@ -7,7 +7,6 @@
 #include "cluster/cluster_secrets.h"
 #include "cluster/etcd_certificates.h"
 #include "cluster/node.h"
-#include "cluster/port_reservation.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
 
@@ -56,7 +55,7 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
   topology.position_count = layout->get_parameters().position_count;
   topology.coordinators_per_group = options.coordinators_per_group.value_or(topology.coordinators_per_group);
   BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, config));
-  if (options.encrypts || list_hosts(config) != std::vector<std::string>{kLoopbackHost}) {
+  if (options.encrypts || !is_local_cluster(config)) {
     config.encryption = "always";
   }
   set_credential_paths(directory / kSecretsDirectoryName, config);

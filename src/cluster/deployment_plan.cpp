@@ -5,6 +5,7 @@
 #include "cluster/deploy_files.h"
 #include "cluster/node.h"
 #include "config/cluster_layout.h"
+#include "config/config_file.h"
 #include "config/config_validation.h"
 #include "config/text_file.h"
 
@@ -65,7 +66,7 @@ void assess_plan(DeploymentPlan& plan) {
   }
   if (config.etcd.members.size() == 1) {
     plan.warnings.emplace_back(
-        "with fewer than 3 hosts, etcd has one member, whose disk holds the only copy of the catalog");
+        "with fewer than 3 hosts, etcd has one member, and no failed node is replaced while it is down");
   }
 }
 
@@ -79,7 +80,7 @@ bool is_remote_plaintext_url(std::string_view url) {
   return host != "localhost" && host != "::1" && !(is_ip_literal(host) && host.starts_with("127."));
 }
 
-absl::Status check_plan_safety(const DeploymentPlan& plan, const PlanOptions& options) {
+absl::Status check_etcd_security(const DeploymentPlan& plan, const PlanOptions& options) {
   const std::vector<std::string>& endpoints = plan.config.etcd.endpoints;
   const auto endpoint = std::ranges::find_if(endpoints, is_remote_plaintext_url);
   if (endpoint != endpoints.end() && !options.allows_insecure_etcd) {
@@ -88,7 +89,11 @@ absl::Status check_plan_safety(const DeploymentPlan& plan, const PlanOptions& op
         "https://, or pass --allow-insecure-etcd",
         *endpoint);
   }
-  const auto group = std::ranges::find(plan.tolerances, 0U,
+  return absl::OkStatus();
+}
+
+absl::Status check_host_losses(const DeploymentPlan& plan, const PlanOptions& options, GroupId first_group) {
+  const auto group = std::ranges::find(plan.tolerances.begin() + first_group, plan.tolerances.end(), 0U,
                                        [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
   if (group == plan.tolerances.end() || options.allows_data_loss) return absl::OkStatus();
   return make_invalid_argument(
@@ -105,6 +110,36 @@ absl::Status write_support_files(const std::filesystem::path& directory, const C
     BATCHSTORE_RETURN_IF_ERROR(write_text_file(directory / file.name, file.content));
   }
   return write_text_file(directory / "prometheus/prometheus.yml", format_scrape_config(config));
+}
+
+absl::Status subtract_existing_servers(const ClusterConfig& config, std::vector<Host>& hosts) {
+  for (const NodeConfig& server : config.servers) {
+    const auto host = std::ranges::find(hosts, get_host(server), &Host::name);
+    if (host == hosts.end() || host->server_count == 0) {
+      return make_invalid_argument(
+          "{} on host {} would be removed; give the cluster's {} servers as well as the new ones",
+          server.name, get_host(server), config.servers.size());
+    }
+    if (host->rack != server.rack)
+      return make_invalid_argument("host {} is in rack '{}', not '{}'", host->name, server.rack, host->rack);
+    --host->server_count;
+  }
+  return absl::OkStatus();
+}
+
+// Returns the options with which `config` was planned.
+TopologyOptions infer_topology_options(const ClusterConfig& config, const LayoutParameters& parameters) {
+  const NodeConfig& server = config.servers.front();
+  TopologyOptions options{
+      .position_count = parameters.position_count,
+      .coordinators_per_group = static_cast<uint32_t>(config.coordinators.size() / config.group_count),
+      .has_metrics = !server.metrics_address.empty(),
+      .first_port = UINT16_MAX,
+      .data_root = server.data_directory.parent_path().parent_path()};
+  for (const Node& node : list_nodes(config)) {
+    options.first_port = std::min(options.first_port, parse_node_address(node.config->address).value().port);
+  }
+  return options;
 }
 
 }  // namespace
@@ -136,12 +171,44 @@ absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& ho
   plan.parameters = layout->get_parameters();
   assess_plan(plan);
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(plan.config));
-  BATCHSTORE_RETURN_IF_ERROR(check_plan_safety(plan, options));
+  BATCHSTORE_RETURN_IF_ERROR(check_etcd_security(plan, options));
+  BATCHSTORE_RETURN_IF_ERROR(check_host_losses(plan, options, 0));
 
   BATCHSTORE_RETURN_IF_ERROR(write_cluster_directory(directory, plan.config));
   for (const auto& [file, text] : etcd_files)
     BATCHSTORE_RETURN_IF_ERROR(write_text_file(file, text, kPrivateFileMode));
   BATCHSTORE_RETURN_IF_ERROR(write_support_files(directory, plan.config));
+  return plan;
+}
+
+absl::StatusOr<DeploymentPlan> extend_deployment_plan(const ClusterConfig& config, std::vector<Host> hosts,
+                                                      const PlanOptions& options, PortReservation& ports) {
+  BATCHSTORE_RETURN_IF_ERROR(subtract_existing_servers(config, hosts));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(config));
+  DeploymentPlan plan{config, layout->get_parameters()};
+  TopologyOptions topology = infer_topology_options(config, plan.parameters);
+  const uint32_t added_count = count_servers(hosts);
+  const bool is_local = is_local_cluster(config);
+  if (is_local && hosts.size() > 1)
+    return make_invalid_argument("the cluster's nodes listen on {}, so other hosts cannot join it",
+                                 kLoopbackHost);
+  if (is_local && added_count != 0) {
+    const size_t node_count =
+        added_count + added_count / topology.position_count * topology.coordinators_per_group;
+    BATCHSTORE_ASSIGN_OR_RETURN(topology.first_port, ports.reserve_port_range(2 * node_count));
+    topology.has_reserved_ports = true;
+  }
+  BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, plan.config));
+  if (!is_local) {
+    assess_plan(plan);
+    BATCHSTORE_RETURN_IF_ERROR(check_host_losses(plan, options, config.group_count));
+    BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(options.directory / "prometheus"));
+    BATCHSTORE_RETURN_IF_ERROR(
+        write_text_file(options.directory / "prometheus/prometheus.yml", format_scrape_config(plan.config)));
+  }
+  if (added_count != 0) {
+    BATCHSTORE_RETURN_IF_ERROR(save_cluster_config(plan.config, options.directory / kClusterFileName));
+  }
   return plan;
 }
 

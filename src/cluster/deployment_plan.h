@@ -3,6 +3,7 @@
 
 #include "cluster/cluster_creation.h"
 #include "cluster/fault_tolerance.h"
+#include "cluster/port_reservation.h"
 
 namespace batchstore {
 
@@ -27,5 +28,11 @@ struct DeploymentPlan {
 // Fails if the directory already holds a cluster, whose secrets a new plan would replace.
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
                                                      const PlanOptions& options);
+
+// Appends the servers that `hosts` has beyond those of `config`, and rewrites the directory's files. Of
+// `options`, uses the directory and allows_data_loss. Fails if `hosts` lacks a server. Changes nothing if it
+// adds none.
+absl::StatusOr<DeploymentPlan> extend_deployment_plan(const ClusterConfig& config, std::vector<Host> hosts,
+                                                      const PlanOptions& options, PortReservation& ports);
 
 }  // namespace batchstore

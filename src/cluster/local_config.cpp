@@ -101,7 +101,7 @@ absl::Status reuse_local_config(const LocalClusterOptions& options, PortReservat
                                 std::vector<std::string>& warnings) {
   const std::filesystem::path cluster_file = options.directory / kClusterFileName;
   BATCHSTORE_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(cluster_file));
-  if (list_hosts(config) != std::vector<std::string>{kLoopbackHost}) {
+  if (!is_local_cluster(config)) {
     return make_failed_precondition(
         "{} has hosts other than {}; use `cluster deploy` or `cluster start-host`", cluster_file.string(),
         kLoopbackHost);

@@ -28,4 +28,9 @@ struct RestartOptions {
 // group serves and stays within its fault limit, and ends when the restarted nodes have caught up.
 absl::Status restart_nodes(ClusterSession& session, const RestartOptions& options);
 
+// Brings a running cluster to the session's file, which may have more servers and groups or another read
+// budget. Starts the new nodes, restarts the coordinators that have another file, and lets new rows use all
+// groups. Can be repeated after a failure.
+absl::Status apply_topology(ClusterSession& session, const Command& ssh_command, Duration timeout);
+
 }  // namespace batchstore

@@ -1,7 +1,6 @@
 #include "cluster/metadata_backup.h"
 
 #include "cluster/blocking_store.h"
-#include "cluster/local_config.h"
 #include "cluster/polling.h"
 #include "common/bytes.h"
 #include "config/config_file.h"
@@ -66,10 +65,9 @@ absl::Status check_nodes(const ClusterStatus& status, const Backup& backup) {
 // silent.
 void start_local_storage_nodes(ClusterSession& session, Duration timeout) {
   std::vector<Node> nodes = list_nodes(session.get_config());
-  const bool is_local_cluster = list_hosts(session.get_config()) == std::vector<std::string>{kLoopbackHost};
+  const bool is_local = is_local_cluster(session.get_config());
   std::erase_if(nodes, [&](const Node& node) {
-    return node.role == NodeRole::kCoordinator ||
-           !(is_local_cluster || session.get_supervisor().has_started(node));
+    return node.role == NodeRole::kCoordinator || !(is_local || session.get_supervisor().has_started(node));
   });
   if (nodes.empty()) return;
   if (const absl::Status status = session.start_nodes(nodes, timeout); !status.ok()) {
@@ -139,6 +137,7 @@ absl::StatusOr<Catalog> rebuild_metadata(ClusterSession& session, Duration timeo
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterMetadata metadata, collect_metadata(session));
   for (size_t index = 0; index < keys.size(); ++index) {
+    if (index != 0 && metadata.views[index - 1].members.empty()) continue;
     const Buffer value = index == 0 ? encode_metadata(CatalogHead{metadata.catalog})
                                     : encode_metadata(metadata.views[index - 1]);
     BATCHSTORE_RETURN_IF_ERROR(

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/host_list.h"
+#include "cluster/port_reservation.h"
 #include "common/errors.h"
 #include "config/config_validation.h"
 
@@ -38,6 +39,10 @@ std::vector<std::string> list_hosts(const ClusterConfig& config) {
   std::set<std::string> hosts;
   for (const Node& node : list_nodes(config)) hosts.insert(get_host(*node.config));
   return {hosts.begin(), hosts.end()};
+}
+
+bool is_local_cluster(const ClusterConfig& config) {
+  return list_hosts(config) == std::vector<std::string>{kLoopbackHost};
 }
 
 absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host) {

@@ -30,6 +30,9 @@ std::vector<Node> list_nodes(const ClusterConfig& config);
 // Returns the distinct hosts, sorted.
 std::vector<std::string> list_hosts(const ClusterConfig& config);
 
+// Returns whether all nodes are on 127.0.0.1, as `cluster up` places them.
+bool is_local_cluster(const ClusterConfig& config);
+
 // Fails if the host has no node.
 absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host);
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name);

@@ -37,6 +37,8 @@ absl::Status run_on_hosts(const std::string& step, const std::map<std::string, C
                                   fmt::join(failures, "\n"));
 }
 
+}  // namespace
+
 absl::Status install_on_hosts(const ClusterSession& session, const Command& ssh_command) {
   std::string staging_directory = session.get_directory() / "staging-XXXXXX";
   if (mkdtemp(staging_directory.data()) == nullptr)
@@ -58,8 +60,6 @@ absl::Status install_on_hosts(const ClusterSession& session, const Command& ssh_
   }
   return run_on_hosts("installation", commands);
 }
-
-}  // namespace
 
 absl::Status control_remote_units(const Command& ssh_command, const std::string& action,
                                   const std::vector<Node>& nodes) {

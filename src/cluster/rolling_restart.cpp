@@ -102,7 +102,9 @@ absl::Status restart_nodes(ClusterSession& session, const RestartOptions& option
                                  session.get_config().code, limit, options.max_parallel_servers);
   }
   const ClusterStatus initial_status = session.query_status();
-  BATCHSTORE_RETURN_IF_ERROR(check_restart_possible(initial_status, limit));
+  if (std::ranges::count(options.nodes, NodeRole::kServer, &Node::role) != 0) {
+    BATCHSTORE_RETURN_IF_ERROR(check_restart_possible(initial_status, limit));
+  }
   std::deque<Node> queue = order_restarts(initial_status, options.nodes);
   if (queue.empty()) return make_failed_precondition("none of the nodes is running");
   const size_t total_count = queue.size();

@@ -68,6 +68,12 @@ class NodePlacer {
   NodePlacer(const std::vector<Host>& hosts, const TopologyOptions& options)
       : hosts_(hosts), options_(options), port_counts_(hosts.size()), control_node_counts_(hosts.size()) {}
 
+  void skip_used_port(const HostAndPort& address) {
+    const HostIndex host = std::ranges::find(hosts_, address.host, &Host::name) - hosts_.begin();
+    if (options_.has_reserved_ports || host == hosts_.size() || address.port < options_.first_port) return;
+    port_counts_[host] = std::max<uint32_t>(port_counts_[host], address.port - options_.first_port + 1);
+  }
+
   NodeConfig make_node(NodeRole role, std::string name, GroupId group, HostIndex host) {
     NodeConfig node{
         .name = std::move(name), .address = take_address(host), .group = group, .rack = hosts_[host].rack};
@@ -122,16 +128,24 @@ class NodePlacer {
 
 absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
                          ClusterConfig& config) {
-  config.layout_server_count = count_servers(hosts);
-  config.group_count = config.layout_server_count / options.position_count;
+  if (config.servers.empty()) config.layout_server_count = count_servers(hosts);
   NodePlacer placer(hosts, options);
-  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, config.group_count);
-  for (GroupId group = 0; group < config.group_count; ++group) {
-    order_positions(hosts, options.position_count, groups[group]);
-    for (const HostIndex host : groups[group]) {
+  for (const std::string* address : list_listen_addresses(config))
+    placer.skip_used_port(parse_node_address(*address).value());
+  const uint32_t added_group_count = count_servers(hosts) / options.position_count;
+  const GroupId first_group = added_group_count == 0 ? 0 : config.group_count;
+  config.group_count += added_group_count;
+  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, config.group_count - first_group);
+  if (added_group_count == 0)
+    std::ranges::rotate(groups, groups.end() - config.servers.size() % groups.size());
+  for (GroupId group = first_group; group < config.group_count; ++group) {
+    std::vector<HostIndex>& servers = groups[group - first_group];
+    if (added_group_count != 0) order_positions(hosts, options.position_count, servers);
+    for (const HostIndex host : servers) {
       const std::string name = fmt::format("server-{}", config.servers.size());
       config.servers.push_back(placer.make_node(NodeRole::kServer, name, group, host));
     }
+    if (added_group_count == 0) continue;
     for (const HostIndex host : placer.choose_control_hosts(options.coordinators_per_group)) {
       const std::string name = fmt::format("coordinator-{}", config.coordinators.size());
       config.coordinators.push_back(placer.make_node(NodeRole::kCoordinator, name, group, host));

@@ -7,16 +7,18 @@
 namespace batchstore {
 
 struct TopologyOptions {
-  uint32_t position_count = 0;  // The hosts must have at least this many servers in total.
+  uint32_t position_count = 0;  // A new cluster must have at least this many servers.
   uint32_t coordinators_per_group = 2;
   uint32_t etcd_member_count = 0;
   bool has_metrics = false;
   uint16_t first_port = 1;  // Each host's nodes take consecutive ports from here.
   // A node's data directory is data_root/NAME/data.
   std::filesystem::path data_root;
+  bool has_reserved_ports = false;  // Otherwise new ports start after the highest that the host's nodes use.
 };
 
-// Fills the node lists, layout_server_count and group_count of `config`.
+// Appends the hosts' servers to `config`: as new groups with their coordinators, or if they are too few for a
+// group, as spares of the existing ones. Sets layout_server_count if `config` has no servers yet.
 absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
                          ClusterConfig& config);
 

@@ -7,7 +7,7 @@ namespace batchstore {
 absl::StatusOr<std::shared_ptr<const Layout>> make_cluster_layout(const ClusterConfig& config) {
   BATCHSTORE_ASSIGN_OR_RETURN(auto layout, make_layout(config.code, config.layout_server_count));
   const uint32_t position_count = layout->get_parameters().position_count;
-  if (config.group_count != config.layout_server_count / position_count) {
+  if (config.group_count < config.layout_server_count / position_count) {
     return make_invalid_argument("group_count is {}, but code {} on {} servers gives {}", config.group_count,
                                  config.code, config.layout_server_count,
                                  config.layout_server_count / position_count);

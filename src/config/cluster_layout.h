@@ -8,8 +8,15 @@
 
 namespace batchstore {
 
-// Fails if the code is malformed, gives another group_count, or needs more servers than a group has.
+// Fails if the code is malformed, gives a larger group_count, or needs more servers than a group has.
 absl::StatusOr<std::shared_ptr<const Layout>> make_cluster_layout(const ClusterConfig& config);
+
+// Returns the number of groups that may store rows, given Catalog::group_count. Any further groups are still
+// being added.
+inline uint32_t get_active_group_count(const ClusterConfig& config, const LayoutParameters& parameters,
+                                       uint32_t catalog_group_count) {
+  return std::max(catalog_group_count, config.layout_server_count / parameters.position_count);
+}
 
 // Returns the proven batch size of a group in which `readable_count` positions serve reads.
 inline uint32_t get_current_batch_size(const LayoutParameters& parameters, size_t readable_count) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/errors.h"
+#include "config/cluster_layout.h"
 #include "metadata/catalog_edit.h"
 
 namespace batchstore {
@@ -27,6 +29,34 @@ absl::Status CatalogService::check_descends_from(const CatalogVersion& version) 
   return check_lineage(catalog_, version, "a server");
 }
 
+absl::Status CatalogService::check_groups_known() const {
+  const ClusterConfig& config = environment_.config;
+  if (catalog_.group_count <= config.group_count) return absl::OkStatus();
+  return make_failed_precondition(
+      "the cluster has {} groups, but the cluster file of {} has {}; restart it with the current file",
+      catalog_.group_count, config.coordinators[environment_.index].name, config.group_count);
+}
+
+uint32_t CatalogService::count_active_groups() const {
+  return get_active_group_count(environment_.config, environment_.layout->get_parameters(),
+                                catalog_.group_count);
+}
+
+CatalogReply CatalogService::make_reply(CatalogAction action,
+                                        const absl::StatusOr<CatalogReply>& result) const {
+  // Only the active groups have applied every acknowledged change.
+  const bool may_use_cache =
+      action == CatalogAction::kList &&
+      environment_.config.coordinators[environment_.index].group < count_active_groups();
+  const absl::Status status = result.ok() || may_use_cache ? check_groups_known() : result.status();
+  if (!status.ok())
+    return {.code = absl::IsAborted(status) ? ReplyCode::kBusy : ReplyCode::kRetry,
+            .cause = std::string(status.message())};
+  CatalogReply reply = result.value_or(CatalogReply{});
+  if (reply.code == ReplyCode::kOk) reply.catalog = catalog_;
+  return reply;
+}
+
 void CatalogService::refresh_if_idle() {
   if (operations_.empty()) refresh_catalog([](const absl::Status&) {});
 }
@@ -40,15 +70,10 @@ void CatalogService::refresh_catalog(absl::AnyInvocable<void(const absl::Status&
 void CatalogService::handle_request(const CatalogRequest& request, ReplyCallback on_reply) {
   if (operations_.size() >= kMaxQueuedOperations) return on_reply({request.request_id, ReplyCode::kBusy});
   enqueue_operation(
-      {request, [this, request_id = request.request_id, is_list = request.action == CatalogAction::kList,
+      {request, [this, request_id = request.request_id, action = request.action,
                  on_reply = std::move(on_reply)](const absl::StatusOr<CatalogReply>& result) mutable {
-         CatalogReply reply = result.value_or(CatalogReply{});
-         if (!result.ok() && !is_list) {
-           reply.code = absl::IsAborted(result.status()) ? ReplyCode::kBusy : ReplyCode::kRetry;
-           reply.cause = std::string(result.status().message());
-         }
+         CatalogReply reply = make_reply(action, result);
          reply.request_id = request_id;
-         if (reply.code == ReplyCode::kOk) reply.catalog = catalog_;
          on_reply(std::move(reply));
        }});
 }
@@ -118,7 +143,7 @@ void CatalogService::restore_stored_catalog(const StoredCatalog& stored) {
 void CatalogService::apply_operation(StoredCatalog stored) {
   Catalog edited = catalog_;
   const CatalogReply reply =
-      apply_catalog_request(edited, operations_.front().request, environment_.config.group_count);
+      apply_catalog_request(edited, operations_.front().request, count_active_groups());
   if (edited.generation == catalog_.generation) return finish_operations(reply);
   write_stored_catalog(environment_.metadata, std::move(stored), edited,
                        [this, edited, reply](const absl::StatusOr<int64_t>& revision) mutable {

@@ -23,6 +23,9 @@ class CatalogService {
   // refresh.
   absl::Status check_descends_from(const CatalogVersion& version) const;
 
+  // Returns FailedPrecondition if that catalog uses groups that this coordinator's file lacks.
+  absl::Status check_groups_known() const;
+
   // Starts a read unless an operation is in progress.
   void refresh_if_idle();
   // Calls `on_read` with the status of a read that started after this call.
@@ -41,6 +44,8 @@ class CatalogService {
     int conflict_count = 0;
   };
 
+  uint32_t count_active_groups() const;
+  CatalogReply make_reply(CatalogAction action, const absl::StatusOr<CatalogReply>& result) const;
   void enqueue_operation(Operation operation);
   void read_catalog();
   void handle_stored_catalog(StoredCatalog stored);

@@ -39,6 +39,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (is_leader()) leader_->fill_status(status);
     if (status.has_closed_rows || !can_decode_every_row(*environment_.layout, status.readable))
       status.accepts_reads = status.accepts_writes = false;
+    status.topology_hash = links_.get_topology().get_hash();
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
     return status;
   }
@@ -134,13 +135,11 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorEnvironment environment_;
   CoordinatorStatus status_;
   ServerLinks links_{environment_, *this};
+  LeaderAnnouncer announcer_{environment_.network, links_.get_topology()};
   CatalogService catalog_{environment_, status_};
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
-  LeaderAnnouncer announcer_{
-      environment_.network,
-      make_topology(environment_.config, environment_.config.coordinators[environment_.index].group)};
   std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Timer> cleanup_timer_;

@@ -12,17 +12,14 @@ namespace batchstore {
 
 class LeaderAnnouncer {
  public:
-  LeaderAnnouncer(Network& network, const Topology& topology)
-      : network_(network),
-        topology_hash_(topology.hash),
-        topology_frame_(wire::encode(Topology::kType, topology)) {}
+  LeaderAnnouncer(Network& network, const TopologyFrame& topology) : network_(network), topology_(topology) {}
 
   // A ViewRequest subscribes its connection.
   void observe_frame(ConnectionId connection, Bytes frame) {
     ViewRequest request;
     if (!decode_message(frame, request)) return;
     subscribers_.insert(connection);
-    if (request.topology_hash != topology_hash_) send_topology(connection);
+    if (request.topology_hash != topology_.get_hash()) topology_.send_to(network_, connection);
   }
   void remove_connection(ConnectionId connection) { subscribers_.erase(connection); }
 
@@ -32,13 +29,8 @@ class LeaderAnnouncer {
   }
 
  private:
-  void send_topology(ConnectionId connection) const {
-    std::ranges::copy(topology_frame_, network_.append_frame(connection, topology_frame_.size()));
-  }
-
   Network& network_;
-  uint64_t topology_hash_ = 0;
-  Buffer topology_frame_;
+  const TopologyFrame& topology_;
   absl::btree_set<ConnectionId> subscribers_;
 };
 

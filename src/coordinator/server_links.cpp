@@ -40,6 +40,7 @@ bool ServerLinks::prepare_link(ServerId server) {
     link.connection = environment_.network.connect(environment_.config.servers[server].address, handler_);
     link.connect_time = now;
     connections_[link.connection] = server;
+    topology_.send_to(environment_.network, link.connection);
   }
   return environment_.network.get_queued_bytes(link.connection) <= kMaxQueuedBytes;
 }

@@ -9,6 +9,7 @@
 
 #include "coordinator/coordinator.h"
 #include "protocol/leader_messages.h"
+#include "protocol/topology.h"
 
 namespace batchstore {
 
@@ -37,6 +38,9 @@ class ServerLinks {
   const ServerLink& get_link(ServerId server) const { return links_.at(server); }
   std::optional<ServerId> find_server(ConnectionId connection) const;
 
+  // The first frame of each connection.
+  const TopologyFrame& get_topology() const { return topology_; }
+
   // Reconnects if it is time to. Returns false if a message should not be sent now.
   bool prepare_link(ServerId server);
 
@@ -58,6 +62,8 @@ class ServerLinks {
  private:
   const CoordinatorEnvironment& environment_;
   NetworkHandler& handler_;
+  TopologyFrame topology_{
+      make_topology(environment_.config, environment_.config.coordinators[environment_.index].group)};
   std::vector<ServerId> servers_;
   absl::btree_map<ServerId, ServerLink> links_;
   absl::flat_hash_map<ConnectionId, ServerId> connections_;

@@ -144,6 +144,7 @@ void Standby::read_view() {
             [this, versions, stored = *std::move(stored)](absl::Status result) mutable {
               for (const CatalogVersion& version : versions)
                 result.Update(context_.catalog.check_descends_from(version));
+              result.Update(context_.catalog.check_groups_known());
               if (!result.ok()) return abandon_campaign(result);
               if (!is_leader_missing())
                 return abandon_campaign(absl::AbortedError("the group has a leader again"));

@@ -149,6 +149,12 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
         return make_reply(ReplyCode::kUnknownTable, "the import was dropped or replaced before it finished");
       }
       return advance_import(catalog, *table, request.action);
+    case CatalogAction::kAddGroups:
+      if (request.group_count > group_count) {
+        catalog.group_count = request.group_count;
+        ++catalog.generation;
+      }
+      return make_reply(ReplyCode::kOk);
     case CatalogAction::kResize:
     case CatalogAction::kRename:
       if (table == catalog.tables.end() || !is_published(table->state))

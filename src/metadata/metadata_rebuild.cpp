@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "common/errors.h"
+#include "config/cluster_layout.h"
 
 namespace batchstore {
 namespace {
@@ -33,6 +34,7 @@ Catalog merge_catalogs(const Replies& replies) {
     }
     tables = std::move(kept);
     merged.generation = std::max(merged.generation, catalog.generation);
+    merged.group_count = std::max(merged.group_count, catalog.group_count);
     merged.next_table_id = std::max(merged.next_table_id, catalog.next_table_id);
   }
   for (auto& [id, table] : tables) merged.tables.push_back(std::move(table));
@@ -78,6 +80,8 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
   ClusterMetadata metadata{.catalog = merge_catalogs(replies)};
   for (GroupId group = 0; group < config.group_count; ++group) {
     GroupView& view = metadata.views.emplace_back(find_newest_view(config, group, replies));
+    if (view.epoch == 0 && group >= get_active_group_count(config, parameters, metadata.catalog.group_count))
+      continue;
     const absl::Status status = view.epoch == 0
                                     ? make_failed_precondition("none of its servers is running with its data")
                                     : evict_silent_members(config, parameters, replies, view);

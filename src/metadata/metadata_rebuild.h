@@ -10,7 +10,7 @@
 namespace batchstore {
 
 struct ClusterMetadata {
-  std::vector<GroupView> views;  // By group.
+  std::vector<GroupView> views;  // By group. Empty for one that is being added and has had no leader.
   Catalog catalog;
 };
 

@@ -88,7 +88,7 @@ MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig
                                    const ServerStatus& status) {
   MetricsBuilder builder(config, node);
   builder.add_gauge("server_serving", "1 if the server is in sync and serves reads.", status.is_serving);
-  builder.add_gauge("server_read_budget", "Tokens per second; 0 means no limit.", config.read_budget);
+  builder.add_gauge("server_read_budget", "Tokens per second; 0 means no limit.", status.read_budget);
   builder.add_counter("server_symbols_served", "Tokens spent on read requests.", status.symbols_served);
   builder.add_counter("server_maintenance_tokens", "Tokens spent on folds, scrubs and a primary's own reads.",
                       status.maintenance_tokens);

@@ -13,6 +13,7 @@ struct AuditEntry {
   bool is_maintenance = false;
   TableId table = 0;
   StripeId stripe = 0;
+  Duration round_duration{};
 };
 
 }  // namespace batchstore

@@ -29,6 +29,8 @@ struct Catalog {
   TableId next_table_id = 1;
   std::vector<TableSpec> tables;
   std::vector<CatalogChange> recent_changes;  // Of consecutive generations, ending with this one.
+  uint32_t group_count =
+      0;  // The groups that new rows may use, or 0 for those that the cluster was created with.
   std::string unknown_fields;
 
   CatalogVersion get_version() const {

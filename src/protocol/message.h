@@ -28,7 +28,6 @@ enum class MessageType : uint8_t {
   kImportPartReply,
   kWriteInvitation,
   kLeaderAnnouncement,
-  kTopology,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,
@@ -46,6 +45,7 @@ enum class MessageType : uint8_t {
   kDrainReply,
   kMetadataRequest,
   kMetadataReply,
+  kTopology,
   kHistoryRequest,
   kHistoryReply,
   kTermProbe,

@@ -58,14 +58,17 @@ enum class CatalogAction : uint8_t {
   // Uses parent_id, optimizer and creation_id. Succeeds if that state table exists. kDrop of the parent drops
   // it.
   kCreateOptimizerState,
-  kResize,  // Uses id and options.row_count, which must not decrease.
-  kRename,  // Uses id, name and replaces_existing.
+  kResize,     // Uses id and options.row_count, which must not decrease.
+  kRename,     // Uses id, name and replaces_existing.
+  kAddGroups,  // Raises Catalog::group_count to CatalogRequest::group_count.
 };
 
-// These only move one table, which they name by identity, towards its end, so a late copy changes nothing.
+// A late copy of these changes nothing: each only advances one table, which it names by identity, or the
+// group count.
 constexpr bool is_idempotent(CatalogAction action) {
   return action == CatalogAction::kList || action == CatalogAction::kSeal ||
-         action == CatalogAction::kPublish || action == CatalogAction::kDrop;
+         action == CatalogAction::kPublish || action == CatalogAction::kDrop ||
+         action == CatalogAction::kAddGroups;
 }
 
 // Any group's leader answers. All copies of a request together take effect at most once, however late they
@@ -78,6 +81,7 @@ struct CatalogRequest {
   uint64_t change_id = 0;       // Random, and equal in all copies.
   CatalogVersion base_version;  // Unless idempotent: a catalog from before the first copy was sent.
   bool is_retry = false;        // An earlier copy may still be executed.
+  uint32_t group_count = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogRequest);
 

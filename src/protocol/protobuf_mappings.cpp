@@ -21,7 +21,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing)
 
-BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes)
+BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
@@ -31,7 +31,8 @@ BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, durable_generatio
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress)
 
-BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table, change_id, base_version, is_retry)
+BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table, change_id, base_version, is_retry,
+                           group_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
 
@@ -53,12 +54,12 @@ BATCHSTORE_DEFINE_PROTOBUF(LatencyHistogram, counts, total_nanoseconds)
 BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, maintenance_tokens, busy_replies,
                            queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
                            symbol_count, corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
-                           unscanned_buckets, read_latency, write_latency, deltas_fetched)
+                           unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd, has_closed_rows)
+                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

@@ -48,6 +48,7 @@ struct ServerStatus {
   uint64_t unscanned_buckets = 0;  // Not yet compared with peers in the current catch-up.
   LatencyHistogram read_latency;   // From arrival to reply.
   LatencyHistogram write_latency;
+  uint32_t read_budget = 0;  // That of its leader.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ServerStatus);
 
@@ -89,6 +90,7 @@ struct CoordinatorStatus {
   LatencyHistogram planning_time;  // Of one round's requests together.
   std::string metadata_error;      // Set while etcd's content keeps this standby from leading.
   EtcdHealth etcd;
+  uint64_t topology_hash = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 

@@ -2,6 +2,8 @@
 // coordinator.
 #pragma once
 
+#include <algorithm>
+
 #include "config/cluster_config.h"
 #include "protocol/message.h"
 
@@ -14,8 +16,8 @@ struct TopologyNode {
 };
 BATCHSTORE_DECLARE_PROTOBUF(TopologyNode);
 
-// Part of a coordinator's ClusterConfig. It precedes the reply to a ViewRequest with another hash, so it
-// arrives before any view or catalog that refers to it.
+// Part of a coordinator's ClusterConfig. It starts each connection to a server, and precedes the reply to a
+// ViewRequest with another hash. So it arrives before any view or catalog that refers to it.
 struct Topology {
   static constexpr MessageType kType = MessageType::kTopology;
   uint64_t hash = 0;  // Of the other fields. Never 0.
@@ -32,5 +34,21 @@ struct Topology {
 BATCHSTORE_DECLARE_PROTOBUF(Topology);
 
 Topology make_topology(const ClusterConfig& config, GroupId sender_group);
+
+// A Topology that is encoded once for many connections.
+class TopologyFrame {
+ public:
+  explicit TopologyFrame(const Topology& topology)
+      : hash_(topology.hash), frame_(wire::encode(Topology::kType, topology)) {}
+
+  uint64_t get_hash() const { return hash_; }
+  void send_to(Network& network, ConnectionId connection) const {
+    std::ranges::copy(frame_, network.append_frame(connection, frame_.size()));
+  }
+
+ private:
+  uint64_t hash_;
+  Buffer frame_;
+};
 
 }  // namespace batchstore

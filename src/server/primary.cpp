@@ -38,6 +38,7 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
   const TableEntry* table = context_.state.get_tables().find_visible_table(request.table);
   ReplyCode code =
       table != nullptr && !is_valid_write(*table, request) ? ReplyCode::kInvalidArgument : check_row(id);
+  if (table != nullptr && request.row >= table->spec.options.row_count) code = ReplyCode::kRetry;
   if (code == ReplyCode::kOk && is_queue_full()) {
     BATCHSTORE_PROBE("primary.queue_full");
     ++context_.status.busy_replies;

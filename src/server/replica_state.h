@@ -52,9 +52,12 @@ class ReplicaState {
   CommitIndex get_stable_index() const { return stable_index_; }
   Epoch get_caught_up_epoch() const { return caught_up_epoch_; }
 
-  // False for an imported table that this server has not received or rebuilt in full.
+  // False for an imported table that this server has not received or rebuilt in full. A group that was added
+  // later has none of its imported rows.
   bool is_table_complete(const TableEntry& table) const {
-    return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.id);
+    return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.id) ||
+           std::ranges::count(table.spec.shard_groups, environment_.config.servers[environment_.id].group) ==
+               0;
   }
 
   bool lacks_table() const;

@@ -71,7 +71,7 @@ void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, 
   bucket_full_time_ = std::max(bucket_full_time_, now) + round_duration_;
   ++(is_maintenance ? status_.maintenance_tokens : status_.symbols_served);
   if (environment_.on_token) {
-    environment_.on_token({term_, round, now, is_maintenance, stripe.table, stripe.stripe});
+    environment_.on_token({term_, round, now, is_maintenance, stripe.table, stripe.stripe, round_duration_});
   }
 }
 

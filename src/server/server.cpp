@@ -2,6 +2,7 @@
 
 #include "node/frame_guard.h"
 #include "server/follower.h"
+#include "server/server_topology.h"
 
 namespace batchstore {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 class ServerProcess final : public Server, private NetworkHandler {
  public:
   explicit ServerProcess(ServerEnvironment environment)
-      : environment_(std::move(environment)),
+      : topology_(environment),
+        environment_(topology_.rebind_environment(std::move(environment))),
         replica_(environment_, [this](const absl::Status& cause) { stop(cause); }),
         shutdown_timer_(environment_.runtime.create_timer([this] { continue_shutdown(); })) {}
 
@@ -29,18 +31,32 @@ class ServerProcess final : public Server, private NetworkHandler {
     shutdown_timer_->set_deadline(now + 4 * timing.heartbeat_interval);
   }
 
-  ServerStatus get_status() const override { return follower_->get_status(); }
+  ServerStatus get_status() const override {
+    ServerStatus status = follower_->get_status();
+    status.read_budget = environment_.config.read_budget;
+    return status;
+  }
 
  private:
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override {
     if (is_stopped_) return;
     if (!dispatch_guarded(environment_.network, connection, peer_role, frame,
-                          [&] { return follower_->dispatch_frame(connection, frame); })) {
-      follower_->handle_disconnect(connection);
+                          [&] { return dispatch_frame(connection, frame); })) {
+      on_disconnect(connection, absl::OkStatus());
     }
   }
 
+  bool dispatch_frame(ConnectionId connection, Bytes frame) {
+    if (get_message_type(frame) == MessageType::kTopology) {
+      return dispatch_message<Topology>(
+          frame, [&](const Topology& topology) { return topology_.handle_topology(connection, topology); });
+    }
+    topology_.adopt_read_budget(connection, get_message_type(frame));
+    return follower_->dispatch_frame(connection, frame);
+  }
+
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {
+    topology_.handle_disconnect(connection);
     follower_->handle_disconnect(connection);
   }
 
@@ -58,6 +74,7 @@ class ServerProcess final : public Server, private NetworkHandler {
     if (environment_.on_stopped) environment_.on_stopped(cause);
   }
 
+  ServerTopology topology_;
   ServerEnvironment environment_;
   Replica replica_;
   std::optional<Follower> follower_;

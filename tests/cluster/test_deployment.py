@@ -130,6 +130,15 @@ def test_one_command_deploys_and_a_rolling_restart_works_over_ssh(tmp_path, host
     assert (server_host / "etc/batchstore/cluster.toml").read_text() == cluster.cluster_file.read_text()
 
 
+def test_a_longer_host_list_adds_a_group_over_ssh(tmp_path, hosts, ssh_option):
+    cluster = plan_cluster(tmp_path, f"{hosts[0]} 3\n", "--deploy", *ssh_option)
+    (tmp_path / "hosts.txt").write_text(f"{hosts[0]} 4\n{hosts[1]} 1\n{hosts[2]} 1\n")
+    cluster.run_command("expand", "--hosts", tmp_path / "hosts.txt", *ssh_option)
+    assert_table_equals(cluster.cluster_file, import_random_table(cluster.cluster_file))
+    assert [node["symbol_count"] > 0 for node in cluster.list_nodes(role="server", group=1)] == [True] * 3
+    assert "server-5" in (cluster.directory / "prometheus/prometheus.yml").read_text()
+
+
 @pytest.mark.parametrize(
     ("option", "expected_message"),
     [

@@ -23,9 +23,9 @@ Outcome get_failure_outcome(ErrorCode code) {
 }  // namespace
 
 absl::Status ClientNode::start_program(Process& process) {
-  core_ = std::make_unique<ClientCore>(own_config_ ? *own_config_ : get_context().config,
-                                       own_config_ ? nullptr : get_context().layout, process.get_runtime(),
-                                       process.get_network(), options_);
+  core_ = std::make_unique<ClientCore>(get_config(),
+                                       get_config().servers.empty() ? nullptr : get_context().layout,
+                                       process.get_runtime(), process.get_network(), options_);
   return absl::OkStatus();
 }
 

@@ -30,9 +30,6 @@ class ClientNode final : public Node {
   void start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
                             absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 
-  // From its next start, the client has only this configuration, and learns the layout from the cluster.
-  void set_own_config(const ClusterConfig& config) { own_config_ = config; }
-
   ClientCore& get_core() { return *core_; }
 
  private:
@@ -59,7 +56,6 @@ class ClientNode final : public Node {
 
   uint32_t index_;
   ClientOptions options_;
-  std::optional<ClusterConfig> own_config_;
   std::unique_ptr<ClientCore> core_;
 };
 

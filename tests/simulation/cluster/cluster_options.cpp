@@ -25,7 +25,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
   const uint32_t position_count = get_layout(options)->get_parameters().position_count;
   ClusterConfig config{.cluster_id = "simulated", .code = options.code, .read_budget = options.read_budget};
   config.layout_server_count = std::max(options.layout_server_count, position_count);
-  config.group_count = config.layout_server_count / position_count;
+  config.group_count = config.layout_server_count / position_count + options.added_group_count;
   config.timing = options.timing;
   config.limits = options.limits;
   for (GroupId group = 0; group < config.group_count; ++group) {

@@ -38,6 +38,12 @@ void Node::lose_power() {
   crash();
 }
 
+void Node::restart_with_config(const ClusterConfig& config) {
+  crash();
+  own_config_ = config;
+  start();
+}
+
 void Node::pause() {
   if (process_) process_->get_runtime().pause();
 }
@@ -83,7 +89,7 @@ absl::Status ServerNode::start_program(Process& process) {
     spdlog::info("stopped: {}", cause.ToString());
     process.get_runtime().schedule_after({}, [this] { crash(); });
   };
-  auto server = Server::start({context.config, context.layout, id_, process.get_runtime(),
+  auto server = Server::start({get_config(), context.layout, id_, process.get_runtime(),
                                process.get_network(), *files_, check_token, exit_process});
   if (!server.ok()) return server.status();
   server_ = *std::move(server);
@@ -105,9 +111,8 @@ void CoordinatorNode::begin_shutdown() {
 }
 
 absl::Status CoordinatorNode::start_program(Process& process) {
-  auto coordinator =
-      Coordinator::start({get_context().config, get_context().layout, index_, process.get_runtime(),
-                          process.get_network(), process.get_metadata()});
+  auto coordinator = Coordinator::start({get_config(), get_context().layout, index_, process.get_runtime(),
+                                         process.get_network(), process.get_metadata()});
   if (!coordinator.ok()) return coordinator.status();
   coordinator_ = *std::move(coordinator);
   return absl::OkStatus();

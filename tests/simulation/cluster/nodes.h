@@ -32,6 +32,9 @@ class Node {
   void pause();
   void pause_with_clock();
   void resume();
+  // Restarts the node with another file than the cluster's. A client without servers learns the layout from
+  // the cluster.
+  void restart_with_config(const ClusterConfig& config);
 
   const std::string& get_name() const { return name_; }
   // Null unless the node is running or paused.
@@ -42,6 +45,7 @@ class Node {
   virtual void destroy_program() = 0;
 
   const NodeContext& get_context() const { return context_; }
+  const ClusterConfig& get_config() const { return own_config_ ? *own_config_ : context_.config; }
   Duration get_clock_offset() const { return clock_.offset; }
 
  private:
@@ -49,6 +53,7 @@ class Node {
   std::string name_;
   Role role_;
   ClockOptions clock_;
+  std::optional<ClusterConfig> own_config_;
   std::unique_ptr<Process> process_;
 };
 

@@ -1,32 +1,20 @@
 // A change of the catalog is acknowledged only when every group has applied it.
-#include <numeric>
-
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
 namespace {
 
-class CatalogChange : public Scenario {
+class CatalogChange : public CatalogScenario {
  protected:
   void SetUp() override { start_cluster({.layout_server_count = 21}); }
-
-  Result<TableSpec> create_table(Duration timeout) {
-    return cluster_->run_call<Result<TableSpec>>(
-        [&](TableCallback on_complete) {
-          cluster_->clients[0].start_creation("second", {.row_count = 100'000, .dimension = 16}, timeout,
-                                              std::move(on_complete));
-        },
-        2 * timeout);
-  }
 };
 
 TEST_F(CatalogChange, CreatedTableIsReadableIfEtcdFailsAtOnce) {
-  const Result<TableSpec> spec = create_table(kCallTimeout);
+  const Result<TableSpec> spec = create_table("second", kCallTimeout);
   ASSERT_TRUE(spec.ok());
   cluster_->world.metadata.is_available = false;
   table_ = &cluster_->add_table(*spec);
-  std::vector<int64_t> ids(30);
-  std::iota(ids.begin(), ids.end(), 0);
+  const std::vector<int64_t> ids = make_id_range(0, 30);
   EXPECT_EQ(wait_for_call(start_read(ids, 1)), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, ids, 1)), ErrorCode::kOk);
   cluster_->world.metadata.is_available = true;
@@ -34,7 +22,7 @@ TEST_F(CatalogChange, CreatedTableIsReadableIfEtcdFailsAtOnce) {
 
 TEST_F(CatalogChange, HasAnUnknownOutcomeWhileAGroupHasNoLeader) {
   for (const size_t index : {2, 3}) cluster_->coordinators[index].crash();
-  const Status status = create_table(3s).get_status();
+  const Status status = create_table("second", 3s).get_status();
   EXPECT_EQ(status.code, ErrorCode::kOutcomeUnknown);
   EXPECT_NE(status.message.find("group 1 has no leader"), std::string::npos) << status.message;
 }
@@ -55,6 +43,35 @@ TEST_F(CatalogChange, DroppedTableTakesNoReadOrWriteInAnyGroup) {
   }
   for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kNotFound);
 }
+
+// The parameter is the time from the start of the replacement to a power loss, in milliseconds.
+class Replacement : public CatalogChange, public testing::WithParamInterface<int> {};
+
+TEST_P(Replacement, HappensOnceAndEndsReadsOfTheOldTableInEveryGroup) {
+  RecordedTable& old_table = *table_;
+  old_table.may_be_dropped = true;
+  RecordedTable& new_table = cluster_->add_table(*create_table("new"));
+  TableSpec request = new_table.spec;
+  request.name = old_table.spec.name;
+  request.replaces_existing = true;
+  cluster_->world.events.schedule_after(GetParam() * 1ms, [&] { restart_cluster_after_power_loss(); });
+  const Result<Catalog> catalog = run_action(CatalogAction::kRename, request);
+  ASSERT_EQ(catalog.get_status().message, "");
+  ASSERT_EQ(catalog->tables.size(), 1U);
+  EXPECT_EQ(catalog->tables[0].name, request.name);
+
+  RecordedTable follower_of_old_name = new_table;
+  follower_of_old_name.spec.creation_id = get_named_identity(new_table.spec);
+  for (RecordedTable* table : {&old_table, &follower_of_old_name, &new_table}) {
+    table_ = table;
+    for (int64_t id = 0; id < 3; ++id) {
+      EXPECT_EQ(wait_for_call(start_read({id}, 1)),
+                table == &new_table ? ErrorCode::kOk : ErrorCode::kNotFound);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Replacement, testing::Range(0, 16, 2));
 
 }  // namespace
 }  // namespace batchstore::simulation

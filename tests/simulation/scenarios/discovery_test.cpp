@@ -34,15 +34,21 @@ class Discovery : public CatalogScenario {
 
 TEST_F(Discovery, NeedsOnlyTheAddressOfAStandby) {
   const size_t standby = cluster_->find_leader(1) == &cluster_->coordinators[2] ? 3 : 2;
-  ClientNode& client = cluster_->clients[1];
-  client.crash();
-  client.set_own_config(
+  cluster_->clients[1].restart_with_config(
       {.code = "replica7", .coordinators = {{.address = cluster_->config.coordinators[standby].address}}});
-  client.start();
   ASSERT_EQ(run_action(CatalogAction::kList, {}, 1).get_status().message, "");
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, make_id_range(0, 30))), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, make_id_range(0, 30), 1)), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 30), 1)), ErrorCode::kOk);
+}
+
+TEST_F(Discovery, ACoordinatorWithAnotherLayoutNeverLeads) {
+  ClusterConfig config = cluster_->config;
+  config.code = "replica7";
+  cluster_->coordinators[0].restart_with_config(config);
+  cluster_->coordinators[1].crash();
+  run_for(5s);
+  EXPECT_EQ(cluster_->find_leader(0), nullptr);
 }
 
 class ColdRestore : public Discovery, public testing::WithParamInterface<int> {};

@@ -24,7 +24,7 @@ class MetadataRebuild : public testing::Test {
     return compute_metadata(config, make_layout("simplex7", 0).value()->get_parameters(), replies);
   }
 
-  ClusterConfig config{.group_count = 1};
+  ClusterConfig config{.layout_server_count = 7, .group_count = 1};
   std::vector<std::optional<MetadataReply>> replies;
 };
 

@@ -1,0 +1,48 @@
+# Who knows the topology, and how a cluster and a table grow
+
+## Problem
+
+The server list, the layout and a table's row count were constants that every process took from its own file. A client with another
+code read zeros, a new spare made views malformed for old clients, and nothing could grow.
+
+## Where the topology lives
+
+| option | finding |
+|---|---|
+| In etcd, in the catalog | `cluster up` moves ports by rewriting the file, and operators edit it, so there would be two authorities |
+| Every node reloads its file on request | A leader could promote a spare before a server's file had it, and that server would refuse the view |
+| The coordinators' file, pushed to servers and clients (built) | It is the first frame of a connection, so it precedes every view that needs it |
+
+The first two were rejected on paper. The third was first written with a reload and a broadcast. That was deleted: coordinators
+have no state and hand over on SIGTERM, so restarting them is the reload. A server refuses a coordinator with another layout, so
+a leader's layout is always the disks', and a new client adopts only a leader's.
+
+A new group stores rows only after a catalog change activates it. Otherwise a table created between the coordinators' restart and
+the group's start would wait for it. The first test of a new group failed: its servers took the older imported tables for
+incomplete, and waited for each other to rebuild them. A table without a shard in the group is now complete there.
+
+## Cold restores
+
+Terms, commit indexes and table ids all repeat after a restore, and nothing in a copy shows that it is one. Detecting it by a lower
+term misses a client that was idle until the term had caught up. So nothing relies on detection: plans and writes carry the
+table's random creation id, and caches the random id of the change log. Versions can still repeat, which matters only to a
+compare-and-set with a version from before the restore.
+
+## Growing a table
+
+The row count is an input of the base mapping, whose most significant digit is the slot.
+
+| option | cost |
+|---|---|
+| Reserve capacity | A table at 1/16 of its capacity has one row per stripe: 64x storage instead of 14x |
+| One extent per resize, with the base mapping | 10,000 resizes by one row give 10,000 extents |
+| A hidden table per extent | A lookup needs one plan per extent, and loses the batch guarantee across them |
+| Open-ended extents, with the depth as the most significant digit (built) | Rows of one stripe are only G P ids apart |
+
+An extent keeps the table's bucket size, since the store and the digests address buckets by stripe / B. A table that was
+created with fewer than about 256 G P k rows has small buckets, and so more index memory per added symbol.
+
+## Following a name
+
+A follower sends a hash of the creation id and the name in place of the creation id. A rename then fails its plans exactly as a
+drop does, with no new field, and the client reads the catalog and repeats the lookup.
