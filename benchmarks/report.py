@@ -26,7 +26,12 @@ PLOTTED_TABLES = ("goodput", "latency", "throughput", "efficiency")
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--suite", action="append", choices=list(DEFAULT_LAYOUTS), help="default: all")
-    parser.add_argument("--layout", action="append", default=[], help="a code, 'redis' or 'sockets'")
+    parser.add_argument(
+        "--layout",
+        action="append",
+        default=[],
+        help="'sockets', or a code or 'valkey' with an optional '+tls'",
+    )
     parser.add_argument("--workload", action="append", help="a row label of the tables; default: all")
     parser.add_argument("--cache", choices=["on", "off"], help="default: both")
     parser.add_argument("--repeats", type=int, default=1, help="passes over the whole selection")

@@ -1,2 +1,2 @@
-add_executable(redis_peer redis_peer.cpp)
-target_link_libraries(redis_peer PRIVATE batchstore_reference_harness)
+add_executable(valkey_peer valkey_connection.cpp valkey_peer.cpp)
+target_link_libraries(valkey_peer PRIVATE batchstore_reference_harness OpenSSL::SSL)

@@ -4,8 +4,9 @@ from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
 DEFAULT_CODE = "simplex15,simplex15"
-REDIS = "redis"
+VALKEY = "valkey"
 SOCKETS = "sockets"
+TLS_SUFFIX = "+tls"  # Of a code or VALKEY.
 DEFAULT_LAYOUTS = {
     "tokens": (DEFAULT_CODE, "replica3", "replica14"),
     "codes": (
@@ -21,7 +22,7 @@ DEFAULT_LAYOUTS = {
         "replica4",
         "replica14",
     ),
-    "cpu": (DEFAULT_CODE, SOCKETS, REDIS),
+    "cpu": (DEFAULT_CODE, SOCKETS, VALKEY, DEFAULT_CODE + TLS_SUFFIX, VALKEY + TLS_SUFFIX),
     "scaling": (DEFAULT_CODE,),
 }
 ZIPF_EXPONENTS = (0.99, 1.1, 1.3)
@@ -171,7 +172,7 @@ def list_points(suite: str, layouts: Sequence[str], scale: Scale) -> Iterator[Po
     for layout in layouts or DEFAULT_LAYOUTS[suite]:
         if suite == "cpu":
             yield from (Point(suite, layout, 0, workload) for workload in list_cpu_workloads(scale, layout))
-        elif layout in (REDIS, SOCKETS):
+        elif layout.removesuffix(TLS_SUFFIX) in (VALKEY, SOCKETS):
             continue
         elif suite == "scaling":
             yield from list_scaling_points(layout, scale)

@@ -4,7 +4,6 @@ and stops it."""
 import contextlib
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
@@ -14,7 +13,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from reporting.matrix import REDIS, SOCKETS, Point, Scale
+from reporting.matrix import SOCKETS, TLS_SUFFIX, VALKEY, Point, Scale
 from reporting.processes import (
     BenchmarkError,
     Result,
@@ -30,7 +29,7 @@ Measure = Callable[[list[Point]], ResultStream]
 
 COLD_WARMUP_FACTOR = 4
 EVICTION_WAIT_SECONDS = 2
-REDIS_START_TIMEOUT_SECONDS = 60
+VALKEY_START_TIMEOUT_SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -81,10 +80,12 @@ def kill_servers(nodes: list[Result], down_count: int) -> None:
 def start_batchstore(environment: Environment, first: Point, directory: Path) -> Iterator[Measure]:
     executable, scale = environment.build_directory / "batchstore", environment.scale
     server_count = scale.servers * first.server_factor
-    code = run_json_command([executable, "code", "info", first.layout, "--servers", server_count, "--json"])
+    spec = first.layout.removesuffix(TLS_SUFFIX)
+    code = run_json_command([executable, "code", "info", spec, "--servers", server_count, "--json"])
     code.pop("generator_columns", None)
     file_system = run_command(["df", "--output=fstype", directory]).split()[-1]
-    options = ["--servers", server_count, "--code", first.layout, "--read-budget", first.read_budget]
+    options = ["--servers", server_count, "--code", spec, "--read-budget", first.read_budget]
+    options += ["--encrypt"] if first.layout.endswith(TLS_SUFFIX) else []
     # Spares must not replace the servers that a workload has killed.
     options += [f"--set={setting}" for setting in ("timing.replacement_delay_ms=3600000", *first.settings)]
 
@@ -115,23 +116,34 @@ def find_free_ports(count: int) -> list[int]:
 
 
 def wait_for_log_line(process: subprocess.Popen[bytes], log_file: Path, text: str) -> None:
-    deadline = time.monotonic() + REDIS_START_TIMEOUT_SECONDS
+    deadline = time.monotonic() + VALKEY_START_TIMEOUT_SECONDS
     while not (log_file.exists() and text in log_file.read_text()):
         if process.poll() is not None or time.monotonic() > deadline:
-            raise BenchmarkError(f"a Redis node did not log {text!r}:\n{log_file.read_text()}")
+            raise BenchmarkError(f"a Valkey node did not log {text!r}:\n{log_file.read_text()}")
         time.sleep(0.05)
 
 
+def create_tls_options(directory: Path) -> list[object]:
+    key_file, certificate_file = directory / "key.pem", directory / "certificate.pem"
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=valkey"
+    run_command([*command.split(), "-keyout", key_file, "-out", certificate_file])
+    return ["--tls-key-file", key_file, "--tls-cert-file", certificate_file, "--tls-auth-clients", "no"]
+
+
 @contextlib.contextmanager
-def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
+def start_valkey(environment: Environment, directory: Path, uses_tls: bool) -> Iterator[Measure]:
     """Start nodes in cluster mode that never meet, so that gossip costs the peer no CPU time."""
-    executable = shutil.which("valkey-server") or "redis-server"
+    executable = "valkey-server"
     scale = environment.scale
     free_ports = find_free_ports(2 * scale.servers)
     ports, bus_ports = free_ports[::2], free_ports[1::2]
     version = run_command([executable, "--version"]).strip()
-    peer: list[object] = [environment.build_directory / "redis_peer", "--rows", scale.rows]
+    peer: list[object] = [environment.build_directory / "valkey_peer", "--rows", scale.rows]
     peer += ["--ports", ",".join(map(str, ports))]
+    peer += ["--tls"] if uses_tls else []
+    tls_options = (
+        [*create_tls_options(directory), "--tls-session-caching", "no", "--port", 0] if uses_tls else []
+    )
     nodes: dict[Path, subprocess.Popen[bytes]] = {}
 
     def measure_point(point: Point) -> Result:
@@ -150,7 +162,8 @@ def start_redis(environment: Environment, directory: Path) -> Iterator[Measure]:
             node_file.write_text(f"{port:040x} :0@0 myself,master - 0 0 0 connected 0-16383\n")
             log_file = directory / f"{port}.log"
             log_file.touch()
-            command = [executable, "--bind", "127.0.0.1", "--port", port, "--dir", directory, "--save", ""]
+            command = [executable, "--bind", "127.0.0.1", "--dir", directory, "--save", ""]
+            command += [*tls_options, "--tls-port" if uses_tls else "--port", port]
             command += ["--cluster-enabled", "yes", "--cluster-port", bus_port, "--logfile", log_file]
             nodes[log_file] = subprocess.Popen([*map(str, command), "--cluster-config-file", node_file])
             # As batchstore's servers do without a read budget.
@@ -175,8 +188,8 @@ def start_system(environment: Environment, first: Point) -> Iterator[Measure]:
         )
         return
     with tempfile.TemporaryDirectory(prefix="batchstore-", dir=environment.data_directory) as name:
-        if first.layout == REDIS:
-            system = start_redis(environment, Path(name))
+        if first.layout.removesuffix(TLS_SUFFIX) == VALKEY:
+            system = start_valkey(environment, Path(name), first.layout.endswith(TLS_SUFFIX))
         else:
             system = start_batchstore(environment, first, Path(name))
         with system as measure_points:

@@ -1,15 +1,15 @@
-// Looks up batchstore's benchmark rows in Redis or Valkey nodes on loopback, and verifies each.
+// Looks up batchstore's benchmark rows in Valkey nodes on loopback, and verifies each.
 // benchmarks/report.py starts the nodes. The client does the least work possible: one send per
 // node and turn of its loop, and since reply sizes are known, readv places the rows straight in the output
 // buffer.
 #include <fmt/compile.h>
 #include <sys/uio.h>
 
-#include <climits>
 #include <deque>
 
 #include "bench/row_content.h"
 #include "reference_harness/harness.h"
+#include "valkey_connection.h"
 
 namespace batchstore::reference {
 namespace {
@@ -23,6 +23,7 @@ struct PeerOptions {
   uint32_t row_bytes = 4096;
   bool uses_pipelined_gets = false;
   bool is_load_only = false;
+  bool uses_tls = false;
 
   size_t find_node(uint64_t id) const { return id % ports.size(); }
 };
@@ -35,7 +36,7 @@ void append_key(std::string& command, uint64_t id) {
 }
 
 void load_node(const PeerOptions& options, size_t node) {
-  const int connection = connect_loopback(options.ports[node]);
+  ValkeyConnection connection(options.ports[node], options.uses_tls);
   std::string row(options.row_bytes, 0);
   for (uint64_t id = node; id < options.row_count;) {
     std::string commands;
@@ -47,12 +48,14 @@ void load_node(const PeerOptions& options, size_t node) {
       expected_replies += "+OK\r\n";
       id += options.ports.size();
     }
-    send_bytes(connection, commands);
+    connection.send_commands(commands);
     std::string replies(expected_replies.size(), 0);
-    check_result(recv(connection, replies.data(), replies.size(), MSG_WAITALL), "recv");
+    for (size_t offset = 0, size = 1; offset < replies.size() && size != 0; offset += size) {
+      const iovec destination{&replies[offset], replies.size() - offset};
+      size = connection.receive_bytes({&destination, 1});
+    }
     if (replies != expected_replies) throw std::runtime_error("SET failed: " + replies.substr(0, 80));
   }
-  close(connection);
 }
 
 class PeerClient {
@@ -60,8 +63,8 @@ class PeerClient {
   PeerClient(const PeerOptions& options, uint32_t index, uint64_t& completed_rows)
       : options_(options), random_(derive_seed(1, index)), completed_rows_(completed_rows) {
     for (const uint16_t port : options.ports) {
-      nodes_.push_back({.socket = connect_loopback(port)});
-      poller_.watch_socket(nodes_.back().socket, nodes_.size() - 1);
+      nodes_.push_back({.connection = {port, options.uses_tls}});
+      poller_.watch_socket(nodes_.back().connection.get_socket(), nodes_.size() - 1);
     }
   }
 
@@ -70,7 +73,7 @@ class PeerClient {
     for (Lookup& lookup : lookups) start_lookup(lookup);
     while (true) {
       for (Node* node : nodes_with_output_) {
-        send_bytes(node->socket, node->output);
+        node->connection.send_commands(node->output);
         node->output.clear();
       }
       nodes_with_output_.clear();
@@ -86,7 +89,7 @@ class PeerClient {
   };
 
   struct Node {
-    int socket = -1;
+    ValkeyConnection connection;
     std::string output;
     std::vector<uint32_t> row_indexes;  // Of the lookup that is being started.
     std::vector<iovec> destinations;    // Of the reply bytes still expected.
@@ -142,8 +145,7 @@ class PeerClient {
   }
 
   void receive_replies(Node& node) {
-    const int destination_count = std::min(static_cast<int>(node.destinations.size()), IOV_MAX);
-    size_t size = check_result(readv(node.socket, node.destinations.data(), destination_count), "readv");
+    size_t size = node.connection.receive_bytes(node.destinations);
     if (size == 0) throw std::runtime_error("a node closed its connection, or sent an unexpected reply");
     node.received_bytes += size;
     auto destination = node.destinations.begin();
@@ -181,7 +183,7 @@ class PeerClient {
 };
 
 int run_peer(int argc, char** argv) {
-  CLI::App app("Measures verified lookups of uniformly random rows in Redis or Valkey nodes.");
+  CLI::App app("Measures verified lookups of uniformly random rows in Valkey nodes.");
   PeerOptions options;
   add_closed_loop_options(app, options.load);
   app.add_option("--ports", options.ports, "The nodes' loopback ports")->required()->delimiter(',');
@@ -189,6 +191,7 @@ int run_peer(int argc, char** argv) {
   app.add_option("--row-bytes", options.row_bytes, "A multiple of 8")->check(CLI::Range(16, 65536));
   app.add_flag("--pipelined-gets", options.uses_pipelined_gets,
                "Send one GET per row, not one MGET per node");
+  app.add_flag("--tls", options.uses_tls, "The ports speak TLS");
   app.add_flag("--load-only", options.is_load_only, "Write the rows and exit");
   return run_main(app, argc, argv, [&] {
     for (size_t node = 0; options.is_load_only && node < options.ports.size(); ++node)
