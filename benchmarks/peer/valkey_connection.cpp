@@ -29,6 +29,11 @@ ValkeyConnection::ValkeyConnection(uint16_t port, bool uses_tls) : socket_(conne
   if (SSL_set_fd(ssl_.get(), socket_.get()) != 1 || SSL_connect(ssl_.get()) != 1) {
     throw std::runtime_error("the TLS handshake failed");
   }
+  // Also consumes the session tickets, which would otherwise look like an unexpected reply.
+  send_commands("PING\r\n");
+  std::array<char, 7> reply{};
+  const iovec destination{reply.data(), reply.size()};
+  receive_bytes({&destination, 1});
 }
 
 void ValkeyConnection::send_commands(std::string_view commands) {

@@ -1,3 +1,6 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
 add_module(io batchstore_common OpenSSL::SSL sodium Threads::Threads)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_link_libraries(batchstore_io PUBLIC IPSec_MB)
+endif()

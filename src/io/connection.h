@@ -44,7 +44,7 @@ struct ConnectionContext {
   ChunkPool pool;
   ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
   ChunkPointer plaintext_buffer = pool.allocate_chunk(kPlaintextBufferBytes);
-  DatagramChannels datagrams{loop, read_buffer->get_data()};
+  DatagramChannels datagrams{loop, read_buffer->get_data(), options.max_packet_bytes};
   size_t buffered_input_bytes = 0;
   size_t output_bytes = 0;
   size_t accepted_output_bytes = 0;

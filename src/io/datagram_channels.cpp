@@ -8,12 +8,7 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
-constexpr uint32_t kUrgencyOffset = sizeof(uint64_t);
-constexpr uint32_t kHeaderBytes = kUrgencyOffset + sizeof(Urgency) + sizeof(uint64_t);
-
-uint32_t get_capacity(const NetworkPath& path) {
-  return path.max_datagram_bytes - kHeaderBytes - DatagramCipher::kTagBytes;
-}
+constexpr uint32_t kMaxProbeBytes = 9000;
 
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
 size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
@@ -22,7 +17,7 @@ size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
 
 absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_t port) {
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<FileDescriptor> descriptors,
-                              open_steered_datagram_sockets(address, port, kUrgencyOffset));
+                              open_steered_datagram_sockets(address, port, DatagramHeader::kUrgencyOffset));
   for (size_t index = 0; index < descriptors.size(); ++index) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
     BATCHSTORE_RETURN_IF_ERROR(
@@ -34,9 +29,10 @@ absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_
 
 void DatagramChannels::add_channel(const Endpoint& endpoint, const ExportedKeys& keys) {
   last_channel_ = nullptr;
-  const Channel channel{endpoint, DatagramKey(keys.incoming.secret), DatagramKey(keys.outgoing.secret),
-                        keys.outgoing.channel_id};
-  if (channels_.emplace(keys.incoming.channel_id, channel).second) {
+  if (endpoint.is_encrypted && !cipher_) cipher_ = std::make_unique<AesGcm>();
+  Channel channel{endpoint, DatagramKey(keys.incoming.secret), DatagramKey(keys.outgoing.secret),
+                  keys.outgoing.channel_id};
+  if (channels_.emplace(keys.incoming.channel_id, std::move(channel)).second) {
     incoming_ids_.emplace(endpoint.id, keys.incoming.channel_id);
   }
 }
@@ -45,7 +41,7 @@ void DatagramChannels::remove_channel(ConnectionId id) {
   const auto key = incoming_ids_.extract(id);
   if (key.empty()) return;
   last_channel_ = nullptr;
-  const Channel channel = channels_.extract(key.mapped()).mapped();
+  const Channel channel = std::move(channels_.extract(key.mapped()).mapped());
   for (OutgoingSocket& outgoing : outgoing_sockets_) {
     if (outgoing.socket.get() == channel.socket) {
       outgoing.unreserved_bytes += get_reserved_bytes(channel.capacity);
@@ -92,10 +88,29 @@ void DatagramChannels::send_probe(Channel& channel) {
     const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
     if (!path) return;
     channel.peer = path->peer;
-    channel.capacity = get_capacity(*path);
+    set_capacity(channel, *path);
     channel.socket = reserve_socket(path->local, get_reserved_bytes(channel.capacity));
   }
-  if (channel.socket != nullptr) send_frames(channel, {}, Urgency::kImmediate);
+  if (channel.socket != nullptr) send_padding(channel);
+}
+
+// Without congestion control, a burst is no larger than TCP's initial window (RFC 6928).
+void DatagramChannels::set_capacity(Channel& channel, const NetworkPath& path) const {
+  constexpr size_t kInitialWindowBytes = 14600;
+  const uint32_t packet_bytes = std::min(path.max_datagram_bytes, max_packet_bytes_);
+  const size_t segment_count =
+      std::min(std::clamp<size_t>(kInitialWindowBytes / packet_bytes, 2, DatagramHeader::kMaxSegmentCount),
+               size_t{kMaxUdpPayloadBytes} / packet_bytes);
+  channel.max_segment_bytes = packet_bytes - DatagramHeader::kEncodedBytes;
+  channel.capacity = segment_count * channel.max_segment_bytes - sizeof(AesGcmTag);
+}
+
+// A full packet, because a path with a wrong MTU can carry TCP and small packets but drop large ones.
+void DatagramChannels::send_padding(Channel& channel) {
+  const size_t size = std::min(channel.max_segment_bytes, kMaxProbeBytes) -
+                      (channel.endpoint.is_encrypted ? sizeof(AesGcmTag) : 0);
+  std::memset(outgoing_body_->get_data(), 0, size);
+  send_body(channel, size, Urgency::kImmediate);
 }
 
 // Channels share a socket only as far as its receive buffer holds a full datagram for each of them. Returns
@@ -120,46 +135,68 @@ DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_
 bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency) {
   size_t size = 0;
   for (const SplitFrame& frame : frames) size += kFrameOverheadBytes + frame.size();
-  if (frames.size() > kMaxFramesPerSend || size > channel.capacity) return false;
-  const uint64_t counter = channel.sent_count++;
-  std::array<std::byte, kHeaderBytes> header{};
-  wire::encode_into(header.data(), channel.outgoing_id, urgency, counter);
-  GatheredFrames datagram;
-  datagram.append_prefix(header);
-  for (const SplitFrame& frame : frames) datagram.append_frame(frame);
-  if (!channel.endpoint.is_encrypted) {
-    return channel.socket->try_send_datagram(channel.peer, datagram.get_pieces());
+  if (frames.empty() || frames.size() > kMaxFramesPerSend || size > channel.capacity) return false;
+  if (channel.endpoint.is_encrypted || size > channel.max_segment_bytes) {
+    std::byte* output = outgoing_body_->get_data();
+    for (const SplitFrame& frame : frames) {
+      wire::encode_into(output, static_cast<FrameHeader>(frame.size()));
+      frame.copy_to(output + kFrameOverheadBytes);
+      output += kFrameOverheadBytes + frame.size();
+    }
+    return send_body(channel, size, urgency);
   }
-  sealed_datagram_.clear();
-  for (const iovec& piece : datagram.get_pieces()) {
-    const auto* data = static_cast<const std::byte*>(piece.iov_base);
-    sealed_datagram_.insert(sealed_datagram_.end(), data, data + piece.iov_len);
+  GatheredFrames packet;
+  packet.append_prefix(encode_datagram_header(
+      {channel.outgoing_id, urgency, channel.sent_count++, static_cast<uint16_t>(size)}));
+  for (const SplitFrame& frame : frames) packet.append_frame(frame);
+  return channel.socket->try_send_packets(channel.peer, packet.get_pieces(), 0);
+}
+
+bool DatagramChannels::send_body(Channel& channel, size_t size, Urgency urgency) {
+  if (channel.endpoint.is_encrypted) size += sizeof(AesGcmTag);
+  const size_t count = (size + channel.max_segment_bytes - 1) / channel.max_segment_bytes;
+  DatagramHeader header{channel.outgoing_id, urgency, channel.sent_count++, static_cast<uint16_t>(size),
+                        static_cast<uint8_t>(count)};
+  std::byte* body = outgoing_body_->get_data();
+  if (channel.endpoint.is_encrypted) channel.outgoing_key.seal_body(*cipher_, header, {body, size});
+  const size_t stride = header.get_segment_stride();
+  std::array<EncodedDatagramHeader, DatagramHeader::kMaxSegmentCount> headers;
+  std::array<iovec, 2 * DatagramHeader::kMaxSegmentCount> pieces;
+  for (size_t index = 0; index < count; ++index) {
+    header.segment_index = static_cast<uint8_t>(index);
+    headers[index] = encode_datagram_header(header);
+    pieces[2 * index] = {headers[index].data(), DatagramHeader::kEncodedBytes};
+    pieces[2 * index + 1] = {body + index * stride, std::min(stride, size - index * stride)};
   }
-  sealed_datagram_.resize(sealed_datagram_.size() + DatagramCipher::kTagBytes);
-  cipher_.seal_datagram(channel.outgoing_key, counter, header,
-                        MutableBytes(sealed_datagram_).subspan(kHeaderBytes));
-  iovec piece{sealed_datagram_.data(), sealed_datagram_.size()};
-  return channel.socket->try_send_datagram(channel.peer, {&piece, 1});
+  return channel.socket->try_send_packets(channel.peer, std::span(pieces).first(2 * count),
+                                          count == 1 ? 0 : DatagramHeader::kEncodedBytes + stride);
 }
 
 // Anyone can send to the port, so whatever is unknown, forged or replayed is dropped without an answer.
-void DatagramChannels::on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) {
-  uint64_t channel_id = 0;
-  Urgency urgency{};
-  uint64_t counter = 0;
-  const Bytes header = datagram.first(std::min<size_t>(datagram.size(), kHeaderBytes));
-  if (!wire::decode(header, channel_id, urgency, counter)) return;
-  const auto entry = channels_.find(channel_id);
+void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source, MutableBytes packet) {
+  DatagramHeader header;
+  if (Bytes input = packet; !wire::consume_value(input, header)) return;
+  const auto entry = channels_.find(header.channel_id);
   if (entry == channels_.end()) return;
   Channel& channel = entry->second;
-  MutableBytes body = datagram.subspan(kHeaderBytes);
-  if (channel.endpoint.is_encrypted) {
-    if (!cipher_.open_datagram(channel.incoming_key, counter, header, body)) return;
-    body = body.first(body.size() - DatagramCipher::kTagBytes);
+  MutableBytes body = packet.subspan(DatagramHeader::kEncodedBytes);
+  ChunkPointer joined_segments;
+  if (header.segment_count != 1 || header.segment_index != 0) {
+    joined_segments = channel.assembler.add_segment(header, body, pool_);
+    if (!joined_segments) return;
+    body = {joined_segments->get_data(), header.body_size};
   }
-  if (!channel.replay_window.record_counter(counter)) return;
+  if (channel.endpoint.is_encrypted) {
+    if (!channel.incoming_key.open_body(*cipher_, header, body)) return;
+    body = body.first(body.size() - sizeof(AesGcmTag));
+  }
+  FrameHeader first_frame_size = 0;
+  if (Bytes input = body; !wire::consume_value(input, first_frame_size) ||
+                          !channel.replay_window.record_counter(header.counter)) {
+    return;
+  }
   last_channel_ = &channel;
-  if (body.empty()) return handle_probe(channel, socket, source);
+  if (first_frame_size == 0) return handle_probe(channel, socket, source);
   const Endpoint endpoint = channel.endpoint;
   // The handler may close the connection.
   Bytes frame;
@@ -176,8 +213,8 @@ void DatagramChannels::handle_probe(Channel& channel, DatagramSocket& socket, co
     if (!path || !is_same_host(path->peer, source)) return;
     channel.socket = &socket;
     channel.peer = source;
-    channel.capacity = get_capacity(*path);
-    send_frames(channel, {}, Urgency::kImmediate);
+    set_capacity(channel, *path);
+    send_padding(channel);
   }
   channel.is_confirmed = channel.socket == &socket;
 }

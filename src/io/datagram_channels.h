@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "io/datagram_cipher.h"
+#include "io/datagram_format.h"
 #include "io/datagram_socket.h"
 #include "io/replay_window.h"
 #include "io/tls_session.h"
@@ -22,8 +22,9 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     bool is_encrypted = true;
   };
 
-  // See DatagramSocket for `read_buffer`.
-  DatagramChannels(EventLoop& loop, std::byte* read_buffer) : loop_(loop), read_buffer_(read_buffer) {}
+  // See DatagramSocket for `read_buffer`, and TcpOptions for `max_packet_bytes`.
+  DatagramChannels(EventLoop& loop, std::byte* read_buffer, uint32_t max_packet_bytes)
+      : loop_(loop), read_buffer_(read_buffer), max_packet_bytes_(max_packet_bytes) {}
 
   absl::Status start_listening(const IpAddress& address, uint16_t port);
   void add_channel(const Endpoint& endpoint, const ExportedKeys& keys);
@@ -48,9 +49,11 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     DatagramSocket* socket = nullptr;  // Null until the first probe.
     IpAddress peer{};
     uint32_t capacity = 0;
+    uint32_t max_segment_bytes = 0;
     bool is_confirmed = false;  // A probe has arrived since the last suspension.
     Duration next_probe_time{};
     Duration probe_interval = kMinProbeInterval;
+    SegmentAssembler assembler;
   };
 
   struct OutgoingSocket {
@@ -61,16 +64,22 @@ class DatagramChannels final : private DatagramSocket::Receiver {
 
   Channel* find_channel(ConnectionId id);
   void send_probe(Channel& channel);
+  void set_capacity(Channel& channel, const NetworkPath& path) const;
+  void send_padding(Channel& channel);
   void postpone_probe(Channel& channel);
   DatagramSocket* reserve_socket(const IpAddress& address, size_t buffer_bytes);
   bool send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency);
-  void on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) override;
+  // Seals and sends the first `size` bytes of outgoing_body_.
+  bool send_body(Channel& channel, size_t size, Urgency urgency);
+  void on_packet(DatagramSocket& socket, const IpAddress& source, MutableBytes packet) override;
   void handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source);
 
   EventLoop& loop_;
   std::byte* read_buffer_;
-  DatagramCipher cipher_;
-  Buffer sealed_datagram_;
+  const uint32_t max_packet_bytes_;
+  std::unique_ptr<AesGcm> cipher_;  // Null until a channel is encrypted.
+  ChunkPool pool_;
+  ChunkPointer outgoing_body_ = pool_.allocate_chunk(DatagramSocket::kMaxDatagramBytes);
   absl::flat_hash_map<uint64_t, Channel> channels_;  // By the incoming channel id.
   absl::flat_hash_map<ConnectionId, uint64_t> incoming_ids_;
   Channel* last_channel_ = nullptr;  // Saves the lookups for a reply. Null once channels_ has changed.

@@ -1,8 +1,10 @@
 #include "io/datagram_socket.h"
 
+#include <netinet/udp.h>
 #include <sys/epoll.h>
 
 #include <array>
+#include <cstring>
 
 #include "common/errors.h"
 
@@ -10,6 +12,18 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxDatagramsPerTurn = 128;
+
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
+};
+
+// Receive offload joins consecutive packets of one size and sender into one message.
+size_t get_packet_bytes(mmsghdr& message) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message.msg_hdr);
+  uint32_t size = message.msg_len;
+  if (header != nullptr && header->cmsg_type == UDP_GRO) std::memcpy(&size, CMSG_DATA(header), sizeof size);
+  return size;
+}
 
 }  // namespace
 
@@ -24,11 +38,22 @@ absl::Status DatagramSocket::start_receiving(FileDescriptor socket, Urgency urge
   return absl::OkStatus();
 }
 
-bool DatagramSocket::try_send_datagram(const IpAddress& destination, std::span<iovec> pieces) {
-  const msghdr message{.msg_name = const_cast<IpAddress*>(&destination),
-                       .msg_namelen = sizeof destination,
-                       .msg_iov = pieces.data(),
-                       .msg_iovlen = pieces.size()};
+bool DatagramSocket::try_send_packets(const IpAddress& destination, std::span<iovec> pieces,
+                                      uint16_t packet_bytes) {
+  msghdr message{.msg_name = const_cast<IpAddress*>(&destination),
+                 .msg_namelen = sizeof destination,
+                 .msg_iov = pieces.data(),
+                 .msg_iovlen = pieces.size()};
+  ControlBuffer control;
+  if (packet_bytes != 0) {
+    message.msg_control = &control;
+    message.msg_controllen = CMSG_SPACE(sizeof packet_bytes);
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof packet_bytes);
+    header->cmsg_level = SOL_UDP;
+    header->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(header), &packet_bytes, sizeof packet_bytes);
+  }
   return sendmsg(socket_.get(), &message, 0) >= 0;
 }
 
@@ -52,16 +77,22 @@ size_t DatagramSocket::receive_datagrams() {
   std::array<IpAddress, kDatagramsPerRead> sources{};
   std::array<iovec, kDatagramsPerRead> buffers{};
   std::array<mmsghdr, kDatagramsPerRead> messages{};
+  std::array<ControlBuffer, kDatagramsPerRead> controls;
   size_t total_count = 0;
   while (total_count < kMaxDatagramsPerTurn) {
     for (size_t index = 0; index < kDatagramsPerRead; ++index) {
       buffers[index] = {read_buffer_ + index * kMaxDatagramBytes, kMaxDatagramBytes};
-      messages[index].msg_hdr = {&sources[index], sizeof(IpAddress), &buffers[index], 1};
+      messages[index].msg_hdr = {&sources[index],  sizeof(IpAddress),    &buffers[index], 1,
+                                 &controls[index], sizeof(ControlBuffer)};
     }
     const int count = recvmmsg(socket_.get(), messages.data(), kDatagramsPerRead, 0, nullptr);
     for (int index = 0; index < count; ++index, ++total_count) {
       auto* data = static_cast<std::byte*>(buffers[index].iov_base);
-      receiver_.on_datagram(*this, sources[index], {data, messages[index].msg_len});
+      const size_t size = messages[index].msg_len;
+      const size_t packet_bytes = get_packet_bytes(messages[index]);
+      for (size_t offset = 0; offset < size; offset += packet_bytes) {
+        receiver_.on_packet(*this, sources[index], {data + offset, std::min(packet_bytes, size - offset)});
+      }
     }
     if (count != kDatagramsPerRead) break;
   }

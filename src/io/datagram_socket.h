@@ -18,8 +18,8 @@ class DatagramSocket final : private DescriptorHandler {
   class Receiver {
    public:
     virtual ~Receiver() = default;
-    // `datagram` is valid until the call returns. The call must not destroy `socket`.
-    virtual void on_datagram(DatagramSocket& socket, const IpAddress& source, MutableBytes datagram) = 0;
+    // `packet` is valid until the call returns. The call must not destroy `socket`.
+    virtual void on_packet(DatagramSocket& socket, const IpAddress& source, MutableBytes packet) = 0;
   };
 
   // `read_buffer` has kReadBufferBytes, and is used only while the loop dispatches this socket.
@@ -29,8 +29,9 @@ class DatagramSocket final : private DescriptorHandler {
 
   // `urgency` is that of the datagrams that `socket` receives. Call it once.
   absl::Status start_receiving(FileDescriptor socket, Urgency urgency);
-  // Returns false if the kernel refuses the datagram: its send buffer is full, or the path's MTU too small.
-  bool try_send_datagram(const IpAddress& destination, std::span<iovec> pieces);
+  // Unless `packet_bytes` is 0, the kernel or the network card splits `pieces` into packets of that size.
+  // Returns false if the kernel refuses them: its send buffer is full, or the path's MTU too small.
+  bool try_send_packets(const IpAddress& destination, std::span<iovec> pieces, uint16_t packet_bytes);
   // Includes the kernel's overhead.
   size_t get_receive_buffer_bytes() const;
 

@@ -6,6 +6,7 @@
 #include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <array>
@@ -23,8 +24,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kDatagramBufferBytes = 4 << 20;  // Linux doubles it, after applying rmem_max or wmem_max.
-constexpr uint32_t kMaxPacketBytes = 65535;
-constexpr uint32_t kPacketHeaderBytes = 48;  // IPv6 and UDP.
+constexpr uint32_t kMinMtu = 552;
 
 absl::StatusOr<IpAddress> look_up_address(const std::string& host, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_family = AF_UNSPEC, .ai_socktype = SOCK_STREAM};
@@ -85,6 +85,7 @@ absl::StatusOr<FileDescriptor> bind_datagram_socket(IpAddress address, uint16_t 
       set_option(result, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes) &&
       (!shares_port || set_option(result, SOL_SOCKET, SO_REUSEPORT, 1)) &&
       bind(result.get(), &address.generic, sizeof address) == 0) {
+    set_option(result, SOL_UDP, UDP_GRO, 1);  // Without it, segments arrive one by one.
     return result;
   }
   return make_socket_error("cannot bind the UDP port", errno);
@@ -207,8 +208,8 @@ std::optional<NetworkPath> get_network_path(int socket) {
   const uint32_t mtu = path.local.generic.sa_family == AF_INET
                            ? get_socket_option(socket, IPPROTO_IP, IP_MTU)
                            : get_socket_option(socket, IPPROTO_IPV6, IPV6_MTU);
-  if (mtu == 0) return std::nullopt;
-  path.max_datagram_bytes = std::min(mtu, kMaxPacketBytes) - kPacketHeaderBytes;
+  if (mtu < kMinMtu) return std::nullopt;
+  path.max_datagram_bytes = std::min(mtu - kPacketHeaderBytes, kMaxUdpPayloadBytes);
   return path;
 }
 

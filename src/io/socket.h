@@ -20,6 +20,9 @@ union IpAddress {
   sockaddr generic;
 };
 
+inline constexpr uint32_t kPacketHeaderBytes = 48;  // IPv6 and UDP.
+inline constexpr uint32_t kMaxUdpPayloadBytes = 65535 - kPacketHeaderBytes;
+
 // The ends of a connected socket, with their ports.
 struct NetworkPath {
   IpAddress local{};

@@ -41,6 +41,8 @@ struct TcpOptions {
   uint32_t io_thread_count = 0;
   // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
   bool accepts_datagrams = false;
+  // Limits UDP payloads beyond what the path's MTU does. At least 512.
+  uint32_t max_packet_bytes = UINT16_MAX;
   // If not empty, listen binds these instead of its argument, which is then the advertised address.
   std::vector<std::string> bind_addresses;
 };

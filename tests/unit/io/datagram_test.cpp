@@ -18,8 +18,8 @@ bool try_send_texts(Network& network, ConnectionId connection, const std::vector
 
 class DatagramTest : public NetworkTest {
  protected:
-  void open_channel() {
-    start_node({.accepts_datagrams = true});
+  void open_channel(uint32_t max_packet_bytes = UINT16_MAX) {
+    start_node({.accepts_datagrams = true, .max_packet_bytes = max_packet_bytes});
     accepted_ = introduce_connection(outgoing_ = connect_client());
     EXPECT_FALSE(try_send_texts(*client_, outgoing_, {"before the probe"}));
     ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(outgoing_) != 0; }));
@@ -46,6 +46,20 @@ TEST_P(DatagramTest, CarriesFramesOfTheConnectionUpToTheCapacity) {
   ASSERT_TRUE(try_send_texts(*node_, accepted_, {largest}));
   ASSERT_TRUE(run_until([&] { return !client_handler_.frames.empty(); }));
   EXPECT_THAT(client_handler_.frames, ElementsAre(Field(&ReceivedFrame::text, largest)));
+}
+
+TEST_P(DatagramTest, SplitsADatagramIntoUpToTenEthernetPackets) {
+  open_channel(1452);
+  const size_t capacity = node_->get_datagram_capacity(accepted_);
+  ASSERT_EQ(capacity, 14294);
+  for (const size_t size : {1411, 1412, 1427, 1428, 4126, 14290}) {
+    std::string text;
+    while (text.size() < size) text += static_cast<char>(mix_bits(text.size()));
+    client_handler_.frames.clear();
+    ASSERT_TRUE(try_send_texts(*node_, accepted_, {text}));
+    ASSERT_TRUE(run_until([&] { return !client_handler_.frames.empty(); }));
+    EXPECT_THAT(client_handler_.frames, ElementsAre(Field(&ReceivedFrame::text, text)));
+  }
 }
 
 TEST_P(DatagramTest, DeliversDeferrableDatagramsWhilePollingAndAfterAnIdlePeriod) {
@@ -115,12 +129,13 @@ class DatagramInputTest : public LoopTest {
 
   static Buffer seal_body(uint64_t counter, const Buffer& body,
                           const DatagramSecret& secret = kKeys.incoming) {
-    const Buffer header = wire::encode(secret.channel_id, Urgency::kImmediate, counter);
-    Buffer datagram = header;
+    const DatagramHeader header{secret.channel_id, Urgency::kImmediate, counter,
+                                static_cast<uint16_t>(body.size() + sizeof(AesGcmTag))};
+    Buffer datagram = wire::encode(header);
     datagram.insert(datagram.end(), body.begin(), body.end());
-    datagram.resize(datagram.size() + DatagramCipher::kTagBytes);
-    DatagramKey key(secret.secret);
-    DatagramCipher().seal_datagram(key, counter, header, MutableBytes(datagram).subspan(header.size()));
+    datagram.resize(datagram.size() + sizeof(AesGcmTag));
+    AesGcm cipher;
+    DatagramKey(secret.secret).seal_body(cipher, header, MutableBytes(datagram).last(header.body_size));
     return datagram;
   }
 
@@ -152,7 +167,7 @@ class DatagramInputTest : public LoopTest {
   FileDescriptor stream_;
   RecordingHandler handler_;
   Buffer read_buffer_ = Buffer(DatagramSocket::kReadBufferBytes);
-  DatagramChannels channels_{*loop_, read_buffer_.data()};
+  DatagramChannels channels_{*loop_, read_buffer_.data(), UINT16_MAX};
 };
 
 TEST_F(DatagramInputTest, DropsUnknownAndMalformedDatagrams) {
@@ -200,8 +215,8 @@ TEST_F(DatagramInputTest, IsSteeredToASocketByItsSelectorByte) {
 }
 
 TEST_F(DatagramInputTest, AnswersProbesOnlyFromTheHostOfTheConnection) {
-  const FileDescriptor other_host = send_from("127.0.0.2", seal_body(0, {}));
-  const FileDescriptor same_host = send_from("127.0.0.1", seal_body(1, {}));
+  const FileDescriptor other_host = send_from("127.0.0.2", seal_body(0, Buffer(100)));
+  const FileDescriptor same_host = send_from("127.0.0.1", seal_body(1, Buffer(100)));
   uint64_t key = 0;
   ASSERT_TRUE(run_until([&] { return recv(same_host.get(), &key, sizeof key, 0) > 0; }));
   EXPECT_EQ(key, kKeys.outgoing.channel_id);

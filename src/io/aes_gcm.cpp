@@ -1,0 +1,90 @@
+#include "io/aes_gcm.h"
+
+#ifdef __x86_64__
+#include <intel-ipsec-mb.h>
+#endif
+#include <openssl/evp.h>
+#include <sodium.h>
+
+#include "common/check.h"
+#include "io/fork_guard.h"
+
+namespace batchstore {
+
+OpensslAesGcm::OpensslAesGcm() {
+  const ForkGuard guard;
+  context_ = EVP_CIPHER_CTX_new();
+  BATCHSTORE_CHECK(context_ != nullptr &&
+                   EVP_CipherInit_ex2(context_, EVP_aes_128_gcm(), nullptr, nullptr, 1, nullptr) == 1);
+}
+
+OpensslAesGcm::~OpensslAesGcm() {
+  const ForkGuard guard;
+  EVP_CIPHER_CTX_free(context_);
+}
+
+AesGcmTag OpensslAesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) {
+  AesGcmTag tag{};
+  int size = 0;
+  BATCHSTORE_CHECK(transform_text(parameters, text, true) &&
+                   EVP_CipherFinal_ex(context_, nullptr, &size) == 1 &&
+                   EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
+  return tag;
+}
+
+bool OpensslAesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) {
+  int size = 0;
+  return transform_text(parameters, text, false) &&
+         EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1 &&
+         EVP_CipherFinal_ex(context_, nullptr, &size) == 1;
+}
+
+bool OpensslAesGcm::transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) {
+  const auto& [key, nonce, associated_data] = parameters;
+  auto* data = reinterpret_cast<uint8_t*>(text.data());
+  int size = 0;
+  return EVP_CipherInit_ex2(context_, nullptr, key.data(), nonce.data(), encrypts ? 1 : 0, nullptr) == 1 &&
+         EVP_CipherUpdate(context_, nullptr, &size, reinterpret_cast<const uint8_t*>(associated_data.data()),
+                          static_cast<int>(associated_data.size())) == 1 &&
+         EVP_CipherUpdate(context_, data, &size, data, static_cast<int>(text.size())) == 1;
+}
+
+#ifdef __x86_64__
+// Only the manager's table of functions for this CPU is used, so threads can share it.
+AesGcm::AesGcm() {
+  const ForkGuard guard;
+  static const IMB_MGR* const shared_manager = [] {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    BATCHSTORE_CHECK(manager != nullptr);
+    init_mb_mgr_auto(manager, nullptr);
+    const bool has_aes_instructions = imb_get_errno(manager) == 0;
+    BATCHSTORE_CHECK(has_aes_instructions);
+    return manager;
+  }();
+  functions_ = shared_manager;
+}
+
+AesGcmTag AesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const {
+  return transform_text(parameters, text, true);
+}
+
+bool AesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const {
+  return crypto_verify_16(transform_text(parameters, text, false).data(), tag.data()) == 0;
+}
+
+AesGcmTag AesGcm::transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) const {
+  const auto& [key, nonce, associated_data] = parameters;
+  gcm_key_data expanded_key;
+  gcm_context_data context;
+  AesGcmTag tag{};
+  auto* data = reinterpret_cast<uint8_t*>(text.data());
+  functions_->gcm128_pre(key.data(), &expanded_key);
+  (encrypts ? functions_->gcm128_enc : functions_->gcm128_dec)(
+      &expanded_key, &context, data, data, text.size(), nonce.data(),
+      reinterpret_cast<const uint8_t*>(associated_data.data()), associated_data.size(), tag.data(),
+      tag.size());
+  return tag;
+}
+#endif
+
+}  // namespace batchstore

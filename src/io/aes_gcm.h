@@ -1,0 +1,59 @@
+// AES-128-GCM in place, with a key per call: expanding a key costs less than the cache misses on a stored
+// one.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+
+#include "common/types.h"
+
+struct IMB_MGR;
+
+namespace batchstore {
+
+using AesGcmTag = std::array<uint8_t, 16>;
+
+struct AesGcmParameters {
+  std::span<const uint8_t, 16> key;
+  std::array<uint8_t, 12> nonce{};
+  Bytes associated_data;
+};
+
+class OpensslAesGcm {
+ public:
+  OpensslAesGcm();
+  OpensslAesGcm(const OpensslAesGcm&) = delete;
+  OpensslAesGcm& operator=(const OpensslAesGcm&) = delete;
+  ~OpensslAesGcm();
+
+  AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text);
+  // If it returns false, `text` is garbage.
+  [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag);
+
+ private:
+  bool transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts);
+
+  EVP_CIPHER_CTX* context_ = nullptr;
+};
+
+#ifdef __x86_64__
+// The same from intel-ipsec-mb, which uses VAES and is several times as fast as OpenSSL 3.0. See
+// journal/encryption.md.
+class AesGcm {
+ public:
+  AesGcm();
+
+  AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const;
+  [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const;
+
+ private:
+  AesGcmTag transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) const;
+
+  const IMB_MGR* functions_ = nullptr;
+};
+#else
+using AesGcm = OpensslAesGcm;
+#endif
+
+}  // namespace batchstore
