@@ -50,7 +50,8 @@ def format_load_options(point: Point, scale: Scale, is_cache_cold: bool) -> str:
         in_flight = point.workload.get_numeric_option("--in-flight") or 2
         options += f" --warmup {seconds:g} --warmup-in-flight {in_flight:g}"
     elif point.read_budget == 0:
-        options += " --warmup 0.5"
+        # Each of a worker's connections needs a read over TCP before it carries datagrams.
+        options += f" --warmup {max(0.5, point.workload.get_numeric_option('--workers') / 100):g}"
     return options
 
 
