@@ -70,8 +70,9 @@ struct TableInfo {
 };
 
 // Each row is linearizable; a call on several rows is not atomic. Row buffers hold ids.size() rows, in the
-// order of `ids`. After a failed read the output is unspecified. After a failed write, the rows with a
-// nonzero entry in CallOptions::versions were written, and unless the code is kOutcomeUnknown no others.
+// order of `ids`. After a failed read the output is unspecified, except that kUnwrittenRow leaves the
+// versions and the written rows valid. After a failed write, the rows with a nonzero entry in
+// CallOptions::versions were written, and unless the code is kOutcomeUnknown no others.
 class Table {
  public:
   // As of the last time that the handle read the catalog. It does so in resize and refresh_info, and in a
@@ -147,7 +148,8 @@ struct TableWrite {
 
 // Supplies the rows of an import.
 struct RowSource {
-  // Copies row `id` into `row`. Called once per row, in no particular order.
+  // Copies row `id` into `row`. Called once per row, in no particular order, and once before that if
+  // `source_id` requires it.
   std::function<Status(uint64_t id, std::span<std::byte> row)> read_row;
   // Optional. Receives the number of rows that all parts have sent; returning false cancels the import.
   std::function<bool(uint64_t row_count)> on_progress;

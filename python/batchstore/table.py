@@ -182,11 +182,29 @@ class Table:
         """Frees the state, so that the next optimizer starts afresh. Its current users get NotFoundError."""
         self._get_native_table().drop_optimizer_state(find_member("kind", kind, OptimizerKind))
 
-    def export(self, path: PathLike, *, tensor: str = "", progress: bool | ProgressCallback = True) -> None:
-        """Replaces `path` atomically with a .safetensors or .npy file. `progress` is as in import_table."""
+    def export(
+        self,
+        path: PathLike,
+        *,
+        tensor: str = "",
+        written_only: bool = False,
+        part_index: int = 0,
+        part_count: int = 1,
+        progress: bool | ProgressCallback = True,
+    ) -> None:
+        """Replaces `path` atomically with a .safetensors or .npy file. `progress` is as in import_table.
+
+        With `written_only`, the file is a backup, or one of its `part_count` parts: the table's options and
+        its written rows with their ids, from which import_table creates an equal table.
+        """
         on_progress = convert_progress(progress, f"exporting {self.name!r}")
         self._get_native_table().export_file(
-            convert_path("path", path), check_text("tensor", tensor), on_progress
+            convert_path("path", path),
+            check_text("tensor", tensor),
+            bool(written_only),
+            convert_unsigned("part_index", part_index, 32),
+            convert_unsigned("part_count", part_count, 32),
+            on_progress,
         )
 
     def _open_native_table(self) -> _native.Table:

@@ -28,7 +28,7 @@ CLI::Option* add_part_option(CLI::App& command, ImportPart& part) {
     }
     return std::string();
   };
-  return command.add_option("--part", "Load part I of the table, while other processes load the other N - 1")
+  return command.add_option("--part", "Transfer part I of the table; other processes do the other N - 1")
       ->type_name("I/N")
       ->expected(1)
       ->check(parse_part);

@@ -103,6 +103,9 @@ void add_export_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   command.add_option("--tensor", arguments->options.tensor_name, "Tensor name in a .safetensors file");
   command.add_flag("--raw", arguments->is_raw, "Write little-endian rows without a header");
+  command.add_flag("--written-only", arguments->options.is_written_only,
+                   "Write a backup: the table's options, and its written rows with their ids");
+  add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_export(*arguments); });
 }
 

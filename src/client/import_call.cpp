@@ -26,14 +26,9 @@ ImportCall::ImportCall(ClientContext& context, const GroupClients& groups, Table
 
 void ImportCall::start() {
   if (!source_.read_row) return finish({ErrorCode::kInvalidArgument, "RowSource::read_row is not set"});
-  if (!is_valid_part(part_)) {
-    return finish(
-        {ErrorCode::kInvalidArgument, fmt::format("import part {}/{} must satisfy index < count <= {}",
-                                                  part_.index, part_.count, kMaxImportParts)});
-  }
-  if (const absl::Status status = validate_table(spec_.name, spec_.options); !status.ok()) {
-    return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
-  }
+  absl::Status status = validate_part(part_);
+  status.Update(validate_table(spec_.name, spec_.options));
+  if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
   spec_.state = TableState::kImporting;
   spec_.creation_id = context_.runtime.generate_random() | 1U;
   update_catalog(part_.index == 0 ? CatalogAction::kCreate : CatalogAction::kList);

@@ -41,6 +41,12 @@ void LookupCall::stop() {
   ReadCall::stop();
 }
 
+Status LookupCall::get_final_status() const {
+  if (!unwritten_id_) return {};
+  return {ErrorCode::kUnwrittenRow,
+          fmt::format("row {} of table '{}' was never written", *unwritten_id_, get_table().spec.name)};
+}
+
 bool LookupCall::has_large_output() const { return arguments_.rows.size() >= kMinLargeOutputBytes; }
 
 void LookupCall::write_output(MutableBytes output, Bytes content) const {
@@ -86,10 +92,8 @@ void LookupCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {
 void LookupCall::deliver_row(uint32_t index, Bytes content, Version version) {
   const TableSpec& table = get_table().spec;
   if (version == 0) {
-    if (table.options.unwritten_rows == UnwrittenRows::kError) {
-      return defer_finish({ErrorCode::kUnwrittenRow, fmt::format("row {} of table '{}' was never written",
-                                                                 arguments_.ids[index], table.name)});
-    }
+    if (table.options.unwritten_rows == UnwrittenRows::kError && !unwritten_id_)
+      unwritten_id_ = arguments_.ids[index];
     fill_initial_content(table.options, static_cast<uint64_t>(arguments_.ids[index]), get_output(index));
     content = get_output(index);
   }

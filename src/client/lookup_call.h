@@ -40,12 +40,14 @@ class LookupCall final : public ReadCall {
   void deliver_row(uint32_t index, Bytes content, Version version);
   void start() override;
   void stop() override;
+  Status get_final_status() const override;
   bool has_large_output() const;
   void write_output(MutableBytes output, Bytes content) const;
   MutableBytes get_output(size_t index) const;
 
   LookupArguments arguments_;
   RepeatIndex repeats_;
+  std::optional<int64_t> unwritten_id_;  // Set only if reading an unwritten row is an error.
 };
 
 }  // namespace batchstore::client

@@ -50,7 +50,8 @@ void ReadCall::start_parts() {
 }
 
 void ReadCall::complete_part(Status result) {
-  if (!result.ok() || --open_part_count_ == 0) defer_finish(std::move(result));
+  if (!result.ok()) return defer_finish(std::move(result));
+  if (--open_part_count_ == 0) defer_finish(get_final_status());
 }
 
 void ReadCall::stop() {

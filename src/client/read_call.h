@@ -19,6 +19,8 @@ class ReadCall : public Call, protected ReadSink {
   }
   void submit_targets();
   void stop() override;
+  // The result of a call that has read all its targets.
+  virtual Status get_final_status() const { return {}; }
 
  private:
   // Returns whether every target is expected to be a cache hit.

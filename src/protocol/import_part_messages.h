@@ -1,6 +1,7 @@
 // How the processes of one import find each other, through the leader of kImportRegistryGroup.
 #pragma once
 
+#include "common/errors.h"
 #include "placement/table_spec.h"
 #include "protocol/message.h"
 
@@ -50,6 +51,12 @@ BATCHSTORE_DECLARE_PROTOBUF(ImportPartReply);
 
 inline bool is_valid_part(const ImportPart& part) {
   return part.index < part.count && part.count <= kMaxImportParts;
+}
+
+inline absl::Status validate_part(const ImportPart& part) {
+  if (is_valid_part(part)) return absl::OkStatus();
+  return make_invalid_argument("part {}/{} must satisfy index < count <= {}", part.index, part.count,
+                               kMaxImportParts);
 }
 
 }  // namespace batchstore

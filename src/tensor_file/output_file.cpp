@@ -51,8 +51,8 @@ absl::Status OutputFile::open_file(const std::filesystem::path& path) {
   if (exists && access(path_.c_str(), W_OK) != 0) return make_file_error(path, "cannot replace");
   temporary_path_ = path_.parent_path() / fmt::format("batchstore-{:08x}.partial", std::random_device()());
   const int descriptor =
-      open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, exists ? 0600 : 0666);
-  if (descriptor >= 0) file_.reset(fdopen(descriptor, "wb"));
+      open(temporary_path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, exists ? 0600 : 0666);
+  if (descriptor >= 0) file_.reset(fdopen(descriptor, "w+b"));
   if (!file_) return make_file_error(path, "cannot create");
   if (!exists || copy_permissions(path_, attributes, descriptor)) return absl::OkStatus();
   return make_file_error(path, "cannot keep the permissions");
@@ -76,6 +76,23 @@ absl::Status OutputFile::append_bytes(Bytes data) {
   // cache nor leaves the device idle until commit_file. The fsync there reports a failed writeback.
   posix_fadvise(fileno(file_.get()), 0, 0, POSIX_FADV_DONTNEED);
   return absl::OkStatus();
+}
+
+absl::Status OutputFile::append_file(OutputFile& other) {
+  std::FILE* input = other.file_.get();
+  if (std::fseek(input, 0, SEEK_SET) != 0) return make_file_error(other.path_, "cannot write");
+  Buffer block(size_t{1} << 20U);
+  while (std::feof(input) == 0) {
+    const size_t read_bytes = std::fread(block.data(), 1, block.size(), input);
+    if (std::ferror(input) != 0) return make_file_error(other.temporary_path_, "cannot read");
+    BATCHSTORE_RETURN_IF_ERROR(append_bytes(Bytes(block).first(read_bytes)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status OutputFile::overwrite_start(Bytes data) {
+  if (std::fseek(file_.get(), 0, SEEK_SET) != 0) return make_file_error(path_, "cannot write");
+  return append_bytes(data);
 }
 
 absl::Status OutputFile::commit_file() {

@@ -19,6 +19,10 @@ class OutputFile {
   // Fails if the file system has less than `required_bytes` available.
   absl::Status check_free_space(uint64_t required_bytes) const;
   absl::Status append_bytes(Bytes data);
+  // Appends the content of `other`, which accepts no further bytes.
+  absl::Status append_file(OutputFile& other);
+  // Replaces the first bytes. Only commit_file may follow.
+  absl::Status overwrite_start(Bytes data);
   // Syncs the file, and renames it to the destination.
   absl::Status commit_file();
 

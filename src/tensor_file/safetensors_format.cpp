@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "tensor_file/backup_format.h"
 #include "tensor_file/bounded_json.h"
 
 namespace batchstore {
@@ -89,10 +90,18 @@ absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tens
   const auto* text = reinterpret_cast<const char*>(file.data());
   BATCHSTORE_ASSIGN_OR_RETURN(json header, parse_json_object({text + sizeof header_bytes, header_bytes},
                                                              "not a .safetensors file: the header"));
+  const json& metadata = header[kMetadataKey];
+  const auto backup = metadata.find(kBackupMetadataKey);
+  const std::string backup_metadata =
+      backup != metadata.end() && backup->is_string() ? backup->get<std::string>() : "";
   header.erase(kMetadataKey);
+  if (!backup_metadata.empty()) {  // The last tensor shows a truncation, whichever is selected.
+    BATCHSTORE_RETURN_IF_ERROR(parse_entry(header[kBackupKeysTensor], data_start, file.size()).status());
+  }
   BATCHSTORE_ASSIGN_OR_RETURN(const auto entry, find_tensor(header, tensor_name));
-  absl::StatusOr<TensorLayout> layout = parse_entry(*entry, data_start, file.size());
-  if (layout.ok()) layout->name = entry.key();
+  BATCHSTORE_ASSIGN_OR_RETURN(TensorLayout layout, parse_entry(*entry, data_start, file.size()));
+  layout.name = entry.key();
+  layout.backup_metadata = backup_metadata;
   return layout;
 }
 

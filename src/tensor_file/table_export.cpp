@@ -2,6 +2,9 @@
 #include <deque>
 #include <numeric>
 
+#include "protocol/import_part_messages.h"
+#include "tensor_file/backup_writer.h"
+#include "tensor_file/batch_sizer.h"
 #include "tensor_file/npy_format.h"
 #include "tensor_file/output_file.h"
 #include "tensor_file/safetensors_format.h"
@@ -13,18 +16,12 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxLookupsInFlight = 4;
-constexpr size_t kMinLookupRows = 16;
-// Large enough to read several rows per request from each of hundreds of servers.
-constexpr size_t kMaxLookupRows = 32768;
-constexpr size_t kMaxLookupBytes = 16 << 20;
-// Lookups double in size while they are faster than this, and halve otherwise. That keeps them inside the
-// client's timeout at any read budget.
-constexpr auto kTargetLatency = std::chrono::milliseconds(250);
 constexpr auto kProgressInterval = std::chrono::milliseconds(100);
 
 struct Lookup {
   std::vector<int64_t> ids;
   Buffer rows;
+  std::vector<uint64_t> versions;  // For a backup.
   Clock::time_point start_time;
   std::optional<Operation> operation;
 };
@@ -40,8 +37,7 @@ class Exporter {
   }
 
   Status export_rows(const std::filesystem::path& path) {
-    absl::Status status = open_ids();
-    if (status.ok()) status = write_header(path);
+    absl::Status status = options_.is_written_only ? open_backup(path) : open_matrix(path);
     while (status.ok() && written_row_count_ < row_count_) {
       if (lookups_.size() < kMaxLookupsInFlight && requested_row_count_ < row_count_) {
         status = start_lookup();
@@ -49,10 +45,10 @@ class Exporter {
       }
       if (!report_progress()) return {ErrorCode::kCancelled, "the export was cancelled"};
       const std::optional<Status> result = lookups_.front().operation->wait_for(kProgressInterval);
-      if (result && !result->ok()) return *result;
+      if (result && !result->ok() && !(backup_ && result->code == ErrorCode::kUnwrittenRow)) return *result;
       if (result) status = write_oldest_lookup();
     }
-    if (status.ok()) status = output_.commit_file();
+    if (status.ok()) status = backup_ ? backup_->commit_file() : output_.commit_file();
     if (status.ok()) report_progress();
     return convert_file_status(status);
   }
@@ -69,13 +65,31 @@ class Exporter {
     row_count_ = ids_reader_->get_row_count();
     std::vector<int64_t> ids;
     for (uint64_t index = 0; index < row_count_; index += ids.size()) {
-      ids.resize(std::min(kMaxLookupRows, row_count_ - index));
+      ids.resize(std::min(BatchSizer::kMaxRows, row_count_ - index));
       BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(index, ids, shape_.row_count));
     }
     return absl::OkStatus();
   }
 
-  absl::Status write_header(const std::filesystem::path& path) {
+  absl::Status open_backup(const std::filesystem::path& path) {
+    if (find_format_by_extension(path) != FileFormat::kSafetensors) {
+      return make_invalid_argument("{}: a backup of the written rows must be named .safetensors",
+                                   path.string());
+    }
+    if (options_.format || !options_.tensor_name.empty() || !options_.ids_path.empty()) {
+      return make_invalid_argument("--written-only excludes --raw, --tensor and --ids");
+    }
+    const ImportPart part = options_.part;
+    BATCHSTORE_RETURN_IF_ERROR(validate_part(part));
+    first_id_ = get_part_start(shape_.row_count, part.index, part.count);
+    row_count_ = get_part_start(shape_.row_count, part.index + 1, part.count) - first_id_;
+    return backup_.emplace(BackupHeader{shape_, table_.get_creation_id(), part}).open_file(path);
+  }
+
+  absl::Status open_matrix(const std::filesystem::path& path) {
+    if (options_.part.index != 0 || options_.part.count != 1)
+      return make_invalid_argument("--part requires --written-only");
+    BATCHSTORE_RETURN_IF_ERROR(open_ids());
     BATCHSTORE_ASSIGN_OR_RETURN(const FileFormat format, choose_output_format(path, options_.format));
     std::string header;
     if (format == FileFormat::kSafetensors) {
@@ -94,16 +108,17 @@ class Exporter {
 
   absl::Status start_lookup() {
     Lookup lookup = std::move(unused_lookup_);
-    lookup.ids.resize(std::min(lookup_row_count_, row_count_ - requested_row_count_));
+    lookup.ids.resize(std::min(sizer_.get_row_count(), row_count_ - requested_row_count_));
     lookup.rows.resize(lookup.ids.size() * get_row_bytes(shape_));
+    if (backup_) lookup.versions.resize(lookup.ids.size());
     if (ids_reader_) {
       BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(requested_row_count_, lookup.ids, shape_.row_count));
     } else {
-      std::iota(lookup.ids.begin(), lookup.ids.end(), requested_row_count_);
+      std::iota(lookup.ids.begin(), lookup.ids.end(), first_id_ + requested_row_count_);
     }
     requested_row_count_ += lookup.ids.size();
     lookup.start_time = Clock::now();
-    lookup.operation = table_.get_async(lookup.ids, lookup.rows);
+    lookup.operation = table_.get_async(lookup.ids, lookup.rows, {.versions = lookup.versions});
     lookups_.push_back(std::move(lookup));
     return absl::OkStatus();
   }
@@ -112,22 +127,24 @@ class Exporter {
     unused_lookup_ = std::move(lookups_.front());
     lookups_.pop_front();
     const size_t row_count = unused_lookup_.ids.size();
-    const bool was_fast = Clock::now() - unused_lookup_.start_time < kTargetLatency;
-    lookup_row_count_ = std::clamp(was_fast ? row_count * 2 : row_count / 2, kMinLookupRows,
-                                   std::min(kMaxLookupRows, kMaxLookupBytes / get_row_bytes(shape_)));
+    sizer_.record_completion(row_count, unused_lookup_.start_time);
     written_row_count_ += row_count;
+    if (backup_)
+      return backup_->append_rows(unused_lookup_.ids, unused_lookup_.rows, unused_lookup_.versions);
     return output_.append_bytes(unused_lookup_.rows);
   }
 
   const Table& table_;
   const ExportOptions& options_;
   const TableOptions& shape_ = table_.get_info().options;
+  uint64_t first_id_ = 0;
   uint64_t row_count_ = shape_.row_count;
   uint64_t requested_row_count_ = 0;
   uint64_t written_row_count_ = 0;
-  size_t lookup_row_count_ = kMinLookupRows;
+  BatchSizer sizer_{get_row_bytes(shape_)};
   std::optional<TensorReader> ids_reader_;
   OutputFile output_;
+  std::optional<BackupWriter> backup_;  // If set, output_ is unused.
   std::deque<Lookup> lookups_;
   Lookup unused_lookup_;  // Its buffers are reused by the next lookup.
 };

@@ -1,3 +1,7 @@
+#include <algorithm>
+
+#include "tensor_file/backup_reader.h"
+#include "tensor_file/backup_restore.h"
 #include "tensor_file/shard_set.h"
 #include "tensor_file/table_transfer.h"
 
@@ -15,6 +19,9 @@ absl::Status convert_client_status(const Status& status) {
 
 Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options) {
+  if (options.selection.tensor_name.empty() && std::ranges::any_of(paths, is_backup_file)) {
+    return restore_backup(client, name, paths, options);
+  }
   ShardSet shards;
   if (const auto status = shards.open_shards(paths, options.selection, options.order); !status.ok()) {
     return convert_file_status(status);

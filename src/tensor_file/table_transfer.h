@@ -22,7 +22,8 @@ struct ImportOptions {
 };
 
 // Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before
-// anything is sent, and the table appears only when it is complete.
+// anything is sent, and the table appears only when it is complete. The files of a backup, in any order,
+// give the table that was exported.
 Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options = {});
 
@@ -31,6 +32,8 @@ struct ExportOptions {
   std::string tensor_name;           // For .safetensors. Default: the table's name.
   std::filesystem::path ids_path;    // A .npy file of the ids to export, in order. Empty: all rows.
   ProgressCallback on_progress;      // Optional.
+  bool is_written_only = false;  // Writes a backup: the table's options, and its written rows with their ids.
+  ImportPart part;               // For a backup: the share of the ids that this file covers.
 };
 
 // Replaces `path` atomically and durably. After a failure, `path` is unchanged.

@@ -46,7 +46,8 @@ struct TensorLayout {
   uint64_t data_offset = 0;
   bool is_fortran_order = false;
   bool is_big_endian = false;
-  std::string name;  // Empty in a format without tensor names.
+  std::string name;             // Empty in a format without tensor names.
+  std::string backup_metadata;  // Empty unless the file is a backup.
 };
 
 // Returns the size of the tensor's data, or nullopt if it exceeds 2^63 bytes.

@@ -1,0 +1,26 @@
+// Writes one backup file in bounded memory.
+#pragma once
+
+#include "tensor_file/backup_format.h"
+#include "tensor_file/output_file.h"
+
+namespace batchstore {
+
+class BackupWriter {
+ public:
+  // The writer fills in the header's written_row_count and checksum_sum.
+  explicit BackupWriter(const BackupHeader& header) : header_(header) {}
+
+  absl::Status open_file(const std::filesystem::path& path);
+  // Skips the rows of version 0. Overwrites `rows`.
+  absl::Status append_rows(std::span<const int64_t> ids, MutableBytes rows,
+                           std::span<const uint64_t> versions);
+  absl::Status commit_file();
+
+ private:
+  BackupHeader header_;
+  OutputFile output_;
+  OutputFile keys_;  // Never committed: it is appended to the output after the last row.
+};
+
+}  // namespace batchstore

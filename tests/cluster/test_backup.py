@@ -1,0 +1,158 @@
+"""`export --written-only`, and the import of its files into a cluster with another code."""
+
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import batchstore
+import numpy as np
+import pytest
+import safetensors.numpy
+from support.local_cluster import EXECUTABLE, get_error, run_batchstore, wait_until
+from support.table_commands import make_matrix
+
+ROW_COUNT = 3001
+
+
+@pytest.fixture(scope="module")
+def target_cluster(start_module_cluster):
+    return start_module_cluster(3, "--code", "replica3", "--read-budget", 0)
+
+
+def provide_client(cluster):
+    with batchstore.connect(cluster.cluster_file) as client:
+        yield client
+        for info in client.list_tables():
+            client.drop_table(info.name)
+
+
+@pytest.fixture
+def source(shared_cluster):
+    yield from provide_client(shared_cluster)
+
+
+@pytest.fixture
+def target(target_cluster):
+    yield from provide_client(target_cluster)
+
+
+def create_table(client, written_row_count, name="items", **options):
+    table = client.create_table(name, ROW_COUNT, 3, "float16", **options)
+    ids = np.random.default_rng(1).permutation(ROW_COUNT)[:written_row_count]
+    table.put(ids, make_matrix(written_row_count, 3))
+    table.put(ids[:1], np.zeros((len(ids[:1]), 3)))
+    return table
+
+
+def export_parts(table, directory, part_count):
+    paths = [directory / f"{table.name}-{index}.safetensors" for index in range(part_count)]
+    for index, path in enumerate(paths):
+        table.export(path, written_only=True, part_index=index, part_count=part_count)
+    return paths
+
+
+def assert_only_table_equals(client, expected):
+    assert client.list_tables() == [replace(expected.info, name="copy")]
+    rows, _, written = client.open_table("copy").get_versioned(np.arange(ROW_COUNT))
+    expected_rows, _, expected_written = expected.get_versioned(np.arange(ROW_COUNT))
+    np.testing.assert_array_equal(rows, expected_rows)
+    np.testing.assert_array_equal(written, expected_written)
+
+
+@pytest.mark.parametrize("written_row_count", [0, 1, 400, ROW_COUNT])
+def test_parts_restore_an_equal_table(source, target, tmp_path, written_row_count):
+    table = create_table(
+        source, written_row_count, unwritten_rows="random", initial_seed=2**64 - 1, initial_scale=0.3
+    )
+    paths = [tmp_path / f"{index}.safetensors" for index in range(4)]
+    for index, path in enumerate(paths):
+        run_batchstore(
+            "export", "--cluster", source.cluster_file, "items", path, "--written-only", f"--part={index}/4"
+        )
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) == 4 * 1024 + written_row_count * (6 + 16)
+    command = ("import", "--cluster", target.cluster_file, "copy", *reversed(paths))
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(lambda index: run_batchstore(*command, f"--part={index}/3"), range(3)))
+    assert_only_table_equals(target, table)
+    assert "already exists" in get_error(*command)
+    target.open_table("copy").put([5], [[1, 2, 3]])
+    run_batchstore(*command, "--replace")
+    assert_only_table_equals(target, table)
+
+
+def test_unwritten_rows_stay_errors(source, target, tmp_path):
+    table = source.create_table("items", ROW_COUNT, 2, unwritten_rows="error")
+    table.put([3000, 7], [[1, 2], [3, 4]])
+    (path,) = export_parts(table, tmp_path, 1)
+    tensors = safetensors.numpy.load_file(path)
+    assert tensors["ids_and_checksums"][:, 0].tolist() == [7, 3000]
+    copy = target.import_table("copy", path)
+    assert copy.get([7, 3000]).tolist() == tensors["rows"].tolist() == [[3, 4], [1, 2]]
+    with pytest.raises(batchstore.UnwrittenRowError):
+        copy.get_versioned([7, 8])
+
+
+def test_incomplete_mixed_or_damaged_backup_creates_no_table(source, target, tmp_path):
+    first, second = export_parts(create_table(source, 100, initial_seed=5), tmp_path, 2)
+    _, other = export_parts(create_table(source, 100, "other", initial_seed=5), tmp_path, 2)
+    command = ("import", "--cluster", target.cluster_file, "copy", first)
+    assert "part 1/2 is missing" in get_error(*command)
+    assert "both part 0/2" in get_error(*command, first)
+    assert "different backups" in get_error(*command, other)
+    assert target.list_tables() == []
+    content = first.read_bytes()
+    for damaged_content, cause in (
+        (content[:-1], "truncated"),
+        (content[:1030], "truncated"),
+        (content[:1030] + bytes([content[1030] ^ 1]) + content[1031:], "is corrupt"),
+        (content.replace(b'version\\":1', b'version\\":2'), "has version 2"),
+        (content.replace(b"part_index", b"part_indey"), "malformed"),
+    ):
+        first.write_bytes(damaged_content)
+        error = get_error(*command, second)
+        assert first.name in error
+        assert cause in error
+    assert "copy" not in [info.name for info in target.list_tables()]
+
+
+@pytest.mark.parametrize("drops_staging_table", [False, True])
+def test_killed_import_can_be_repeated(source, target, tmp_path, drops_staging_table):
+    table = create_table(source, 400)
+    command = ["import", "--cluster", target.cluster_file, "copy", *export_parts(table, tmp_path, 1)]
+    with subprocess.Popen([EXECUTABLE, *command, "--part=1/2"]) as process:
+        wait_until(lambda: len(target.list_tables()) == 2, "the import has started")
+        staging, progress = (target.open_table(info.name) for info in target.list_tables())
+        wait_until(lambda: progress.get([1])[0, 1] == 200, "part 1 has stored its rows")
+        process.send_signal(signal.SIGKILL)
+    assert "started with 2 parts, not 1" in get_error(*command)
+    if drops_staging_table:
+        target.drop_table(staging.name)
+        assert "1 of 2 have started" in get_error(*command, "--part=0/2", "--timeout=3")
+    part_indexes = [0, 1] if drops_staging_table else [0]
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda index: run_batchstore(*command, f"--part={index}/2"), part_indexes))
+    assert_only_table_equals(target, table)
+
+
+def test_repeated_part_overwrites_no_newer_row(source, target, tmp_path):
+    table = source.create_table("items", 4, 1)
+    table.put([0, 1], [[1], [2]])
+    paths = export_parts(table, tmp_path, 1)
+    get_error("import", "--cluster", target.cluster_file, "copy", *paths, "--part=0/2", "--timeout=3")
+    staging, progress = target.list_tables()
+    target.drop_table(progress.name)
+    target.open_table(staging.name).put([0], [[9]])
+    assert target.import_table("copy", paths).get([0, 1]).tolist() == [[9], [2]]
+
+
+def test_backup_options_are_checked(source, tmp_path):
+    table = create_table(source, 1)
+    for name, options, cause in (
+        ("a.npy", {"written_only": True}, "named .safetensors"),
+        ("a.safetensors", {"part_count": 2}, "written"),
+        ("a.safetensors", {"written_only": True, "part_index": 1}, "1/1"),
+    ):
+        with pytest.raises(batchstore.InvalidArgumentError, match=cause):
+            table.export(tmp_path / name, **options)
+    assert not list(tmp_path.iterdir())
