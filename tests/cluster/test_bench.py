@@ -62,7 +62,8 @@ def test_wrong_rows_fail_the_run(shared_cluster: Cluster) -> None:
     run_batchstore(*create)
     assert "bench did not create it" in get_error(*bench)
     run_batchstore("table", "drop", *connection, "bench-7x64")
-    run_batchstore(*create, "--initial-seed", BENCH_TABLE_MARKER)  # Looks loaded, but holds zeros.
+    # Looks loaded, but holds random values.
+    run_batchstore(*create, "--unwritten-rows", "random", "--initial-seed", BENCH_TABLE_MARKER)
     process = run_batchstore(*bench, check=False)
     report = json.loads(process.stdout)
     assert (process.returncode, report["rows_per_second"]) == (1, 0)
@@ -142,7 +143,7 @@ def test_overload_and_goodput_respect_the_read_budget(start_cluster: Callable[..
     ("options", "cause"),
     [
         ("", "needs --trace, --rate"),
-        ("--rate nan", "--rate: nan is not a number from"),
+        ("--rate nan", "--rate: nan is not a finite number"),
         ("--rate 1 --batch 65537", "from 1 to 65536"),
         ("--rate 1 --row-bytes 20", "not a multiple of 8"),
         ("--rate 1 --trace x", "excludes"),
