@@ -9,7 +9,7 @@
 namespace batchstore::policies {
 namespace {
 
-constexpr size_t kCachedRows = (size_t{256} << 20U) / (4096 + client::RowCache::kOverheadBytes);
+constexpr size_t kCachedRows = (size_t{256} << 20U) / kStoredRowBytes;
 constexpr size_t kWarmupAccesses = 1'000'000;
 constexpr size_t kMeasuredAccesses = 2'000'000;
 constexpr size_t kBatchIds = 64;

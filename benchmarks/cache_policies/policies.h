@@ -4,24 +4,30 @@
 #include <algorithm>
 #include <list>
 
-#include "client/row_cache.h"
+#include "cache/row_store.h"
+#include "cache/shared_segment.h"
 
 namespace batchstore::policies {
+
+inline constexpr size_t kRowBytes = 4096;
+// With its header and its share of the index.
+inline constexpr size_t kStoredRowBytes = (kRowBytes + 64) * 16 / 15;
 
 class Production {
  public:
   explicit Production(size_t row_count)
-      : cache_(row_count * (content_.size() + client::RowCache::kOverheadBytes)) {}
+      : segment_(cache::SharedSegment::open("", row_count * kStoredRowBytes).value()) {}
 
   bool access_row(uint64_t row) {
-    if (cache_.use_row({row}, 1)) return true;
-    cache_.store_row({row}, 1, 1, content_);
+    if (store_.read_row({row}, {1, 1}, content_)) return true;
+    store_.store_row({row}, 1, 1, content_);
     return false;
   }
 
  private:
-  Buffer content_ = Buffer(4);
-  client::RowCache cache_;
+  Buffer content_ = Buffer(kRowBytes);
+  std::unique_ptr<cache::SharedSegment> segment_;
+  cache::RowStore store_{segment_->get_memory()};
 };
 
 class RecencyList {

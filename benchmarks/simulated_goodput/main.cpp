@@ -121,11 +121,13 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("workload", arguments.workload, "Zipf 1.1 in batches of 64, unless its name differs")
       ->check(CLI::IsMember(kWorkloads));
   app.add_option("--code", arguments.cluster.code, "Layout");
+  app.add_option("--cache-bytes", arguments.bench.client.cache_bytes, "Limit of each cache");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
   for (CLI::Option* option :
        {app.add_option("--servers", arguments.cluster.layout_server_count, "Server count, spares included"),
         app.add_option("--read-budget", arguments.cluster.read_budget, "Symbols per second and server"),
         app.add_option("--workers", arguments.bench.worker_count, "Client count"),
+        app.add_option("--workers-per-host", arguments.bench.workers_per_host, "Clients that share a cache"),
         app.add_option("--rows", arguments.bench.row_count, "Rows in the table"),
         app.add_option("--rounds", arguments.round_count, "Length of a trial, of which a third is warm-up"),
         app.add_option("--round-trip-ms", arguments.round_trip_ms, "Mean network round trip"),

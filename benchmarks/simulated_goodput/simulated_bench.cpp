@@ -16,7 +16,10 @@ constexpr double kMaxLateFraction = 0.01;
 SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options)
     : cluster_(cluster), options_(options) {
   for (ServerNode& server : cluster.servers) server.get_disk().get_behavior().cache_miss_probability = 0;
-  while (cluster.clients.size() < options.worker_count) cluster.add_client(options.client);
+  for (uint32_t worker = 0; worker < options.worker_count; ++worker) {
+    worker % options.workers_per_host == 0 ? cluster.add_client(options.client)
+                                           : cluster.add_client_beside(cluster.clients.back());
+  }
   if (!cluster.wait_until_quiescent(kTimeout)) return;
   const TableOptions table_options{.row_count = options.row_count, .dimension = options.row_bytes / 4};
   const auto table = cluster.run_call<Result<TableSpec>>(

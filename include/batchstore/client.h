@@ -24,6 +24,9 @@ struct ClientOptions {
   bool deduplicate = true;                  // Read a repeated id once per lookup.
   std::chrono::nanoseconds timeout = std::chrono::seconds(30);  // For calls that give none.
   size_t max_queued_writes = 4;  // Limit of the enqueue_writes calls in progress.
+  // The clients of one user, host and cluster share a cache if their cache_name and cache_bytes are equal.
+  // An empty name gives this client a cache of its own.
+  std::string cache_name = "default";
 };
 
 struct CallOptions {

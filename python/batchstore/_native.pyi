@@ -89,6 +89,7 @@ class Client:
         deduplicate: bool,
         timeout_seconds: float,
         max_queued_writes: int,
+        cache_name: str,
         /,
     ) -> Client: ...
     def create_table(

@@ -211,10 +211,12 @@ def connect(
     deduplicate: bool = True,
     timeout: float = 30.0,
     max_queued_writes: int = 4,
+    cache_name: str = "default",
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
-    `cache_bytes` limits the coherent row cache of each process; 0 turns it off. With `deduplicate`, a
+    `cache_bytes` limits the coherent row cache; 0 turns it off. The clients of one user, host and cluster share
+    it if their `cache_bytes` and `cache_name` are equal, unless the name is empty. With `deduplicate`, a
     repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
     `max_queued_writes` limits the enqueue_writes calls in progress.
     """
@@ -224,6 +226,7 @@ def connect(
         bool(deduplicate),
         convert_nonnegative("timeout", timeout),
         convert_unsigned("max_queued_writes", max_queued_writes),
+        check_text("cache_name", cache_name),
     )
     client._get_handles()
     return client

@@ -93,9 +93,9 @@ auto run_transfer(const nb::callable& python_callback, Transfer transfer) {
 
 // Keeps the GIL, so that no other thread can fork() during the libraries' one-time initialization.
 Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate, double timeout_seconds,
-                      size_t max_queued_writes) {
-  return get_value(Client::connect(
-      cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds), max_queued_writes}));
+                      size_t max_queued_writes, const std::string& cache_name) {
+  return get_value(Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds),
+                                                  max_queued_writes, cache_name}));
 }
 
 Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,

@@ -48,6 +48,7 @@ struct BenchOptions {
   uint64_t sparse_written_row_count = 0;
 
   uint32_t worker_count = 1;
+  uint32_t workers_per_host = 1;   // Consecutive workers that share a cache.
   std::vector<LoadOptions> loads;  // Measured in order, with the same workers.
   std::optional<Trace> trace;      // Replaces the generated requests.
   uint64_t seed = 0;

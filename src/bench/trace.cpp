@@ -96,6 +96,7 @@ class TraceParser {
     const size_t index = dense_indexes_.try_emplace(worker_index, dense_indexes_.size()).first->second;
     if (index == kMaxWorkers) return make_invalid_argument("more than {} distinct workers", kMaxWorkers);
     trace_.workers.resize(dense_indexes_.size());
+    trace_.workers[index].worker_index = worker_index;
     return &trace_.workers[index];
   }
 

@@ -22,6 +22,7 @@ struct Request {
 struct WorkerTrace {
   std::vector<Request> reads;
   std::vector<Request> writes;
+  uint64_t worker_index = 0;  // As in the file.
 };
 
 struct Trace {

@@ -27,7 +27,13 @@ void send_reply(int socket, std::string_view reply) {
 }
 
 Status serve_phases(const BenchContext& context, uint32_t index, int socket) {
-  const Result<Client> client = Client::connect(context.options.cluster_file, context.options.client);
+  ClientOptions options = context.options.client;
+  const uint32_t host_size = context.options.workers_per_host;
+  const uint64_t worker_index =
+      context.options.trace ? context.options.trace->workers[index].worker_index : index;
+  options.cache_name =
+      host_size == 1 ? "" : fmt::format("bench {} host {}", getppid(), worker_index / host_size);
+  const Result<Client> client = Client::connect(context.options.cluster_file, options);
   if (!client.ok()) return client.get_status();
   const Result<Table> table = client->open_table(context.options.table_name);
   if (!table.ok()) return table.get_status();

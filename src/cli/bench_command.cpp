@@ -123,7 +123,9 @@ void add_table_options(CLI::App& command, BenchArguments& arguments) {
       ->needs("--sparse");
   add_part_option(command, options.import_part)->excludes("--sparse");
   command.add_flag("--load-only", arguments.is_load_only, "Load the table and exit");
-  add_number(command, "--cache-bytes", options.client.cache_bytes, 0, 1e15, "Cache limit of each worker");
+  add_number(command, "--cache-bytes", options.client.cache_bytes, 0, 1e15, "Limit of each cache");
+  add_number(command, "--workers-per-host", options.workers_per_host, 1, kMaxWorkers,
+             "Consecutive workers that share one cache");
   command.add_flag_callback(
       "--no-deduplicate", [&] { options.client.deduplicate = false; }, "Read repeated ids separately");
 }

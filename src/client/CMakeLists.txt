@@ -1,1 +1,1 @@
-add_module(client_core batchstore_placement batchstore_protocol)
+add_module(client_core batchstore_cache batchstore_placement batchstore_protocol)

@@ -1,9 +1,9 @@
 // What every part of one client core shares.
 #pragma once
 
+#include "cache/host_cache.h"
 #include "client/call.h"
 #include "client/lookup_queue.h"
-#include "client/row_cache.h"
 #include "client/table_context.h"
 #include "client/topology_tracker.h"
 
@@ -21,7 +21,7 @@ struct ClientContext {
       topology.get_layout();        // Null while the client has no groups.
   ClusterFinder* finder = nullptr;  // Set if the client started without a layout.
   ClientStatistics statistics;
-  RowCache cached_rows{options.cache_bytes};
+  std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   LookupQueue lookup_queue{runtime};
   CallRegistry calls{runtime};
 };

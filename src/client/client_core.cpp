@@ -15,8 +15,10 @@ namespace batchstore {
 
 struct ClientCore::State {
   State(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime, Network& network,
-        const ClientOptions& options)
+        const ClientOptions& options, MutableBytes cache_memory)
       : context{{config, std::move(layout), [this] { on_topology_change(); }}, runtime, network, options} {
+    if (!cache_memory.empty())
+      context.cache = std::make_unique<cache::HostCache>(cache_memory, runtime.generate_random());
     if (!context.layout) context.finder = &finder.emplace(context);
     on_topology_change();
   }
@@ -71,8 +73,8 @@ struct ClientCore::State {
 };
 
 ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime,
-                       Network& network, const ClientOptions& options)
-    : state_(std::make_unique<State>(config, std::move(layout), runtime, network, options)) {}
+                       Network& network, const ClientOptions& options, MutableBytes cache_memory)
+    : state_(std::make_unique<State>(config, std::move(layout), runtime, network, options, cache_memory)) {}
 
 ClientCore::~ClientCore() = default;
 

@@ -24,8 +24,9 @@ class ClientCore final : public PeerReader {
  public:
   // `runtime` and `network` must outlive the core. With a null `layout`, the core learns it from the
   // coordinators in `config`, and a catalog call must succeed before any call on a table.
+  // `cache_memory` is empty, or the memory of a cache::HostCache that outlives the core.
   ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout> layout, Runtime& runtime,
-             Network& network, const ClientOptions& options);
+             Network& network, const ClientOptions& options, MutableBytes cache_memory = {});
   ~ClientCore() override;
 
   CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,

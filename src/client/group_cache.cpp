@@ -3,155 +3,202 @@
 #include "common/check.h"
 
 namespace batchstore::client {
+namespace {
 
-GroupCache::GroupCache(ClientContext& context, MissHandler on_miss)
+constexpr size_t kPrefetchDistance = 8;
+constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
+constexpr Duration kPollIntervalPerWaiter = std::chrono::nanoseconds(250);  // Bounds the share of CPU time.
+constexpr int kPollsPerHedgeDelay = 16;
+
+// Returns the stamps of the generation of `stamp`, from `change_count` changes before it.
+cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
+  if (stamp == 0) return {};
+  return {stamp - std::min<uint64_t>(change_count, static_cast<uint32_t>(stamp)),
+          cache::get_last_stamp(cache::get_generation(stamp))};
+}
+
+MutableBytes get_row_output(const ReadPart& part, const ReadTarget& target) {
+  return {part.sink->get_output_address(target), part.options->table->row_bytes};
+}
+
+}  // namespace
+
+GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, MissHandler on_miss)
     : context_(context),
-      rows_(context.cached_rows),
+      cache_(context.cache.get()),
+      group_(group),
+      hedging_(hedging),
       on_miss_(std::move(on_miss)),
-      miss_timer_(context.runtime.create_timer([this] { report_misses(); })) {}
-
-void GroupCache::apply_reply(const PlanReply& reply) {
-  if (context_.options.cache_bytes == 0) return;
-  const ChangeCursor reply_cursor{reply.change_log_id, reply.cache_cursor};
-  if (reply_cursor == cursor_) return;
-  const uint64_t new_change_count = reply.cache_cursor - cursor_.index;
-  const bool covers_all_changes = cursor_.log_id == reply.change_log_id &&
-                                  cursor_.index < reply.cache_cursor &&
-                                  new_change_count <= reply.changes.size();
-  cursor_ = reply_cursor;
-  if (!covers_all_changes) {
-    BATCHSTORE_PROBE("client.cache_reset");
-    ++generation_;
-    return;
-  }
-  for (const RowKey& key : std::span(reply.changes).last(new_change_count)) {
-    rows_.invalidate_row(key);
-    const auto fetch = fetches_.find(key);
-    if (fetch == fetches_.end() || fetch->second.generation == 0) continue;  // Its plan will be newer.
-    BATCHSTORE_PROBE("client.cache_fill_raced_commit");
-    fetches_.erase(fetch);
-  }
-}
-
-GroupCache::Fetch* GroupCache::find_valid_fetch(const RowKey& key) {
-  const auto fetch = fetches_.find(key);
-  return fetch != fetches_.end() && is_valid(fetch->second) ? &fetch->second : nullptr;
-}
+      poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
 
 bool GroupCache::contains_part(const ReadPart& part) const {
+  if (cache_ == nullptr) return false;
+  const cache::ChangeView view = cache_->changes.get_view(group_);
   return std::ranges::all_of(part.targets, [&](const ReadTarget& target) {
-    return rows_.find_row(part.get_row_key(target), generation_) != nullptr;
+    const RowKey key = part.get_row_key(target);
+    return cache_->rows.contains_row(key, cache_->changes.get_valid_stamps(view, key));
   });
 }
 
-void GroupCache::add_targets(ReadBatch& batch, std::span<ReadTarget> targets) {
-  constexpr size_t kPrefetchDistance = 8;
-  const ReadPart& part = batch.get_part();
-  if (!part.options->uses_cache) {
-    for (ReadTarget& target : targets) batch.add_attempt(target);
-    return;
-  }
-  for (size_t index = 0; index < targets.size(); ++index) {
-    if (index + kPrefetchDistance < targets.size())
-      rows_.prefetch_row(part.get_row_key(targets[index + kPrefetchDistance]));
-    const RowKey key = part.get_row_key(targets[index]);
-    if (rows_.use_row(key, generation_) || find_valid_fetch(key) != nullptr) {
-      batch.get_cached_targets().push_back(&targets[index]);
-    } else {
-      batch.add_attempt(targets[index]);
-    }
-  }
+void GroupCache::remove_part(const ReadPart& part) {
+  waiters_.erase(part.options->call);
+  if (!waiters_.empty()) poll_timer_->set_deadline(Duration{});  // They may be waiting for `part`.
 }
 
-void GroupCache::prepare_request(ReadBatch& batch, PlanRequest& request) {
-  request.change_log_id = cursor_.log_id;
-  request.cache_cursor = cursor_.index;
-  if (!batch.get_options().uses_cache) return;
-  for (const ReadAttempt& attempt : batch.get_attempts()) {
-    if (attempt.target->attempt_count != 1) continue;  // Its other attempt may have an older plan.
-    const auto [fetch, is_new] = fetches_.try_emplace(batch.get_part().get_row_key(*attempt.target));
-    if (!is_new && is_valid(fetch->second)) continue;
-    fetch->second = {attempt.target};
-    attempt.target->has_fetch = true;
-  }
+Duration GroupCache::get_claim_duration(const ReadBatch& batch) const {
+  return 2 * hedging_.get_hedge_delay(batch.get_part().targets.size());
 }
 
-void GroupCache::record_plan(ReadBatch& batch) {
-  for (const ReadAttempt& attempt : batch.get_attempts()) {
-    if (!attempt.target->has_fetch) continue;
-    const auto fetch = fetches_.find(batch.get_part().get_row_key(*attempt.target));
-    if (fetch != fetches_.end() && fetch->second.owner == attempt.target && fetch->second.generation == 0) {
-      fetch->second.generation = generation_;
-    }
-  }
+bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
+  cached.version = cache_->rows.read_row(part.get_row_key(*cached.target), cached.stamps,
+                                         get_row_output(part, *cached.target));
+  return cached.version.has_value();
 }
 
-void GroupCache::deliver_row(const Waiter& waiter, Version version, Bytes content) {
+void GroupCache::deliver_row(ReadPart& part, const CachedTarget& cached) {
   ++context_.statistics.cache_hits;
-  waiter.part->complete_target({.target = waiter.target, .trailer = {.version = version}}, content);
+  part.complete_target({.target = cached.target, .trailer = {.version = *cached.version}},
+                       get_row_output(part, *cached.target));
 }
 
-void GroupCache::resolve_cached_targets(ReadBatch& batch) {
-  ReadPart& part = batch.get_part();
-  std::vector<ReadTarget*>& targets = batch.get_cached_targets();
-  // In two passes, so that the cache misses of the index lookups overlap instead of each waiting for a copy.
-  found_rows_.clear();
-  for (const ReadTarget* target : targets)
-    found_rows_.push_back(rows_.find_row(part.get_row_key(*target), generation_));
-  for (size_t index = 0; index < targets.size(); ++index) {
-    if (index + 2 < targets.size()) __builtin_prefetch(found_rows_[index + 2]);
-    const Waiter waiter{part.options->call, &part, targets[index]};
-    if (const RowCache::Entry* const row = found_rows_[index]) {
-      deliver_row(waiter, row->version, row->get_content());
-    } else if (const Fetch* const fetch = find_valid_fetch(part.get_row_key(*waiter.target))) {
-      fetch->owner->has_waiters = true;
-      waiters_[fetch->owner].push_back(waiter);
+cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& request) {
+  if (cache_ == nullptr) return {};
+  const cache::ChangeView view = cache_->changes.get_view(group_);
+  request.cache_id = cache_->id;
+  request.change_log_id = view.generation.change_log_id;
+  request.cache_cursor = view.get_cursor();
+  request.cache_snapshot = view.snapshot;
+  request.cached_items.clear();
+  // The attempt that a hedge races is decoding in the caller's buffer.
+  if (!batch.get_options().uses_cache || batch.is_hedge()) return view;
+
+  const ReadPart& part = batch.get_part();
+  const Duration now = context_.runtime.get_time();
+  const Duration expiry_time = now + get_claim_duration(batch);
+  const std::span<ReadAttempt> attempts = batch.get_attempts();
+  for (size_t index = 0, prefetched_count = 0; index < attempts.size(); ++index) {
+    for (; prefetched_count < std::min(index + kPrefetchDistance, attempts.size()); ++prefetched_count) {
+      const RowKey key = part.get_row_key(*attempts[prefetched_count].target);
+      cache_->changes.prefetch_row(view, key);
+      cache_->rows.prefetch_row(key);
+    }
+    ReadTarget& target = *attempts[index].target;
+    const RowKey key = part.get_row_key(target);
+    const cache::StampRange stamps = cache_->changes.get_valid_stamps(view, key);
+    CachedTarget cached{&target, stamps, cache::make_claim_key(key, stamps.first)};
+    if (!try_read_row(part, cached)) {
+      if (cache_->claims.try_claim(cached.claim, now, expiry_time)) target.claim = cached.claim;
+      if (target.claim != 0 || target.has_waited) continue;
+    }
+    batch.close_attempt(attempts[index]);
+    batch.get_cached_targets().push_back(cached);
+    if (request.change_log_id != 0) request.cached_items.push_back(target.item);
+  }
+  return view;
+}
+
+cache::Stamp GroupCache::apply_reply(const cache::ChangeView& request_view, const PlanReply& reply) {
+  return cache_ == nullptr ? 0
+                           : cache_->changes.apply_reply(request_view, reply, context_.config.group_count);
+}
+
+bool GroupCache::resolve_cached_targets(ReadBatch& batch, const PlanReply& reply) {
+  std::vector<CachedTarget>& targets = batch.get_cached_targets();
+  const std::vector<ChangedItem>& changes = reply.changed_items;
+  if (std::ranges::adjacent_find(changes, std::greater_equal{}, &ChangedItem::item) != changes.end() ||
+      std::ranges::any_of(changes, [&](const ChangedItem& change) {
+        return change.item >= targets.size() || change.cursor > reply.cache_cursor;
+      })) {
+    return false;
+  }
+  auto change = changes.begin();
+  for (uint32_t index = 0; index < targets.size(); ++index) {
+    CachedTarget& cached = targets[index];
+    if (change != changes.end() && change->item == index) {
+      resolve_changed_target(batch, *cached.target, reply, *change++);
+    } else if (cached.version) {
+      deliver_row(batch.get_part(), cached);
     } else {
-      missed_targets_.push_back(waiter);
-      miss_timer_->set_deadline(Duration{});
+      // If the cache followed no log at the request, only a read that is as new as the reply is current.
+      if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan_stamp, 0);
+      add_waiter(batch.get_part(), {cached});
     }
   }
   targets.clear();
+  return true;
 }
 
-void GroupCache::report_misses() {
-  absl::btree_map<CallId, std::pair<ReadPart*, std::vector<ReadTarget*>>> misses;
-  for (const Waiter& waiter : std::exchange(missed_targets_, {})) {
-    if (context_.calls.find_call(waiter.call) == nullptr) continue;
-    misses[waiter.call].first = waiter.part;
-    misses[waiter.call].second.push_back(waiter.target);
+void GroupCache::resolve_changed_target(ReadBatch& batch, ReadTarget& target, const PlanReply& reply,
+                                        const ChangedItem& change) {
+  const cache::StampRange stamps = get_stamps_since(batch.plan_stamp, reply.cache_cursor - change.cursor);
+  const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
+  if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
+    BATCHSTORE_PROBE("client.shared_changed_row");
+    return add_waiter(batch.get_part(),
+                      {{&target, stamps, claim}, context_.runtime.get_time() + get_claim_duration(batch)});
   }
-  for (const auto& [call, miss] : misses) on_miss_(*miss.first, miss.second);
+  target.claim = claim;
+  batch.add_attempt(target);
 }
 
-bool GroupCache::end_fetch(const RowKey& key, ReadTarget& target, std::vector<Waiter>& waiters) {
-  if (!std::exchange(target.has_fetch, false)) return false;
-  if (std::exchange(target.has_waiters, false)) {
-    const auto joined = waiters_.extract(&target);
-    waiters.insert(waiters.end(), joined.mapped().begin(), joined.mapped().end());
-  }
-  const auto fetch = fetches_.find(key);
-  if (fetch == fetches_.end() || fetch->second.owner != &target) return false;
-  const bool is_current = fetch->second.generation == generation_;
-  fetches_.erase(fetch);
-  return is_current;
-}
-
-void GroupCache::complete_fetch(const ReadPart& part, const ReadAttempt& attempt, Bytes content) {
-  if (!attempt.target->has_fetch) return;
-  const RowKey key = part.get_row_key(*attempt.target);
-  std::vector<Waiter> waiters;
-  if (end_fetch(key, *attempt.target, waiters))
-    rows_.store_row(key, generation_, attempt.trailer.version, content);
-  for (const Waiter& waiter : waiters) {
-    if (context_.calls.find_call(waiter.call) != nullptr)
-      deliver_row(waiter, attempt.trailer.version, content);
+void GroupCache::renew_claims(ReadBatch& batch) {
+  if (cache_ == nullptr) return;
+  const Duration now = context_.runtime.get_time();
+  const Duration expiry_time = batch.get_last_round_time() + get_claim_duration(batch);
+  for (const ReadAttempt& attempt : batch.get_attempts()) {
+    if (attempt.target->claim != 0) cache_->claims.renew_claim(attempt.target->claim, now, expiry_time);
   }
 }
 
-void GroupCache::abandon_fetch(const ReadPart& part, ReadTarget& target) {
-  if (target.has_waiters) miss_timer_->set_deadline(Duration{});
-  end_fetch(part.get_row_key(target), target, missed_targets_);
+void GroupCache::store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content) {
+  if (batch.plan_stamp != 0 && batch.get_options().uses_cache) {
+    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan_stamp,
+                           attempt.trailer.version, content);
+  }
+  release_claim(*attempt.target);
+}
+
+void GroupCache::release_claim(ReadTarget& target) {
+  if (target.claim != 0) cache_->claims.release_claim(std::exchange(target.claim, 0));
+}
+
+void GroupCache::add_waiter(ReadPart& part, const Waiter& waiter) {
+  waiter.cached.target->has_waited = true;
+  PartWaiters& entry = waiters_[part.options->call];
+  entry.part = &part;
+  entry.waiters.push_back(waiter);
+  poll_timer_->set_deadline(Duration{});
+}
+
+void GroupCache::poll_waiters() {
+  const Duration now = context_.runtime.get_time();
+  int64_t waiter_count = 0;
+  for (auto entry = waiters_.begin(); entry != waiters_.end();) {
+    ReadPart& part = *entry->second.part;
+    std::vector<Waiter>& waiters = entry->second.waiters;
+    std::vector<ReadTarget*> missed_targets;
+    std::erase_if(waiters, [&](Waiter& waiter) {
+      // In this order, because the reader stores the row before it releases the claim.
+      const bool is_expected =
+          now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.cached.claim, now);
+      if (try_read_row(part, waiter.cached)) {
+        BATCHSTORE_PROBE("client.shared_read");
+        deliver_row(part, waiter.cached);
+        return true;
+      }
+      if (!is_expected) missed_targets.push_back(waiter.cached.target);
+      return !is_expected;
+    });
+    if (!missed_targets.empty()) {
+      BATCHSTORE_PROBE("client.shared_read_failed");
+      on_miss_(part, missed_targets);
+    }
+    waiter_count += std::ssize(waiters);
+    entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
+  }
+  if (waiter_count == 0) return;
+  poll_timer_->set_deadline(now + std::max({kMinPollInterval, waiter_count * kPollIntervalPerWaiter,
+                                            hedging_.get_hedge_delay(1) / kPollsPerHedgeDelay}));
 }
 
 }  // namespace batchstore::client

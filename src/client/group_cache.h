@@ -1,71 +1,68 @@
-// Keeps one group's cached rows, and its fetches in flight, coherent with the leader's commits.
+// Serves a group's lookups from the host's cache, fills it, and merges concurrent misses. See docs/cache.md.
 #pragma once
 
 #include "client/client_context.h"
+#include "client/hedge_policy.h"
 #include "client/read_batch.h"
 
 namespace batchstore::client {
 
-// A position in a leader's list of changed rows.
-struct ChangeCursor {
-  uint64_t log_id = 0;
-  uint64_t index = 0;
-  bool operator==(const ChangeCursor&) const = default;
-};
-
-// A lookup's target that is not being read. It is dangling once the call has finished.
-struct Waiter {
-  CallId call = 0;
-  ReadPart* part = nullptr;
-  ReadTarget* target = nullptr;
-};
-
-// Invariant: every valid row, and the result of every valid fetch, is at least as new as the row was when the
-// leader sent the last applied reply. So a lookup may use either right after the reply to its own request.
+// A hit is copied to the caller's buffer before the plan request is sent. It is current up to the request's
+// cursor by the cache's own records, and from there until the request arrives by the leader's reply.
+// Without a cache, no method has any effect.
 class GroupCache {
  public:
-  // Receives targets that were expected from the cache, but must be read.
+  // Receives the targets that waited for another lookup's read in vain.
   using MissHandler = absl::AnyInvocable<void(ReadPart&, std::span<ReadTarget* const>)>;
 
-  GroupCache(ClientContext& context, MissHandler on_miss);
+  GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, MissHandler on_miss);
 
   bool contains_part(const ReadPart& part) const;
-  // Adds each target to `batch`, as a cached target or as an attempt.
-  void add_targets(ReadBatch& batch, std::span<ReadTarget> targets);
-  void prepare_request(ReadBatch& batch, PlanRequest& request);
-  // Requires every kOk and kBusy reply, in order. A skipped one may empty the cache.
-  void apply_reply(const PlanReply& reply);
-  // For both, the last applied reply is that to the request of `batch`.
-  void record_plan(ReadBatch& batch);
-  void resolve_cached_targets(ReadBatch& batch);
-  void complete_fetch(const ReadPart& part, const ReadAttempt& attempt, Bytes content);
-  // The waiters read the row themselves, so that they share neither the owner's backoff nor its deadline.
-  void abandon_fetch(const ReadPart& part, ReadTarget& target);
+  void remove_part(const ReadPart& part);
+
+  // Turns the attempts that need no read into cached targets, claims the others, and sets the cache's fields
+  // of `request`. Returns the view that apply_reply needs.
+  cache::ChangeView prepare_request(ReadBatch& batch, PlanRequest& request);
+  // Requires every kOk and kBusy reply, in order: a skipped one may empty the cache. Returns the reply's
+  // stamp.
+  cache::Stamp apply_reply(const cache::ChangeView& request_view, const PlanReply& reply);
+  // Delivers each cached target, makes it wait, or makes it an attempt again. Requires ReadBatch::plan_stamp.
+  // Returns false, with no effect, if reply.changed_items is malformed.
+  bool resolve_cached_targets(ReadBatch& batch, const PlanReply& reply);
+  // Extends the claims of `batch` until its reads are late.
+  void renew_claims(ReadBatch& batch);
+  void store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content);
+  // The waiters then read the row themselves, so they share neither the owner's backoff nor its deadline.
+  void release_claim(ReadTarget& target);
 
  private:
-  struct Fetch {
-    ReadTarget* owner = nullptr;
-    uint64_t generation = 0;  // 0 until it is planned.
+  // A target that another lookup is reading.
+  struct Waiter {
+    CachedTarget cached;
+    Duration min_wait_time{};  // Until then it waits even without a claim.
+  };
+  struct PartWaiters {
+    ReadPart* part = nullptr;
+    std::vector<Waiter> waiters;
   };
 
-  bool is_valid(const Fetch& fetch) const { return fetch.generation == 0 || fetch.generation == generation_; }
-  Fetch* find_valid_fetch(const RowKey& key);
-  // Returns whether the fetch was planned and is still valid.
-  bool end_fetch(const RowKey& key, ReadTarget& target, std::vector<Waiter>& waiters);
-  void deliver_row(const Waiter& waiter, Version version, Bytes content);
-  void report_misses();
+  // Returns for how long a read is awaited after its plan request, and again after its round.
+  Duration get_claim_duration(const ReadBatch& batch) const;
+  // Copies the row to the caller's buffer and sets cached.version, or returns false.
+  bool try_read_row(const ReadPart& part, CachedTarget& cached);
+  void deliver_row(ReadPart& part, const CachedTarget& cached);
+  void add_waiter(ReadPart& part, const Waiter& waiter);
+  void resolve_changed_target(ReadBatch& batch, ReadTarget& target, const PlanReply& reply,
+                              const ChangedItem& change);
+  void poll_waiters();
 
   ClientContext& context_;
-  RowCache& rows_;
+  cache::HostCache* cache_;  // Null without a cache.
+  GroupId group_;
+  const HedgePolicy& hedging_;
   MissHandler on_miss_;
-  std::unique_ptr<Timer> miss_timer_;
-  std::vector<Waiter> missed_targets_;
-  std::vector<const RowCache::Entry*> found_rows_;
-  ChangeCursor cursor_;
-  uint64_t generation_ = 1;  // Incrementing it invalidates every row and planned fetch of the group.
-  absl::flat_hash_map<RowKey, Fetch> fetches_;
-  // By owner. They outlast an invalidation of the fetch, because each was validated when it joined.
-  absl::flat_hash_map<const ReadTarget*, absl::InlinedVector<Waiter, 1>> waiters_;
+  absl::btree_map<CallId, PartWaiters> waiters_;
+  std::unique_ptr<Timer> poll_timer_;
 };
 
 }  // namespace batchstore::client

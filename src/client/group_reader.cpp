@@ -42,8 +42,10 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       window_(context.config, context.layout->get_parameters()),
       hedging_(context.config, context.layout->get_parameters()),
       suspects_(context.layout->get_parameters()),
-      cache_(context, [this](ReadPart& part,
-                             std::span<ReadTarget* const> targets) { queue_missed_targets(part, targets); }),
+      cache_(context, group, hedging_,
+             [this](ReadPart& part, std::span<ReadTarget* const> targets) {
+               queue_missed_targets(part, targets);
+             }),
       batches_(window_, context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
       retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
@@ -64,9 +66,10 @@ void GroupReader::add_part(ReadPart& part) {
 
 void GroupReader::remove_part(ReadPart& part) {
   admission_.remove_part(part);
+  cache_.remove_part(part);
   while (!part.batches.empty()) {
     ReadBatch& batch = *batches_.find_batch(part.batches.back());
-    for (const ReadAttempt& attempt : batch.get_attempts()) cache_.abandon_fetch(part, *attempt.target);
+    for (const ReadAttempt& attempt : batch.get_attempts()) cache_.release_claim(*attempt.target);
     batches_.release_batch(batch);
   }
   schedule_admission();
@@ -94,8 +97,8 @@ void GroupReader::schedule_admission() {
 
 bool GroupReader::is_plan_late() const {
   constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
-  return !plan_send_times_.empty() &&
-         context_.runtime.get_time() - plan_send_times_.front() > round_duration_ + kPromptPlanTime;
+  return !pending_plans_.empty() &&
+         context_.runtime.get_time() - pending_plans_.front().send_time > round_duration_ + kPromptPlanTime;
 }
 
 void GroupReader::run_admission() {
@@ -106,7 +109,7 @@ void GroupReader::run_admission() {
   admission_.admit_targets([&](ReadPart& part, std::span<ReadTarget> targets) {
     ReadBatch& batch = batches_.create_batch(part);
     batch.new_target_count = targets.size();
-    cache_.add_targets(batch, targets);
+    for (ReadTarget& target : targets) batch.add_attempt(target);
     request_plan(batch);
   });
 }
@@ -161,6 +164,7 @@ void GroupReader::request_plan(ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
   const Duration now = context_.runtime.get_time();
   PlanRequest& request = plan_request_;
+  pending_plans_.push_back({batch.get_id(), now, cache_.prepare_request(batch, request)});
   batch.begin_planning(fill_exclusions(batch, now, request));
   request.table = options.table->spec.id;
   request.creation_id = options.table->spec.creation_id;
@@ -176,22 +180,28 @@ void GroupReader::request_plan(ReadBatch& batch) {
       servers_.get_server_link(member.server).open();
     }
   }
-  cache_.prepare_request(batch, request);
-  plan_send_times_.push_back(now);
   leader_.send_request(request,
                        [this, id = batch.get_id()](Bytes frame) { return handle_plan_frame(id, frame); });
 }
 
 bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
-  if (!plan_send_times_.empty()) plan_send_times_.pop_front();  // A malformed reply gets a second call.
+  cache::ChangeView cache_view;
+  // A malformed reply gets a second call.
+  if (const auto pending = std::ranges::find(pending_plans_, batch_id, &PendingPlan::batch);
+      pending != pending_plans_.end()) {
+    cache_view = pending->cache_view;
+    pending_plans_.erase(pending);
+  }
   schedule_admission();
   PlanReply& plan = plan_reply_;
   plan.code = ReplyCode::kRetry;  // If the leader was lost.
   if (!frame.empty() && !decode_message(frame, plan)) return false;
   // Also if the call has finished, because later replies do not repeat these changes.
-  if (plan.code == ReplyCode::kOk || plan.code == ReplyCode::kBusy) cache_.apply_reply(plan);
+  const bool has_changes = plan.code == ReplyCode::kOk || plan.code == ReplyCode::kBusy;
+  const cache::Stamp stamp = has_changes ? cache_.apply_reply(cache_view, plan) : 0;
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr) return true;
+  batch->plan_stamp = stamp;
   if (!handle_plan(*batch, plan)) return false;
   release_if_complete(*batch);
   return true;
@@ -200,22 +210,23 @@ bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
 bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
   ReadPart& part = batch.get_part();
   const TableContext& table = *part.options->table;
+  const size_t row_count = batch.get_attempts().size() + batch.get_cached_targets().size();
   switch (plan.code) {
     case ReplyCode::kOk:
+      if (!cache_.resolve_cached_targets(batch, plan)) return false;
       if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
       leader_.record_commit_index(plan.snapshot);
-      window_.record_plan(plan, batch.get_attempts().size() + batch.get_cached_targets().size());
+      window_.record_plan(plan, row_count);
       context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
       start_reads(batch, plan);
-      cache_.resolve_cached_targets(batch);
       break;
     case ReplyCode::kBusy:
+      if (!cache_.resolve_cached_targets(batch, plan)) return false;
       ++context_.statistics.busy_replies;
       leader_.record_commit_index(plan.snapshot);
       window_.record_busy();
       if (!part.options->is_background) context_.lookup_queue.record_refusal(part);
       retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * round_duration_);
-      cache_.resolve_cached_targets(batch);
       break;
     case ReplyCode::kUnknownTable:
       part.sink->complete_part(make_table_dropped_status(table));
@@ -241,7 +252,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   }
   const Duration now = context_.runtime.get_time();
   batch.begin_reading(plan, leader_.get_view(), now, round_duration_);
-  cache_.record_plan(batch);
+  cache_.renew_claims(batch);
   batch.close_obsolete_attempts();
   for (ReadAttempt& attempt : batch.get_attempts()) {
     if (!attempt.is_open || attempt.set_size != 0) continue;
@@ -264,7 +275,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
           !has_parallel_plans && !batch.is_hedge() && batch.get_retry_state().retry_count == 0,
       .urgency = hedging_.get_urgency(read_count),
       // The next plan may be in the same packet as this one, and name the same servers.
-      .should_hold = !plan_send_times_.empty()};
+      .should_hold = !pending_plans_.empty()};
   sender_.send_reads(batch, plan, options, [&](const SymbolRead& read) {
     retrier_.retry_attempt(batch, batch.get_attempt(read), ReadFailure::kDisconnected, read.source);
   });
@@ -313,7 +324,7 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
     hedging_.record_batch(batch.get_reads().size(),
                           context_.runtime.get_time() - batch.get_last_round_time());
   }
-  cache_.complete_fetch(part, attempt, content);
+  cache_.store_row(batch, attempt, content);
   part.complete_target(attempt, content);
 }
 

@@ -29,6 +29,12 @@ class GroupReader {
   void on_server_failure(const PeerLink& server);
 
  private:
+  struct PendingPlan {
+    BatchId batch = 0;
+    Duration send_time{};
+    cache::ChangeView cache_view;
+  };
+
   // While a plan is late, new requests wait for it and then leave in one packet. A leader's cost is per
   // packet, so its load falls as its latency rises.
   bool is_plan_late() const;
@@ -63,7 +69,7 @@ class GroupReader {
   ReadRetrier retrier_;
   std::unique_ptr<Timer> admission_timer_;
   std::deque<BatchId> queued_batches_;
-  std::deque<Duration> plan_send_times_;  // One for each unanswered plan request.
+  std::deque<PendingPlan> pending_plans_;  // In the order sent.
   // Kept only for the capacity of their vectors.
   PlanRequest plan_request_;
   PlanReply plan_reply_;

@@ -68,6 +68,8 @@ void ReadBatch::delay_until(Duration deadline, const RetryState& retry) {
   BATCHSTORE_CHECK(phase_ == Phase::kDelayed || phase_ == Phase::kPlanning);
   retry_ = retry;
   set_phase(Phase::kDelayed);
+  for (const CachedTarget& cached : cached_targets_) add_attempt(*cached.target);
+  cached_targets_.clear();
   set_timer(deadline);
 }
 

@@ -17,6 +17,14 @@ struct SymbolRead {
   bool is_answered = false;
 };
 
+// A target that needs no read of its own, unless the plan reply says that its row has changed.
+struct CachedTarget {
+  ReadTarget* target = nullptr;
+  cache::StampRange stamps;        // Of the entries that it accepts.
+  cache::ClaimKey claim = 0;       // Of the read that would store such an entry.
+  std::optional<Version> version;  // Set once the row is in the caller's buffer.
+};
+
 // A tag is (batch id, index of the read). A batch id modulo the number of groups is its group.
 inline constexpr unsigned kReadIndexBits = 22;
 static_assert(kMaxPlanItems * kMaxPositions <= size_t{1} << kReadIndexBits);
@@ -46,6 +54,7 @@ class ReadBatch {
   // Closes the attempts whose target another attempt has delivered.
   void close_obsolete_attempts();
 
+  // The cached targets become attempts again.
   void delay_until(Duration deadline, const RetryState& retry);
   void mark_queued();
   // Removes the closed attempts, so that the others are the plan's items.
@@ -70,8 +79,7 @@ class ReadBatch {
   bool is_outstanding(const SymbolRead& read) const {
     return !read.is_answered && attempts_[read.attempt].is_open;
   }
-  // The expected cache hits, which the plan reply validates.
-  std::vector<ReadTarget*>& get_cached_targets() { return cached_targets_; }
+  std::vector<CachedTarget>& get_cached_targets() { return cached_targets_; }
   // Returns when the round that was granted to `read` starts.
   Duration get_round_time(const SymbolRead& read) const {
     return plan_time_ + read.round_offset * round_duration_;
@@ -81,6 +89,7 @@ class ReadBatch {
 
   size_t new_target_count = 0;      // The targets whose first plan request LookupQueue awaits.
   std::vector<BatchId> successors;  // The batches that collect its failed attempts.
+  cache::Stamp plan_stamp = 0;      // Of its plan reply.
 
  private:
   size_t get_attempt_cost() const { return phase_ >= Phase::kPlanning ? row_cost_ : 0; }
@@ -98,7 +107,7 @@ class ReadBatch {
   size_t open_count_ = 0;
   std::vector<ReadAttempt> attempts_;
   std::vector<SymbolRead> reads_;
-  std::vector<ReadTarget*> cached_targets_;
+  std::vector<CachedTarget> cached_targets_;
   Buffer scratch_;
   Duration plan_time_{};
   Duration round_duration_{};

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "cache/claim_table.h"
 #include "client/peer_reader.h"
 #include "client/table_context.h"
 #include "protocol/read_messages.h"
@@ -19,8 +20,8 @@ struct ReadTarget {
   uint32_t index = 0;         // Into the call's ids or stripes.
   uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
   bool is_done = false;
-  bool has_fetch = false;  // It began a fetch in GroupCache and has not ended it.
-  bool has_waiters = false;
+  bool has_waited = false;    // For another lookup's read. It does not join a second one.
+  cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
 };
 
 // One attempt to read a target from one recovery set or hot copy.

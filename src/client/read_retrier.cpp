@@ -26,7 +26,7 @@ Duration ReadRetrier::draw_retry_time(const RetryState& retry, Duration min_dela
 
 void ReadRetrier::delay_plan(ReadBatch& batch, const RetryState& retry, Duration deadline) {
   for (const ReadAttempt& attempt : batch.get_attempts()) {
-    if (attempt.target->attempt_count == 1) cache_.abandon_fetch(batch.get_part(), *attempt.target);
+    if (attempt.target->attempt_count == 1) cache_.release_claim(*attempt.target);
   }
   batch.delay_until(deadline, retry);
 }
@@ -55,7 +55,7 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
   ReadTarget& target = *attempt.target;
   batch.close_attempt(attempt);
   if (target.is_done || target.attempt_count > 0) return;
-  cache_.abandon_fetch(part, target);
+  cache_.release_claim(target);
   const RetryState retry = compute_retry_state(batch.get_retry_state(), failure, source);
   for (const BatchId id : batch.successors) {
     ReadBatch* const successor = batches_.find_batch(id);

@@ -20,6 +20,12 @@ class CommitLog {
     PositionSet copies;  // Holders that were known to have the bytes on disk at the commit.
   };
 
+  // The previous leader's log. This log begins with every row that it changed after `stable_index`.
+  struct Predecessor {
+    uint64_t change_log_id = 0;  // 0 if there is none, or if its last changes may be unknown.
+    CommitIndex stable_index{};
+  };
+
   // `change_log_id` is not 0, and no other list of changes has it.
   CommitLog(size_t remembered_changes, uint64_t change_log_id)
       : remembered_changes_(remembered_changes), change_log_id_(change_log_id) {}
@@ -44,6 +50,9 @@ class CommitLog {
   // Invalidates `row` in the caches without a commit.
   void append_change(const RowKey& row);
   uint64_t get_change_log_id() const { return change_log_id_; }
+  void set_predecessor(const Predecessor& predecessor) { predecessor_ = predecessor; }
+  const Predecessor& get_predecessor() const { return predecessor_; }
+  uint64_t get_first_change_cursor() const { return first_change_cursor_; }
   uint64_t get_change_cursor() const { return first_change_cursor_ + changes_.size(); }
   // Appends the rows changed since `cursor`. Returns false if they are no longer all known.
   bool list_changes(uint64_t cursor, std::vector<RowKey>& rows) const;
@@ -58,6 +67,7 @@ class CommitLog {
 
   size_t remembered_changes_;
   uint64_t change_log_id_;
+  Predecessor predecessor_;
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
   PositionSet unreachable_;

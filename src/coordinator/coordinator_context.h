@@ -35,6 +35,7 @@ struct ViewProposal {
   // By position: the connection on which the server had answered, or 0. Only these are fenced. A server that
   // restarts forgets the leaders it has seen, and this rule keeps a deposed leader from recruiting it.
   std::vector<ConnectionId> connections;
+  uint64_t previous_leader_id = 0;  // Set in the first view of a term.
 };
 
 inline ViewProposal make_proposal(const CoordinatorContext& context, GroupView view) {

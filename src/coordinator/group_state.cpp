@@ -92,6 +92,11 @@ PositionSet GroupState::advance_recovery(Duration now) {
   if (phase == LeaderPhase::kOpen) return has_covered_rows ? joined : joined - previously_joined;
   if (!can_open(now)) return {};
   phase = LeaderPhase::kOpen;
+  // If all servers have restarted, the cluster may have been restored to a state that is older than the
+  // caches.
+  if (recovery.get_uncovered_classes().empty() && recovery.has_unrestarted_member()) {
+    commits.set_predecessor({previous_leader_id, recovery.get_reported_index()});
+  }
   return joined;
 }
 

@@ -74,6 +74,7 @@ struct GroupState {
   TermQuorum quorum;
   RowRecovery recovery{classes};
   CommitLog commits;
+  uint64_t previous_leader_id = 0;
 
   PositionSet active;
   PositionSet unreachable;

@@ -25,6 +25,7 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
       slice_count_((context.links.get_servers().size() + kServersPerSlice - 1) / kServersPerSlice),
       slice_time_(context.get_time()) {
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
+  group_.previous_leader_id = first_view.previous_leader_id;
   install_view(first_view);
   send_heartbeats(group_.active | group_.unreachable);
   slice_timer_->set_deadline(slice_time_);

@@ -6,7 +6,6 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
-constexpr size_t kSentCursorCount = 16384;
 constexpr uint32_t kMaxIdleRounds = 1024;
 
 }  // namespace
@@ -16,8 +15,7 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
       scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{}}),
-      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })),
-      sent_cursors_(kSentCursorCount) {}
+      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
 
 bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   if (requests_.size() == waiting_count_) requests_.emplace_back();
@@ -25,6 +23,7 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, request.message)) return false;
   request.connection = connection;
   ++context_.status.plan_requests;
+  changes_.validate_cached_items(request.message, request.changed_items);
   const ReplyCode code = build_job(request) ? check_table(request.message.table, request.message.creation_id)
                                             : ReplyCode::kInvalidArgument;
   const bool needs_round = !request.message.items.empty();
@@ -142,21 +141,6 @@ void PlanService::remove_closed_rows(Request& request) const {
   }
 }
 
-// A client with several requests in flight repeats an old cursor in each, but needs each change only once.
-void PlanService::list_unsent_changes(const Request& request) {
-  const PlanRequest& message = request.message;
-  reply_.changes.clear();
-  if (message.change_log_id == 0) return;
-  const CommitLog& commits = group_.commits;
-  SentCursor& sent = sent_cursors_[request.connection % sent_cursors_.size()];
-  if (sent.connection == request.connection) {
-    commits.list_changes(sent.cursor, reply_.changes);
-  } else if (message.change_log_id == commits.get_change_log_id()) {
-    commits.list_changes(message.cache_cursor, reply_.changes);
-  }
-  sent = {request.connection, commits.get_change_cursor()};
-}
-
 void PlanService::send_plan(Request& request, Round round) {
   const PlanRequest& message = request.message;
   PlanJob& job = request.job;
@@ -168,9 +152,8 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.term = group_.view.term;
   reply_.roster_epoch = group_.view.roster_epoch;
   reply_.snapshot = commits.get_commit_index();
-  reply_.change_log_id = commits.get_change_log_id();
-  reply_.cache_cursor = commits.get_change_cursor();
-  list_unsent_changes(request);
+  changes_.list_changes(request.connection, message, reply_);
+  reply_.changed_items.swap(request.changed_items);
   reply_.round = round;
   reply_.set_sizes.swap(job.set_sizes);
   reply_.grants.swap(job.grants);

@@ -2,6 +2,7 @@
 // its pins and the cache invalidations.
 #pragma once
 
+#include "coordinator/change_service.h"
 #include "coordinator/group_state.h"
 #include "scheduler/round_scheduler.h"
 
@@ -32,20 +33,14 @@ class PlanService {
   struct Request {
     ConnectionId connection = 0;
     PlanRequest message;
+    std::vector<ChangedItem> changed_items;
     PlanJob job;
-  };
-
-  // The cache_cursor of the last reply on a connection.
-  struct SentCursor {
-    ConnectionId connection = 0;
-    uint64_t cursor = 0;
   };
 
   ReplyCode check_table(TableId table, uint64_t creation_id);
   bool build_job(Request& request) const;
   void plan_waiting_requests();
   void remove_closed_rows(Request& request) const;
-  void list_unsent_changes(const Request& request);
   void send_plan(Request& request, Round round);
   void send_refusal(const Request& request, ReplyCode code) const;
 
@@ -59,8 +54,7 @@ class PlanService {
   size_t waiting_count_ = 0;
   std::vector<PlanJob*> jobs_;
   PlanReply reply_;
-  // Direct-mapped by connection. After a collision, a reply starts from the request's cursor.
-  std::vector<SentCursor> sent_cursors_;
+  ChangeService changes_{group_.commits};
 };
 
 }  // namespace batchstore

@@ -160,6 +160,12 @@ void RowRecovery::add_copies(const RowKey& row, const PositionSet& copies) {
   }
 }
 
+bool RowRecovery::has_unrestarted_member() const {
+  return std::ranges::any_of(members_, [](const MemberReport& member) {
+    return member.check == DiskCheck::kPassed && !member.report.is_restarted;
+  });
+}
+
 bool RowRecovery::is_closed(const RowKey& row, RowClass row_class) const {
   return roll_forwards_.contains(row) || std::ranges::binary_search(uncovered_, row_class);
 }

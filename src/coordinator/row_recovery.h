@@ -42,6 +42,7 @@ class RowRecovery {
   CommitIndex get_reported_index() const { return reported_index_; }
   const absl::btree_map<RowKey, RollForward>& get_roll_forwards() const { return roll_forwards_; }
   const std::vector<RowClass>& get_uncovered_classes() const { return uncovered_; }
+  bool has_unrestarted_member() const;
   bool has_closed_rows() const { return !uncovered_.empty() || !roll_forwards_.empty(); }
   bool is_closed(const RowKey& row, RowClass row_class) const;
   // Returns whether a row is closed although none of its holders is in `unreachable`.

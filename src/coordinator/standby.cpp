@@ -175,15 +175,18 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
     view.members.push_back({.server = context_.links.get_servers().at(position)});
   }
   view.term = ++view.epoch;
-  view.leader_id = context_.environment.runtime.generate_random() | 1U;
+  const uint64_t previous_leader_id =
+      std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
   context_.environment.metadata.compare_and_swap(
       get_view_key(context_.get_group()), stored.revision, encode_metadata(view),
-      [this, proposal = make_proposal(context_, view)](const absl::StatusOr<int64_t>& revision) mutable {
+      [this, previous_leader_id,
+       proposal = make_proposal(context_, view)](const absl::StatusOr<int64_t>& revision) mutable {
         if (!revision.ok()) return abandon_campaign(revision.status());
         timer_->cancel();
         last_failure_ = absl::OkStatus();
         context_.status.metadata_error.clear();
         backoff_.record_term(proposal.view.term, context_.get_time());
+        proposal.previous_leader_id = previous_leader_id;
         on_elected_(std::move(proposal), *revision);
       });
 }

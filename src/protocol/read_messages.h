@@ -32,16 +32,20 @@ struct PlanRequest {
   bool is_background = false;
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
-  // From the newest PlanReply that the cache has applied, or 0 for a client without a cache.
+  uint64_t cache_id = 0;                   // Equal for the clients that share a cache.
+  // The position up to which the cache knows all changes, or zeros. cache_snapshot may be of an earlier one.
   uint64_t change_log_id = 0;
   uint64_t cache_cursor = 0;
-  std::vector<PlanItem> items;  // Empty to validate cache hits only; that is answered at once.
+  CommitIndex cache_snapshot{};
+  std::vector<PlanItem> cached_items;  // Rows that the client needs only if they have changed since then.
+  std::vector<PlanItem> items;         // A request with nothing to read is answered at once.
   std::vector<Position> excluded;
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
-  BATCHSTORE_FIELDS(request_id, table, creation_id, is_background, refusal_count, remaining_rounds,
-                    change_log_id, cache_cursor, items, excluded, allows_copies, excluded_servers)
+  BATCHSTORE_FIELDS(request_id, table, creation_id, is_background, refusal_count, remaining_rounds, cache_id,
+                    change_log_id, cache_cursor, cache_snapshot, cached_items, items, excluded, allows_copies,
+                    excluded_servers)
 };
 
 struct Grant {
@@ -82,6 +86,19 @@ Hash AbslHashValue(Hash hash, const RowKey& key) {  // NOLINT(readability-identi
   return Hash::combine(std::move(hash), key.stripe, key.table, key.slot);
 }
 
+// Unlike absl::Hash, this is the same in every process.
+constexpr uint64_t hash_row_key(const RowKey& key) {
+  return mix_bits(key.stripe + mix_bits(uint64_t{key.table} << 32U | key.slot));
+}
+
+// PlanRequest::cached_items[item] may have changed between the request's cursor and its arrival.
+struct ChangedItem {
+  uint32_t item = 0;
+  bool is_shared = false;  // An earlier request with the same cache_id reads the row.
+  uint64_t cursor = 0;     // If shared: any plan with at least this cache_cursor yields a current row.
+  BATCHSTORE_FIELDS(item, is_shared, cursor)
+};
+
 // Replies on one connection can overtake each other, but their cache_cursor never decreases within a change
 // log.
 struct PlanReply {
@@ -95,7 +112,11 @@ struct PlanReply {
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
   CommitIndex snapshot = 0;
   uint64_t change_log_id = 0;  // Never 0. Cursors are comparable only if their ids are equal.
+  // The request named the previous leader's log, and this log has all changes after the request's position.
+  bool continues_change_log = false;
   uint64_t cache_cursor = 0;
+  // Sorted by item. Those that are not shared are planned, as if they followed PlanRequest::items.
+  std::vector<ChangedItem> changed_items;
   // The rows of the last changes.size() commits before cache_cursor, in order. It may omit those that an
   // earlier reply on this connection listed, so a cache must apply every reply. If it does not reach back to
   // the cache's cursor, or change_log_id differs, the client must drop this group's cached rows.
@@ -107,7 +128,8 @@ struct PlanReply {
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
   BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, change_log_id,
-                    cache_cursor, changes, round, set_sizes, grants, pins, copy_grants)
+                    continues_change_log, cache_cursor, changed_items, changes, round, set_sizes, grants,
+                    pins, copy_grants)
 };
 
 struct ReadItem {

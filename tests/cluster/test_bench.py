@@ -39,6 +39,13 @@ def test_concurrent_writers_verify_on_a_new_and_a_reused_table(shared_cluster: C
     assert min(uncached["write_p99_ms"], uncached["batch_p50_ms"], uncached["tokens_per_row"]) > 0
 
 
+def test_only_workers_of_one_host_share_a_cache(shared_cluster: Cluster, tmp_path: Path) -> None:
+    trace = tmp_path / "job.trace"
+    trace.write_text("0 0 R 1,2\n500000 2 R 1,2\n1000000 1 R 1,2\n1500000 4 R 1,2\n")
+    report = run_bench(shared_cluster, "--rows 100 --workers-per-host 2 --trace", trace)
+    assert report["cache_hit_rate"] == 0.25
+
+
 def test_trace_starts_on_separate_cold_caches(shared_cluster: Cluster, tmp_path: Path) -> None:
     trace = tmp_path / "job.trace"
     trace.write_text("# time worker operation ids\r\n0 0 R 1,2,3\r\n500000 9 R 1,2,3\r\n600000 9 W 4,4,5\r\n")

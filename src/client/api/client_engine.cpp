@@ -1,5 +1,9 @@
 #include "client/api/client_engine.h"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "cache/host_cache.h"
 #include "config/config_file.h"
 #include "io/tcp_network.h"
 
@@ -8,6 +12,17 @@ namespace {
 
 Status convert_status(ErrorCode code, const absl::Status& status) {
   return {code, std::string(status.message())};
+}
+
+absl::StatusOr<std::unique_ptr<cache::SharedSegment>> open_cache_segment(const ClusterConfig& config,
+                                                                         const ClientOptions& options) {
+  // The index takes a fixed share of the capacity, so a limit that could never be reached would waste memory.
+  const auto host_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const std::string name = options.cache_name.empty() ? ""
+                                                      : fmt::format("{} {} {}", cache::kCacheFormatVersion,
+                                                                    config.cluster_id, options.cache_name);
+  return cache::SharedSegment::open(
+      name, cache::HostCache::get_memory_bytes(std::min(options.cache_bytes, host_bytes)));
 }
 
 }  // namespace
@@ -33,8 +48,19 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
   engine->network =
       create_tcp_network(*engine->loop, engine->access->identity,
                          {.encryption = engine->access->encryption, .io_thread_count = io_thread_count});
+  MutableBytes cache_memory;
+  if (options.cache_bytes != 0) {
+    auto segment = open_cache_segment(engine->access->config, options);
+    if (!segment.ok()) {
+      return Status{ErrorCode::kInvalidArgument,
+                    fmt::format("cannot reserve cache_bytes = {}: {}", options.cache_bytes,
+                                std::string(segment.status().message()))};
+    }
+    engine->cache_segment = *std::move(segment);
+    cache_memory = engine->cache_segment->get_memory();
+  }
   engine->core = std::make_unique<ClientCore>(engine->access->config, /*layout=*/nullptr, *engine->loop,
-                                              *engine->network, options);
+                                              *engine->network, options, cache_memory);
   return engine;
 }
 

@@ -1,6 +1,7 @@
 // A client core with its event loop and TCP network.
 #pragma once
 
+#include "cache/shared_segment.h"
 #include "client/client_core.h"
 #include "io/event_loop.h"
 #include "io/tcp_network.h"
@@ -27,6 +28,7 @@ struct ClientEngine {
   std::shared_ptr<const ClusterAccess> access;
   std::unique_ptr<EventLoop> loop;
   std::unique_ptr<Network> network;
+  std::unique_ptr<cache::SharedSegment> cache_segment;  // Null without a cache.
   std::unique_ptr<ClientCore> core;
 };
 

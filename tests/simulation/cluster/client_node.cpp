@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cache/host_cache.h"
 #include "common/check.h"
 
 namespace batchstore::simulation {
@@ -22,10 +23,23 @@ Outcome get_failure_outcome(ErrorCode code) {
 
 }  // namespace
 
+ClientNode::ClientNode(uint32_t index, ClientNode& neighbor)
+    : ClientNode(neighbor.get_context(), index, neighbor.options_) {
+  host_segment_ = neighbor.host_segment_;
+  neighbor.set_fixed_clock(neighbor.get_clock());
+  set_fixed_clock(neighbor.get_clock());
+}
+
 absl::Status ClientNode::start_program(Process& process) {
-  core_ = std::make_unique<ClientCore>(get_config(),
-                                       get_config().servers.empty() ? nullptr : get_context().layout,
-                                       process.get_runtime(), process.get_network(), options_);
+  cache_segment_ = host_segment_->lock();
+  if (!cache_segment_ && options_.cache_bytes != 0) {
+    cache_segment_ =
+        cache::SharedSegment::open("", cache::HostCache::get_memory_bytes(options_.cache_bytes)).value();
+    *host_segment_ = cache_segment_;
+  }
+  core_ = std::make_unique<ClientCore>(
+      get_config(), get_config().servers.empty() ? nullptr : get_context().layout, process.get_runtime(),
+      process.get_network(), options_, cache_segment_ ? cache_segment_->get_memory() : MutableBytes());
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 // A host that runs the production ClientCore and records each row operation in its table's history.
 #pragma once
 
+#include "cache/shared_segment.h"
 #include "client/client_core.h"
 #include "simulation/cluster/nodes.h"
 #include "simulation/cluster/recorded_table.h"
@@ -14,6 +15,8 @@ class ClientNode final : public Node {
  public:
   ClientNode(const NodeContext& context, uint32_t index, const ClientOptions& options)
       : Node(context, "client" + std::to_string(index), Role::kClient), index_(index), options_(options) {}
+  // Shares the cache and the clock of `neighbor`, which has been started. Network faults stay independent.
+  ClientNode(uint32_t index, ClientNode& neighbor);
   ~ClientNode() override { crash(); }
 
   CallId start_read(RecordedTable& table, std::vector<int64_t> ids, Duration timeout,
@@ -47,7 +50,10 @@ class ClientNode final : public Node {
   };
 
   absl::Status start_program(Process& process) override;
-  void destroy_program() override { core_.reset(); }
+  void destroy_program() override {
+    core_.reset();
+    cache_segment_.reset();
+  }
 
   void record_read(RowCall& call, Duration start_time);
   void record_write(RowCall& call, const Status& status);
@@ -56,6 +62,10 @@ class ClientNode final : public Node {
 
   uint32_t index_;
   ClientOptions options_;
+  // The memory lasts while any client of the host is running.
+  std::shared_ptr<std::weak_ptr<cache::SharedSegment>> host_segment_ =
+      std::make_shared<std::weak_ptr<cache::SharedSegment>>();
+  std::shared_ptr<cache::SharedSegment> cache_segment_;
   std::unique_ptr<ClientCore> core_;
 };
 

@@ -18,6 +18,7 @@ Node::Node(const NodeContext& context, std::string name, Role role)
 void Node::start() {
   if (process_) return;
   clock_.offset = context_.world.events.get_random().draw_log_duration(10s, 1000h);
+  clock_ = fixed_clock_.value_or(clock_);
   process_ = std::make_unique<Process>(context_.world, name_, role_, clock_);
   absl::Status status;
   process_->get_runtime().try_run([&] { status = start_program(*process_); });

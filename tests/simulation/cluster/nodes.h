@@ -46,6 +46,9 @@ class Node {
 
   const NodeContext& get_context() const { return context_; }
   const ClusterConfig& get_config() const { return own_config_ ? *own_config_ : context_.config; }
+  // Until then, the node draws its own clock, with a new offset at each start.
+  void set_fixed_clock(const ClockOptions& clock) { fixed_clock_ = clock; }
+  const ClockOptions& get_clock() const { return clock_; }
   Duration get_clock_offset() const { return clock_.offset; }
 
  private:
@@ -54,6 +57,7 @@ class Node {
   Role role_;
   ClockOptions clock_;
   std::optional<ClusterConfig> own_config_;
+  std::optional<ClockOptions> fixed_clock_;
   std::unique_ptr<Process> process_;
 };
 

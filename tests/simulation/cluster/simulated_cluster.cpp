@@ -41,6 +41,12 @@ ClientNode& SimulatedCluster::add_client(const ClientOptions& options) {
   return client;
 }
 
+ClientNode& SimulatedCluster::add_client_beside(ClientNode& neighbor) {
+  ClientNode& client = clients.emplace_back(static_cast<uint32_t>(clients.size()), neighbor);
+  client.start();
+  return client;
+}
+
 CoordinatorNode* SimulatedCluster::find_leader(GroupId group) {
   const Epoch term = get_view(group).term;
   for (size_t index = 0; index < coordinators.size(); ++index) {

@@ -16,6 +16,8 @@ class SimulatedCluster {
   SimulatedCluster(uint64_t seed, const ClusterOptions& options);
 
   ClientNode& add_client(const ClientOptions& options = {});
+  // Adds a client that shares the cache of `neighbor`.
+  ClientNode& add_client_beside(ClientNode& neighbor);
   RecordedTable& add_table(const TableSpec& spec) { return tables.emplace_back(RecordedTable{spec}); }
 
   // Returns the running coordinator that leads the group's stored view, or null.

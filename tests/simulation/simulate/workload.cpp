@@ -17,7 +17,9 @@ Workload::Workload(SimulatedCluster& cluster)
   const double max_write_probability = std::min(1.0, 16 / fan_out);
   const Duration max_think_time = random_.draw_log_duration(10ms, 200ms);
   for (uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
-    ClientNode& client = cluster.add_client(draw_client_options(random_));
+    ClientNode& client = !cluster.clients.empty() && random_.draw_boolean(0.5)
+                             ? cluster.add_client_beside(cluster.clients.back())
+                             : cluster.add_client(draw_client_options(random_));
     for (uint64_t worker_count = random_.draw_integer(1, 3); worker_count > 0; --worker_count) {
       const double write_probability = random_.draw_element({0.0, 0.3, 0.6, 1.0}) * max_write_probability;
       workers_.push_back({&client, false, write_probability, max_think_time});

@@ -56,11 +56,27 @@ TEST_F(CacheCoherence, NewTermThatContinuesTheChangeLogKeepsTheCache) {
 TEST_F(CacheCoherence, GapInTheChangesEmptiesTheCache) {
   read_row(kRow, 1);
   commit_row(kRow);
-  const PendingCall& call = start_lookup({kRow});
+  start_lookup({kRow + 1});
   const auto request = take_message<PlanRequest>();
   PlanReply reply = make_plan(request.message);
   reply.changes.clear();
   network_.deliver_message(request.connection, reply);
+  read_row(kRow, 2);
+}
+
+TEST_F(CacheCoherence, InvalidatedHitNeedsNoSecondPlanRequest) {
+  read_row(kRow, 1);
+  commit_row(kRow);
+  const PendingCall& call = start_lookup({kRow});
+  answer_reads(answer_plan(take_message<PlanRequest>()));
+  expect_rows(call, 2);
+}
+
+TEST_F(CacheCoherence, BusyReplyDoesNotValidateAChangedRow) {
+  read_row(kRow, 1);
+  commit_row(kRow);
+  const PendingCall& call = start_lookup({kRow});
+  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy);
   serve_until_complete(call);
   expect_rows(call, 2);
 }
@@ -138,11 +154,11 @@ TEST_F(CacheCoherence, LookupAfterACommitDoesNotJoinAnOlderFetch) {
   const auto slow_reads = answer_plan(take_message<PlanRequest>());
   commit_row(kRow);
   const PendingCall& call = start_lookup({kRow});
-  answer_plan(take_message<PlanRequest>());
+  const auto reads = answer_plan(take_message<PlanRequest>());
   versions_[kRow] = 1;
   answer_reads(slow_reads);
   versions_[kRow] = 2;
-  serve_until_complete(call);
+  answer_reads(reads);
   expect_rows(call, 2);
 }
 

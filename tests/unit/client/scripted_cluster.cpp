@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cache/host_cache.h"
 #include "protocol/row_record.h"
 
 namespace batchstore::client {
@@ -9,7 +10,11 @@ namespace batchstore::client {
 void ScriptedCluster::start_client(const ClientOptions& options, uint32_t read_budget) {
   config_ = simulation::make_config({.spares_per_group = 1, .read_budget = read_budget});
   for (ServerId server = 0; server < 7; ++server) view_.members.push_back({.server = server});
-  core_ = std::make_unique<ClientCore>(config_, layout_, process_.get_runtime(), network_, options);
+  cache_segment_ =
+      cache::SharedSegment::open("", cache::HostCache::get_memory_bytes(options.cache_bytes)).value();
+  core_ =
+      std::make_unique<ClientCore>(config_, layout_, process_.get_runtime(), network_, options,
+                                   options.cache_bytes == 0 ? MutableBytes() : cache_segment_->get_memory());
 }
 
 PendingCall& ScriptedCluster::start_lookup(std::vector<int64_t> ids, Duration timeout) {
@@ -53,7 +58,16 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
     reply.changes.assign(changes_.begin() + static_cast<int64_t>(request.cache_cursor), changes_.end());
   PositionSet down = view_.get_positions(MemberState::kOut);
   for (const Position position : request.excluded) down.insert(position);
-  for (const PlanItem& item : request.items) {
+  std::vector<PlanItem> items = request.items;
+  for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
+    const PlanItem& item = request.cached_items[index];
+    if (request.change_log_id == change_log_id_ &&
+        std::ranges::count(reply.changes, RowKey{item.stripe, request.table, item.slot}) == 0)
+      continue;
+    reply.changed_items.push_back({index});
+    items.push_back(item);
+  }
+  for (const PlanItem& item : items) {
     const PositionSet set =
         layout_->find_recovery_set({item.pattern, item.position}, down).value_or(PositionSet{});
     reply.set_sizes.push_back(static_cast<uint16_t>(set.size()));

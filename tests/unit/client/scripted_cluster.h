@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "cache/shared_segment.h"
 #include "client/client_core.h"
 #include "placement/placement.h"
 #include "protocol/read_messages.h"
@@ -75,6 +76,7 @@ class ScriptedCluster : public ::testing::Test {
   Placement placement_{table_, layout_->get_parameters()};
   ScriptedNetwork network_;
   std::list<PendingCall> calls_;
+  std::unique_ptr<cache::SharedSegment> cache_segment_;
   std::unique_ptr<ClientCore> core_;
 
   std::string leader_ = "coordinator0";

@@ -1,0 +1,1 @@
+add_module(cache batchstore_io batchstore_protocol)

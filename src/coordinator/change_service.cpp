@@ -1,0 +1,78 @@
+#include "coordinator/change_service.h"
+
+#include "common/check.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kChangeSlotCount = 65536;
+constexpr size_t kSentCursorCount = 16384;
+
+}  // namespace
+
+ChangeService::ChangeService(const CommitLog& commits)
+    : commits_(commits),
+      last_changes_(kChangeSlotCount),
+      planned_reads_(kChangeSlotCount),
+      sent_cursors_(kSentCursorCount) {}
+
+bool ChangeService::is_continued(const PlanRequest& request) const {
+  const CommitLog::Predecessor& predecessor = commits_.get_predecessor();
+  return request.change_log_id != 0 && request.change_log_id == predecessor.change_log_id &&
+         request.cache_snapshot >= predecessor.stable_index;
+}
+
+std::optional<uint64_t> ChangeService::find_cursor(const PlanRequest& request) const {
+  if (request.change_log_id == commits_.get_change_log_id()) return request.cache_cursor;
+  return is_continued(request) ? std::optional<uint64_t>(0) : std::nullopt;
+}
+
+void ChangeService::index_new_changes() {
+  if (last_indexed_cursor_ == commits_.get_change_cursor()) return;
+  new_changes_.clear();
+  last_indexed_cursor_ = std::max(last_indexed_cursor_, commits_.get_first_change_cursor());
+  commits_.list_changes(last_indexed_cursor_, new_changes_);
+  for (const RowKey& row : new_changes_)
+    last_changes_[hash_row_key(row) % kChangeSlotCount] = ++last_indexed_cursor_;
+}
+
+void ChangeService::validate_cached_items(PlanRequest& request, std::vector<ChangedItem>& changed_items) {
+  changed_items.clear();
+  if (request.cached_items.empty()) return;
+  index_new_changes();
+  const std::optional<uint64_t> cursor = find_cursor(request);
+  if (cursor == last_indexed_cursor_) return;
+  const bool knows_changes =
+      cursor && *cursor >= commits_.get_first_change_cursor() && *cursor < last_indexed_cursor_;
+  for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
+    const PlanItem& item = request.cached_items[index];
+    ChangedItem changed{.item = index};
+    if (knows_changes) {
+      const uint64_t row_hash = hash_row_key({item.stripe, request.table, item.slot});
+      changed.cursor = last_changes_[row_hash % kChangeSlotCount];
+      if (changed.cursor <= *cursor) continue;
+      const uint64_t read_hash = mix_bits(mix_bits(row_hash + changed.cursor) + request.cache_id);
+      changed.is_shared = std::exchange(planned_reads_[read_hash % kChangeSlotCount], read_hash) == read_hash;
+    }
+    BATCHSTORE_PROBE("leader.cached_item_changed");
+    changed_items.push_back(changed);
+    if (!changed.is_shared) request.items.push_back(item);
+  }
+}
+
+// A client with several requests in flight repeats an old cursor in each, but needs each change only once.
+void ChangeService::list_changes(ConnectionId connection, const PlanRequest& request, PlanReply& reply) {
+  reply.change_log_id = commits_.get_change_log_id();
+  reply.continues_change_log = is_continued(request);
+  reply.cache_cursor = commits_.get_change_cursor();
+  reply.changes.clear();
+  const std::optional<uint64_t> cursor = find_cursor(request);
+  if (!cursor) return;
+  SentCursor& sent = sent_cursors_[connection % kSentCursorCount];
+  if (commits_.list_changes(std::max(*cursor, sent.connection == connection ? sent.cursor : 0),
+                            reply.changes)) {
+    sent = {connection, reply.cache_cursor};
+  }
+}
+
+}  // namespace batchstore
