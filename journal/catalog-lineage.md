@@ -34,3 +34,12 @@ Each change rewrote all entries, and etcd keeps at least 1,000 revisions and com
 needs transactions and range reads in the store's interface and in the simulator. Compaction by the coordinators would discard
 the history of other users of a shared etcd. A head of at most 32 entries over a base needs only single-key swaps, and also
 shrinks the leaders' polls.
+
+One run each on 3 servers, with 8 client threads and names of 255 bytes:
+
+| after | database, 0.3.0 | database, now | data directory, 0.3.0 | data directory, now |
+|---|---:|---:|---:|---:|
+| creating 1,016 tables | 217 MB | 15 MB | 473 MB | 143 MB |
+| then 740 creations and 740 drops | 783 MB | 34 MB | 1,616 MB | 162 MB |
+
+128 MB of the directory are two preallocated log files.

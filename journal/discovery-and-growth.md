@@ -42,6 +42,14 @@ The row count is an input of the base mapping, whose most significant digit is t
 An extent keeps the table's bucket size, since the store and the digests address buckets by stripe / B. A table that was
 created with fewer than about 256 G P k rows has small buckets, and so more index memory per added symbol.
 
+Measured on 7 servers with 100,000 written rows of 256 B, in bytes of symbol files and checkpoints:
+
+| created with | symbols | MB |
+|---|---:|---:|
+| 100,000 rows | 233,532 | 112 |
+| 1,000 rows, then 10 resizes | 233,354 | 109 |
+| 10 rows, then 11 resizes | 233,355 | 116 |
+
 ## Following a name
 
 A follower sends a hash of the creation id and the name in place of the creation id. A rename then fails its plans exactly as a

@@ -160,6 +160,12 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
 
 void GroupReader::request_plan(ReadBatch& batch) {
   batch.close_obsolete_attempts();
+  // A batch from before the cluster had a read budget can be too large for one plan.
+  for (size_t index = kMaxBudgetedPlanItems;
+       round_duration_ != Duration{} && index < batch.get_attempts().size(); ++index) {
+    if (ReadAttempt& attempt = batch.get_attempts()[index]; attempt.is_open)
+      retrier_.retry_attempt(batch, attempt, ReadFailure::kLost);
+  }
   if (batch.is_complete()) return batches_.release_batch(batch);
   const ReadOptions& options = batch.get_options();
   const Duration now = context_.runtime.get_time();

@@ -130,7 +130,12 @@ absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& r
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(report.cluster_file, Role::kClient));
   report.description = describe_layout(session->get_config(), session->get_parameters());
   absl::Status status = ClusterLauncher(*session, timeout, is_new, report.warnings).launch_cluster();
-  if (!status.ok()) session->get_supervisor().stop_spawned_nodes().IgnoreError();
+  if (status.ok()) return status;
+  const auto accepts_reads = [](const GroupStatus& group) { return group.leader_status.accepts_reads; };
+  if (!is_new && !is_wait_cancelled() && std::ranges::all_of(session->query_status().groups, accepts_reads)) {
+    return add_error_context("the cluster keeps running and serves reads, but is not ready", status);
+  }
+  session->get_supervisor().stop_spawned_nodes().IgnoreError();
   return status;
 }
 

@@ -123,7 +123,7 @@ absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const Node
 
 absl::Status compact_etcd(const EtcdConfig& config) {
   BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson status, call_gateway(config, "/v3/maintenance/status"));
-  const absl::Status compaction =
+  absl::Status compaction =
       call_gateway(config, "/v3/kv/compaction",
                    {{"revision", find_member(status, "/header/revision")}, {"physical", true}},
                    kCompactionTimeout)

@@ -1,10 +1,10 @@
 """A client's file only finds the cluster."""
 
 import socket
-import tomllib
 
 import batchstore
 import numpy as np
+import tomllib
 
 
 def write_items(cluster):

@@ -6,10 +6,10 @@ import json
 import os
 import shutil
 import ssl
-import tomllib
 
 import batchstore
 import pytest
+import tomllib
 from support.local_cluster import wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
 from support.workload import assert_table_equals, import_random_table

@@ -134,5 +134,18 @@ TEST_F(Expansion, ServersAndClientsAdoptTheReadBudgetOfANewTerm) {
   }
 }
 
+using FirstReadBudget = CatalogScenario;
+
+TEST_F(FirstReadBudget, FailsNoLargeLookupInProgress) {
+  start_cluster({});
+  ClusterConfig config = cluster_->config;
+  config.read_budget = 5000;
+  const PendingCall call = start_read(make_id_range(0, 1000));
+  for (CoordinatorNode& coordinator : cluster_->coordinators) coordinator.restart_with_config(config);
+  EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  for (CoordinatorNode& coordinator : cluster_->coordinators)
+    coordinator.restart_with_config(cluster_->config);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

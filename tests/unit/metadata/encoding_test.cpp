@@ -7,6 +7,7 @@
 #include "protocol/import_part_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/status_messages.h"
+#include "protocol/topology.h"
 
 namespace batchstore {
 namespace {
@@ -64,6 +65,24 @@ TEST(GoldenEncoding, StoredValues) {
       make_sample_catalog(),
       "080c10041a30080312056974656d73180222140880a8d6b90710800818022001280b350000003f2a0201003163000000"
       "000000003802");
+}
+
+TEST(GoldenEncoding, CatalogHead) {
+  const TableSpec table{.id = 3, .generation = 9, .extents = {{100, {0, 1}}}, .replaces_existing = true};
+  const Catalog catalog{.generation = 9,
+                        .next_table_id = 4,
+                        .tables = {table},
+                        .recent_changes = {{5, ReplyCode::kAlreadyExists}},
+                        .group_count = 2};
+  expect_encoding(CatalogHead{catalog, 8, {1, 2}},
+                  "0a2c080910041a1508032205350ad7233c50095a060864120200016001220d0100000005000000000000000728"
+                  "0210081a020102");
+}
+
+TEST(GoldenEncoding, Topology) {
+  expect_encoding(Topology{9, 1, "simplex7", 7, 2, 5000, {{"s", "a:1", 1}}, {{"c", "b:2", 1}}, 64, 1400},
+                  "09090000000000000010011a0873696d706c657837200728023088273a0a0a01731203613a311801420a0a0163"
+                  "1203623a321801484050f80a");
 }
 
 TEST(GoldenEncoding, ViewAndCatalogMessages) {
