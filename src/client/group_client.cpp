@@ -42,8 +42,8 @@ bool GroupClient::handle_frame(ServerId server, Bytes frame) {
   }
   return dispatch_message<WriteReply>(
              frame, [&](const WriteReply& reply) { writer_.handle_reply(server, reply); }) ||
-         dispatch_message<WriteInvitation>(
-             frame, [&](const WriteInvitation& invitation) { writer_.handle_invitation(invitation); });
+         dispatch_message<RetryNotification>(
+             frame, [&](const RetryNotification& message) { writer_.handle_retry_notification(message); });
 }
 
 void GroupClient::on_server_failure(const PeerLink& server) {

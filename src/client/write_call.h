@@ -1,8 +1,6 @@
 // Writes rows through a bounded window, and reports exactly which of them were written.
 #pragma once
 
-#include <set>
-
 #include "client/group_client.h"
 #include "client/row_ids.h"
 
@@ -17,40 +15,33 @@ struct WriteArguments {
   RowUpdate update;
 };
 
+class WriteCall;
+
 // The limit that all write calls of a client share.
 struct WriteWindow {
   size_t used_bytes = 0;
-  std::set<CallId> waiting_calls;
+  absl::btree_map<CallId, WriteCall*> waiting_calls;
 };
 
-class WriteCall final : public Call {
+class WriteCall final : public Call, private WriteSource {
  public:
   WriteCall(ClientContext& context, const GroupClients& groups, WriteWindow& window,
             std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
-            StatusCallback on_complete)
-      : Call(std::move(on_complete)),
-        context_(context),
-        groups_(groups),
-        window_(window),
-        table_(std::move(table)),
-        arguments_(arguments) {}
-
-  int64_t get_row_id(uint32_t index) const { return arguments_.ids[index]; }
-  // Leaves request_id and since unset.
-  WriteRequest make_request(uint32_t index) const;
-  Status describe_rejection(uint32_t index, const WriteReply& reply) const;
-  // After a row has failed, the call only settles the attempts that are in doubt.
-  bool has_failed() const { return !result_.ok(); }
-  // `version` is 0 unless the row was written.
-  void complete_row(uint32_t index, Status status, Version version);
+            StatusCallback on_complete);
 
  private:
+  const WriteOperation& get_operation() const override { return operation_; }
+  RowWrite make_row_write(uint32_t index) const override;
+  Status describe_rejection(uint32_t index, const WriteResult& result) const override;
+  bool has_failed() const override { return !result_.ok(); }
+  void complete_row(uint32_t index, Status status, Version version) override;
+
   void start() override;
   void stop() override;
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
+
   Status validate_arguments() const;
-  size_t get_input_bytes() const;
   size_t get_row_cost() const;
   void admit_rows();
   void admit_waiting_calls();
@@ -60,9 +51,13 @@ class WriteCall final : public Call {
   WriteWindow& window_;
   std::shared_ptr<const TableContext> table_;
   WriteArguments arguments_;
+  WriteOperation operation_;
+  size_t input_bytes_;
   RepeatIndex repeats_;
   size_t next_index_ = 0;
   size_t open_count_ = 0;
+  size_t completed_count_ = 0;  // Includes repeated ids.
+  Duration last_completion_time_ = Duration::min();
   Status result_;
 };
 

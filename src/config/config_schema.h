@@ -58,7 +58,7 @@ void visit_limit_keys(auto& visitor, auto& limits) {
   visitor.visit_number("queued_reads", limits.queued_reads, kCountRange);
   visitor.visit_number("queued_write_bytes", limits.queued_write_bytes, kByteRange);
   visitor.visit_number("retained_delta_bytes", limits.retained_delta_bytes, kByteRange);
-  visitor.visit_number("remembered_writes", limits.remembered_writes, kCountRange);
+  visitor.visit_number("remembered_writes", limits.deduplication_capacity, kCountRange);
   visitor.visit_number("unstable_commits", limits.unstable_commits, kCountRange);
   visitor.visit_number("remembered_changes", limits.remembered_changes, kCountRange);
   visitor.visit_number("skipped_holder_percent", limits.skipped_holder_percent, {0, 100});

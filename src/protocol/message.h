@@ -26,7 +26,7 @@ enum class MessageType : uint8_t {
   kProtocolError,
   kImportPartRequest,
   kImportPartReply,
-  kWriteInvitation,
+  kRetryNotification,
   kLeaderAnnouncement,
   // Accepted only from Role::kNode.
   kFence = 64,

@@ -8,43 +8,68 @@ namespace batchstore {
 
 enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate };
 
-// Sent to the row's primary. A retry repeats request_id, and is applied at most once.
-struct WriteRequest {
-  static constexpr MessageType kType = MessageType::kWriteRequest;
+// What all writes of one call share.
+struct WriteOperation {
+  TableId table = 0;
+  uint64_t creation_id = 0;  // TableSpec::creation_id. Table ids repeat after a cluster has been restored.
+  WriteKind kind = WriteKind::kPut;
+  Version expected_version = 0;  // For kCompareAndSet.
+  RowUpdate update;              // For kUpdate.
+  BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update)
+
+  // Returns the size of each RowWrite::input.
+  size_t get_input_bytes(const TableOptions& options) const {
+    return kind == WriteKind::kUpdate ? get_update_bytes(options, update) : get_row_bytes(options);
+  }
+  TableId get_state_table() const { return kind == WriteKind::kUpdate ? update.state_table : 0; }
+};
+
+// A retry repeats request_id, and is applied at most once.
+struct RowWrite {
   uint64_t request_id = 0;  // Counts up from a random 64-bit value.
   // A commit index of the group that the client saw before it sent the first attempt that is still in
   // doubt. With no attempt in doubt, it is the newest that the client has seen.
   CommitIndex since = 0;
-  TableId table = 0;
   uint64_t row = 0;
-  WriteKind kind = WriteKind::kPut;
-  Version expected_version = 0;
-  uint64_t content_hash = 0;  // hash_row_content(table, row, content).
-  Bytes content;
-  RowUpdate update;  // For kUpdate, whose content has get_update_bytes().
-  BATCHSTORE_FIELDS(request_id, since, table, row, kind, expected_version, content_hash, update, content)
+  uint64_t input_hash = 0;  // hash_row_content(table, row, input).
+  Bytes input;
+  BATCHSTORE_FIELDS(request_id, since, row, input_hash, input)
 };
 
-// An attempt is in doubt from when it is sent until a reply to it has is_in_doubt = false. kOk and
-// kVersionMismatch settle all attempts; kUnwrittenRow does not, since a delayed attempt can arrive after the
-// row's first write. After kHistoryTooShort the client retries with a newer `since` if no attempt is in
-// doubt, and reports an unknown outcome otherwise.
-struct WriteReply {
-  static constexpr MessageType kType = MessageType::kWriteReply;
+// Sent to the primary of the rows. Each write succeeds or fails by itself.
+struct WriteRequest {
+  static constexpr MessageType kType = MessageType::kWriteRequest;
+  WriteOperation operation;
+  std::vector<RowWrite> writes;
+  BATCHSTORE_FIELDS(operation, writes)
+};
+
+// An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk and
+// kVersionMismatch settle all attempts; kUnwrittenRow and kNonFinite do not, since a delayed attempt can find
+// another value. After kHistoryTooShort the client retries with a newer `since` if no attempt is in doubt, and
+// reports an unknown outcome otherwise.
+struct WriteResult {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;
   bool is_in_doubt = false;
   Version version = 0;  // kOk: the version written. kVersionMismatch: the current one.
-  CommitIndex commit_index = 0;
-  BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version, commit_index)
+  BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version)
 };
 
-// The primary has room for a write that it answered with kBusy, so the client may end its backoff. It
-// reserves nothing, and says nothing about any attempt.
-struct WriteInvitation {
-  static constexpr MessageType kType = MessageType::kWriteInvitation;
-  uint64_t request_id = 0;
-  BATCHSTORE_FIELDS(request_id)
+// The results of one turn of the primary's event loop, for any requests of the connection.
+struct WriteReply {
+  static constexpr MessageType kType = MessageType::kWriteReply;
+  CommitIndex commit_index = 0;
+  std::vector<WriteResult> results;
+  BATCHSTORE_FIELDS(commit_index, results)
+};
+
+// The primary has room for writes that it answered with kBusy, so the client may end their backoff. It
+// says nothing about any attempt.
+struct RetryNotification {
+  static constexpr MessageType kType = MessageType::kRetryNotification;
+  std::vector<uint64_t> request_ids;
+  BATCHSTORE_FIELDS(request_ids)
 };
 
 // Symbols for a table in TableState::kImporting. Each part of the import has one connection per server.

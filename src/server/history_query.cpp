@@ -29,7 +29,7 @@ PositionSet HistoryQuery::choose_peers(const RowKey& row, CommitIndex since) con
   return peers;
 }
 
-void HistoryQuery::start_query(const PositionSet& peers, const RowKey& row, const WriteRequest& write,
+void HistoryQuery::start_query(const PositionSet& peers, const RowKey& row, const RowWrite& write,
                                ResultCallback on_result) {
   const Duration deadline = context_.get_time() + context_.get_timing().get_blocking_timeout();
   queries_[++last_query_id_] = {peers, deadline, std::move(on_result)};

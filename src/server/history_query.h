@@ -19,7 +19,7 @@ class HistoryQuery {
   PositionSet choose_peers(const RowKey& row, CommitIndex since) const;
   // Calls `on_result` once, later: with the first kOk reply of this epoch, with kHistoryTooShort if all
   // `peers` say so, and otherwise with kRetry, at the latest after the blocking timeout.
-  void start_query(const PositionSet& peers, const RowKey& row, const WriteRequest& write,
+  void start_query(const PositionSet& peers, const RowKey& row, const RowWrite& write,
                    ResultCallback on_result);
   void handle_request(ConnectionId connection, const HistoryRequest& request);
   void handle_reply(Position peer, const HistoryReply& reply);

@@ -1,320 +1,293 @@
 #include "server/primary.h"
 
 #include "protocol/row_record.h"
-#include "protocol/row_values.h"
-#include "server/row_loader.h"
+#include "server/write_checks.h"
 
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxActiveRows = 64;
-constexpr size_t kMaxRecentRecords = 64;
+// Bounds the PREPARE bytes in flight to all holders together, and an eighth of it those to one holder.
+constexpr uint64_t kMaxActiveBytes = uint64_t{16} << 20U;
+constexpr uint32_t kMinCountedHolders = 8;
+constexpr uint64_t kDeltaOverheadBytes = 256;
 constexpr size_t kMaxBatchWrites = 1024;
-constexpr uint64_t kWriteOverheadBytes = 256;
 // Limits a row with concurrent writers to 4,000 PREPAREs per second: a batch per 16 ms with 64 holders.
 constexpr Duration kMergeIntervalPerHolder = std::chrono::microseconds(250);
-
-bool is_valid_update(const TableOptions& options, const RowUpdate& update) {
-  return validate_optimizer_step(options, update.step).ok() && update.step.kind == OptimizerKind::kSgd &&
-         !update.replaces_state;
-}
-
-bool is_valid_write(const TableEntry& table, const WriteRequest& request) {
-  const TableOptions& options = table.spec.options;
-  const bool is_update = request.kind == WriteKind::kUpdate;
-  if (table.spec.parent_id != 0 || (is_update && !is_valid_update(options, request.update))) return false;
-  return request.row < options.row_count &&
-         request.content.size() ==
-             (is_update ? get_update_bytes(options, request.update) : get_row_bytes(options)) &&
-         request.kind <= WriteKind::kUpdate &&
-         (request.kind != WriteKind::kAdd || is_floating_point(options.data_type)) &&
-         request.content_hash == hash_row_content(request.table, request.row, request.content);
-}
+constexpr Duration kMaxLoadedDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
+Primary::Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
+                 HistoryQuery& history_query)
+    : context_(context),
+      replicator_(replicator),
+      history_query_(history_query),
+      intake_(context),
+      loader_(context, repairer,
+              [this](const RowLoader::Load& load, Buffer record) { finish_load(load, std::move(record)); }),
+      timer_(context.environment.runtime.create_timer([this] { advance_rows(); })) {}
+
 void Primary::handle_write(ConnectionId connection, const WriteRequest& request) {
-  const RowId id{request.table, request.row};
-  const TableEntry* table = context_.state.get_tables().find_visible_table(request.table);
-  ReplyCode code =
-      table != nullptr && !is_valid_write(*table, request) ? ReplyCode::kInvalidArgument : check_row(id);
-  if (table != nullptr && request.row >= table->spec.options.row_count) code = ReplyCode::kRetry;
-  if (code == ReplyCode::kOk && is_queue_full()) {
-    BATCHSTORE_PROBE("primary.queue_full");
-    ++context_.status.busy_replies;
-    refused_writes_.record_refusal(request.request_id, connection, context_.get_time());
-    code = ReplyCode::kBusy;
+  const ReplyCode operation_code = check_operation(context_, request.operation);
+  std::vector<RowWrite> valid_writes;
+  valid_writes.reserve(request.writes.size());
+  for (const RowWrite& write : request.writes) {
+    const ReplyCode code =
+        operation_code == ReplyCode::kOk ? check_write(context_, request.operation, write) : operation_code;
+    code == ReplyCode::kOk ? valid_writes.push_back(write)
+                           : intake_.send_result(connection, {.request_id = write.request_id, .code = code});
   }
-  if (code != ReplyCode::kOk) return send_reply(connection, {request.request_id, code});
-
-  refused_writes_.record_admission(request.request_id);
-  queued_bytes_ += request.content.size() + kWriteOverheadBytes;
-  Write write{connection, request, {request.content.begin(), request.content.end()}, context_.get_time()};
-  write.request.content = {};
-  queue_write(std::move(write));
+  uint64_t turn_offset = 0;
+  for (QueuedWrite& write : intake_.admit_writes(connection, request.operation, valid_writes)) {
+    queue_write(std::move(write), turn_offset++);
+  }
 }
 
-void Primary::queue_write(Write write) {
-  const RowId id{write.request.table, write.request.row};
-  const auto [row, is_new] = rows_.try_emplace(id);
-  row->second.queue.push_back(std::move(write));
-  if (is_new) {
-    row->second.record = take_recent_record(id);
-    waiting_rows_.push_back(id);
-  }
-  start_batches();
+Primary::Row* Primary::find_row(RowId id, Phase phase) {
+  const auto entry = rows_.find(id);
+  return entry != rows_.end() && entry->second.phase == phase ? &entry->second : nullptr;
 }
 
-ReplyCode Primary::check_row(RowId id) const {
-  ReplicaState& state = context_.state;
-  if (!context_.session.is_fenced()) return ReplyCode::kNotPrimary;
-  const TableEntry* table = state.get_tables().find_visible_table(id.first);
-  if (table == nullptr) return state.get_tables().get_missing_table_code(id.first);
-  const RowLocation location = table->placement.locate_row(id.second);
-  const Layout& layout = *context_.environment.layout;
-  if (location.group != context_.get_group() ||
-      !state.is_primary({location.stripe, id.first, location.slot})) {
-    return ReplyCode::kNotPrimary;
-  }
-  const PositionSet holders = layout.get_holders(location.pattern, location.slot);
-  return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
+void Primary::set_phase(Row& row, Phase phase) {
+  if (row.phase >= Phase::kLoading) active_bytes_ -= row.active_cost;
+  if (row.phase == Phase::kLoading) --loading_count_;
+  row.phase = phase;
+  if (row.phase >= Phase::kLoading) active_bytes_ += row.active_cost;
+  if (row.phase == Phase::kLoading) ++loading_count_;
+}
+
+void Primary::queue_write(QueuedWrite write, uint64_t turn_offset) {
+  const RowId id{write.request->operation.table, write.row};
+  const auto [entry, is_new] = rows_.try_emplace(id);
+  Row& row = entry->second;
+  row.writes.push_back(std::move(write));
+  if (!is_new) return;
+  const TableDirectory& tables = context_.state.get_tables();
+  const TableEntry& table = *tables.find_table(id.first);
+  row.key = get_row_key(table, id.second);
+  row.holder_count = static_cast<uint32_t>(tables.get_holders(row.key).size());
+  row.active_cost = (table.record_bytes + kDeltaOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
+  if (auto& recent = get_recent_entry(id); recent.first == id) row.records = std::exchange(recent, {}).second;
+  make_waiting(id, row, turn_offset);
+}
+
+void Primary::make_waiting(RowId id, Row& row, uint64_t turn_offset) {
+  set_phase(row, Phase::kWaiting);
+  waiting_rows_.push({current_turn_ + 1 + turn_offset, id});
+  schedule_progress({});
 }
 
 void Primary::start_epoch(bool is_continuous) {
   version_counter_ = 0;
-  waiting_rows_.clear();
-  blocked_rows_.clear();
-  merging_rows_.clear();
-  std::erase_if(recent_records_, [&](const auto& entry) {
-    return !is_continuous || check_row(entry.first) != ReplyCode::kOk;
-  });
-  for (auto entry = rows_.begin(); entry != rows_.end();) {
-    auto& [id, row] = *entry++;
-    if (!row.batch.empty()) continue;
-    if (!is_continuous) {
-      row.record.clear();
-      row.load_id = 0;
-    }
-    if (const ReplyCode code = check_row(id); code != ReplyCode::kOk) {
-      fail_row(id, code);
-    } else if (row.load_id == 0) {
-      waiting_rows_.push_back(id);
+  for (auto& recent : recent_records_) {
+    const TableEntry* table = context_.state.get_tables().find_table(recent.first.first);
+    if (!is_continuous || table == nullptr ||
+        check_row(context_, get_row_key(*table, recent.first.second)) != ReplyCode::kOk) {
+      recent = {};
     }
   }
+  absl::btree_map<RowId, ReplyCode> lost_rows;  // Sorted, since the order of rows_ is random.
+  for (auto& [id, row] : rows_) {
+    if (row.phase == Phase::kReplicating) continue;
+    if (const ReplyCode code = check_row(context_, row.key); code != ReplyCode::kOk) {
+      lost_rows.emplace(id, code);
+    } else if (!is_continuous) {
+      row.records = {};
+      if (row.phase == Phase::kLoading) make_waiting(id, row);
+    }
+  }
+  for (const auto& [id, code] : lost_rows) fail_row(id, code);
+  schedule_progress({});
 }
 
 void Primary::resume_blocked_rows() {
-  waiting_rows_.insert(waiting_rows_.begin(), blocked_rows_.begin(), blocked_rows_.end());
-  blocked_rows_.clear();
-  start_batches();
-}
-
-void Primary::start_batches() {
-  while (context_.session.is_following() && !waiting_rows_.empty() &&
-         rows_.size() - waiting_rows_.size() - blocked_rows_.size() < kMaxActiveRows) {
-    const RowId id = waiting_rows_.front();
-    waiting_rows_.pop_front();
-    if (const ReplyCode code = check_row(id); code != ReplyCode::kOk) {
-      fail_row(id, code);
-      continue;
-    }
-    const RowLocation location =
-        context_.state.get_tables().find_table(id.first)->placement.locate_row(id.second);
-    Row& row = rows_.at(id);
-    if (replicator_.can_write({location.stripe, id.first, location.slot})) {
-      row.record.empty() ? load_record(id) : start_batch(id, row);
-    } else {
-      blocked_rows_.push_back(id);
-    }
+  for (const RowId& id : std::exchange(blocked_rows_, {})) {
+    if (Row* row = find_row(id, Phase::kBlocked)) make_waiting(id, *row);
   }
 }
 
-void Primary::load_record(RowId id) {
-  rows_.at(id).load_id = ++last_load_id_;
-  load_row_record(
-      context_, repairer_, *context_.state.get_tables().find_table(id.first), id.second,
-      [this, id, load_id = last_load_id_](Buffer record) {
-        const auto row = rows_.find(id);
-        if (row == rows_.end() || row->second.load_id != load_id) return;
-        row->second.load_id = 0;
-        // A version from a later epoch shows that the row has had another primary since.
-        if (record.empty() || get_stamp_epoch(read_trailer(record).version) > context_.get_epoch()) {
-          fail_row(id, ReplyCode::kUnavailable);
-        } else {
-          row->second.record = std::move(record);
-          waiting_rows_.push_front(id);
-        }
-        start_batches();
-      });
+void Primary::schedule_progress(Duration time) {
+  if (timer_deadline_ <= time) return;
+  timer_deadline_ = time;
+  timer_->set_deadline(time);
+}
+
+// With a read budget, the loads in progress are what the leader reserves per heartbeat. The other rows wait
+// here, where the order is fair.
+bool Primary::has_capacity() const {
+  const Duration round_duration = context_.environment.config.get_round_duration();
+  return active_bytes_ < kMaxActiveBytes &&
+         (loading_count_ < 2 || 2 * loading_count_ * round_duration < context_.get_timing().heartbeat_interval);
+}
+
+void Primary::advance_rows() {
+  const Duration now = context_.get_time();
+  while (!merging_rows_.empty() && merging_rows_.begin()->first <= now) {
+    const RowId id = merging_rows_.extract(merging_rows_.begin()).mapped();
+    if (Row* row = find_row(id, Phase::kMerging)) make_waiting(id, *row);
+  }
+  timer_deadline_ = Duration::max();
+  while (!waiting_rows_.empty() && has_capacity()) {
+    const auto [turn, id] = waiting_rows_.top();
+    waiting_rows_.pop();
+    current_turn_ = turn;
+    if (Row* row = find_row(id, Phase::kWaiting); row != nullptr && prepare_row(id, *row)) make_loaded(id, *row);
+  }
+  if (loading_count_ == 0 || loaded_rows_deadline_ <= now) {
+    for (const RowId& id : std::exchange(loaded_rows_, {})) {
+      if (Row* row = find_row(id, Phase::kLoaded); row != nullptr && prepare_row(id, *row)) start_batch(id, *row);
+    }
+  }
+  if (!waiting_rows_.empty() && has_capacity()) schedule_progress({});
+  if (!loaded_rows_.empty()) schedule_progress(loaded_rows_deadline_);
+  if (!merging_rows_.empty()) schedule_progress(merging_rows_.begin()->first);
+}
+
+void Primary::make_loaded(RowId id, Row& row) {
+  set_phase(row, Phase::kLoaded);
+  if (loaded_rows_.empty()) loaded_rows_deadline_ = context_.get_time() + kMaxLoadedDelay;
+  loaded_rows_.push_back(id);
+}
+
+bool Primary::prepare_row(RowId id, Row& row) {
+  const TableId state_table = row.writes.front().request->operation.get_state_table();
+  const RowKey state_key{row.key.stripe, state_table, row.key.slot};
+  ReplyCode code = check_row(context_, row.key);
+  // On their retry, check_operation tells the writes of the dropped state from the others.
+  if (code == ReplyCode::kOk && state_table != 0 && check_row(context_, state_key) != ReplyCode::kOk) {
+    code = ReplyCode::kRetry;
+  }
+  if (code != ReplyCode::kOk) {
+    fail_row(id, code);
+  } else if (!replicator_.can_write(row.key) || (state_table != 0 && !replicator_.can_write(state_key))) {
+    set_phase(row, Phase::kBlocked);
+    blocked_rows_.push_back(id);
+  } else if (row.records.record.empty() || (state_table != 0 && state_table != row.records.state_table)) {
+    set_phase(row, Phase::kLoading);
+    row.load_id = ++last_load_id_;
+    loader_.start_load({.key = row.records.record.empty() ? row.key : state_key,
+                        .row = id.second,
+                        .written_table = id.first,
+                        .id = row.load_id});
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void Primary::finish_load(const RowLoader::Load& load, Buffer record) {
+  const RowId id{load.written_table, load.row};
+  Row* row = find_row(id, Phase::kLoading);
+  if (row == nullptr || row->load_id != load.id) return;
+  schedule_progress({});
+  // A version from a later epoch shows that the row has had another primary since.
+  if (record.empty() || get_stamp_epoch(read_trailer(record).version) > context_.get_epoch()) {
+    return fail_row(id, ReplyCode::kUnavailable);
+  }
+  if (load.key == row->key) {
+    row->records.record = std::move(record);
+  } else {
+    row->records.state_table = load.key.table;
+    row->records.state_record = std::move(record);
+  }
+  if (prepare_row(id, *row)) make_loaded(id, *row);
 }
 
 void Primary::start_batch(RowId id, Row& row) {
-  const TableEntry& table = *context_.state.get_tables().find_table(id.first);
-  const RowLocation location = table.placement.locate_row(id.second);
-  Buffer delta = row.record;
-  RowDelta prepare{.row = {location.stripe, id.first, location.slot},
-                   .base_version = read_trailer(row.record).version};
-  for (; !row.queue.empty() && row.batch.size() < kMaxBatchWrites; row.queue.pop_front()) {
-    if (answer_from_history(row.queue.front(), prepare.row)) continue;
-    apply_write(table, row.batch.emplace_back(std::move(row.queue.front())), row.record, prepare.writes);
+  const TableId batch_state_table = row.writes.front().request->operation.get_state_table();
+  editor_.start_edit(*context_.state.get_tables().find_table(id.first), id.second, row.records);
+  row.batch_size = 0;
+  auto* write = row.writes.begin();
+  for (; write != row.writes.end() && row.batch_size < kMaxBatchWrites; ++write) {
+    const TableId state_table = write->request->operation.get_state_table();
+    if (state_table != 0 && state_table != batch_state_table) break;
+    if (answer_from_history(*write, row.key)) continue;
+    BATCHSTORE_CHECK(++version_counter_ != 0);
+    editor_.apply_write(*write, make_stamp(context_.get_epoch(), version_counter_));
+    std::swap(row.writes[row.batch_size++], *write);
   }
-  if (row.batch.empty()) return retire_row(id);
-  Replicator::ResultCallback on_committed = [this, id](bool is_committed) {
-    is_committed ? finish_batch(id) : requeue_batch(id);
-  };
+  row.writes.erase(row.writes.begin() + row.batch_size, write);
+  if (row.batch_size == 0) return row.writes.empty() ? retire_row(id) : make_waiting(id, row);
+
+  set_phase(row, Phase::kReplicating);
+  Replicator::ResultCallback on_result = [this, &row](bool is_committed) { finish_batch(row, is_committed); };
+  const std::span<const RowDelta> deltas = editor_.finish_edit(row.key);
   // A refusal reveals the row's state too, so a deposed primary must not give one.
-  if (prepare.writes.empty()) return replicator_.confirm_epoch(prepare.row, std::move(on_committed));
-  prepare.version = prepare.writes.back().version;
-  const Bytes content = Bytes(row.record).first(get_row_bytes(table.spec.options));
-  write_trailer(row.record, make_trailer(id.first, id.second, prepare.version, content));
-  xor_bytes(delta, row.record);
-  prepare.bytes = delta;
-  row.merge_deadline = context_.get_time() +
-                       kMergeIntervalPerHolder * context_.state.get_tables().get_holders(prepare.row).size();
-  replicator_.replicate_deltas({&prepare, 1}, std::move(on_committed));
+  if (deltas.empty()) return replicator_.confirm_epoch(row.key, std::move(on_result));
+  row.merge_deadline = context_.get_time() + kMergeIntervalPerHolder * row.holder_count;
+  replicator_.replicate_deltas(deltas, std::move(on_result));
 }
 
-bool Primary::answer_from_history(Write& write, const RowKey& row) {
+bool Primary::answer_from_history(QueuedWrite& write, const RowKey& key) {
   const WriteHistory& history = context_.state.get_ledger().get_history();
-  if (const std::optional<Version> version = history.find_version(write.request.request_id)) {
+  if (const std::optional<Version> version = history.find_version(write.result.request_id)) {
     BATCHSTORE_PROBE("primary.retry_deduplicated");
     finish_write(write, ReplyCode::kOk, *version);
     return true;
   }
-  if (write.request.since >= history.get_truncated_index()) return false;
+  if (write.since >= history.get_truncated_index()) return false;
   BATCHSTORE_PROBE("primary.history_too_short");
-  const WriteRequest request = write.request;
-  const PositionSet peers =
-      write.has_asked_peers ? PositionSet{} : history_query_.choose_peers(row, request.since);
+  const PositionSet peers = write.has_asked_peers ? PositionSet{} : history_query_.choose_peers(key, write.since);
   if (peers.empty()) {
-    finish_write(write, ReplyCode::kHistoryTooShort, 0);
+    finish_write(write, ReplyCode::kHistoryTooShort);
   } else {
-    history_query_.start_query(peers, row, request,
-                               [this, write = std::move(write)](const HistoryReply& reply) mutable {
-                                 finish_query(std::move(write), reply);
-                               });
+    history_query_.start_query(peers, key, {.request_id = write.result.request_id, .since = write.since},
+                               [this, write](const HistoryReply& reply) { finish_query(write, reply); });
   }
   return true;
 }
 
-void Primary::finish_query(Write write, const HistoryReply& reply) {
-  if (reply.code != ReplyCode::kOk || reply.version != 0)
-    return finish_write(write, reply.code, reply.version);
+void Primary::finish_query(QueuedWrite write, const HistoryReply& reply) {
+  if (reply.code != ReplyCode::kOk || reply.version != 0) return finish_write(write, reply.code, reply.version);
   // No attempt committed through the peer's index. This server's own history must cover the later commits.
-  write.request.since = reply.applied_index;
+  write.since = reply.applied_index;
   write.has_asked_peers = true;
-  queue_write(std::move(write));
+  queue_write(std::move(write), 0);
 }
 
-void Primary::apply_write(const TableEntry& table, Write& write, Buffer& record,
-                          std::vector<AppliedWrite>& applied) {
-  const WriteRequest& request = write.request;
-  const TableOptions& options = table.spec.options;
-  const auto original = std::find_if(applied.begin(), applied.end(), [&](const AppliedWrite& earlier) {
-    return earlier.request_id == request.request_id;
-  });
-  write.code = ReplyCode::kOk;
-  write.version = original != applied.end() ? original->version : read_trailer(record).version;
-  if (original != applied.end()) return;
-  if (request.kind == WriteKind::kCompareAndSet && request.expected_version != write.version) {
-    write.code = ReplyCode::kVersionMismatch;
-    return;
-  }
-  const MutableBytes content = MutableBytes(record).first(get_row_bytes(options));
-  if (request.kind == WriteKind::kPut || request.kind == WriteKind::kCompareAndSet) {
-    std::copy(write.content.begin(), write.content.end(), content.begin());
-  } else if (write.version == 0 && options.unwritten_rows == UnwrittenRows::kError) {
-    write.code = ReplyCode::kUnwrittenRow;
-    return;
-  } else {
-    if (write.version == 0) fill_initial_content(options, request.row, content);
-    if (request.kind == WriteKind::kAdd) {
-      add_row_content(options.data_type, content, write.content);
-    } else if (!apply_row_update(options, request.update, mix_bits(request.row) + write.version,
-                                 write.content, content, {})) {
-      if (write.version == 0) std::ranges::fill(content, std::byte{0});
-      write.code = ReplyCode::kNonFinite;
-      return;
-    }
-  }
-  BATCHSTORE_CHECK(++version_counter_ != 0);
-  write.version = make_stamp(context_.get_epoch(), version_counter_);
-  write_trailer(record, {write.version, 0});
-  applied.push_back({request.request_id, write.version});
-}
-
-void Primary::requeue_batch(RowId id) {
-  Row& row = rows_.at(id);
-  for (; !row.batch.empty(); row.batch.pop_back()) {
+void Primary::finish_batch(Row& row, bool is_committed) {
+  const RowId id{row.key.table, row.writes.front().row};
+  const std::span batch(row.writes.data(), row.batch_size);
+  if (!is_committed) {  // The write history tells later which writes were applied.
     BATCHSTORE_PROBE("primary.write_interrupted");
-    row.batch.back().is_in_doubt = true;
-    row.queue.push_front(std::move(row.batch.back()));
+    for (QueuedWrite& write : batch) write.result.is_in_doubt = true;
+    row.records = {};
+    return make_waiting(id, row);
   }
-  row.record.clear();
-  waiting_rows_.push_back(id);
-}
-
-void Primary::finish_batch(RowId id) {
-  Row& row = rows_.at(id);
-  for (const Write& write : std::exchange(row.batch, {})) finish_write(write, write.code, write.version);
-  if (row.queue.empty()) {
-    retire_row(id);
-  } else if (row.merge_deadline > context_.get_time() && row.queue.size() < kMaxBatchWrites &&
-             row.queue.front().request.kind != WriteKind::kCompareAndSet) {  // Only one of those can succeed.
-    BATCHSTORE_PROBE("primary.batch_delayed_to_merge");
-    merging_rows_.emplace(row.merge_deadline, id);
-    merge_timer_->set_deadline(merging_rows_.begin()->first);
-  } else {
-    waiting_rows_.push_back(id);
+  for (const QueuedWrite& write : batch) intake_.finish_write(write);
+  row.writes.erase(row.writes.begin(), row.writes.begin() + row.batch_size);
+  schedule_progress({});
+  if (row.writes.empty()) return retire_row(id);
+  // Of the compare-and-sets in a batch only one can succeed, so they gain nothing from a delay.
+  if (row.merge_deadline <= context_.get_time() || row.writes.size() >= kMaxBatchWrites ||
+      row.writes.front().request->operation.kind == WriteKind::kCompareAndSet) {
+    return make_waiting(id, row);
   }
-  start_batches();
-}
-
-void Primary::release_merged_rows() {
-  while (!merging_rows_.empty() && merging_rows_.begin()->first <= context_.get_time()) {
-    waiting_rows_.push_back(merging_rows_.extract(merging_rows_.begin()).mapped());
-  }
-  if (!merging_rows_.empty()) merge_timer_->set_deadline(merging_rows_.begin()->first);
-  start_batches();
+  BATCHSTORE_PROBE("primary.batch_delayed_to_merge");
+  set_phase(row, Phase::kMerging);
+  merging_rows_.emplace(row.merge_deadline, id);
 }
 
 void Primary::retire_row(RowId id) {
-  if (recent_records_.size() == kMaxRecentRecords) recent_records_.pop_front();
-  recent_records_.emplace_back(id, std::move(rows_.extract(id).mapped().record));
-}
-
-Buffer Primary::take_recent_record(RowId id) {
-  const auto entry = std::ranges::find(recent_records_, id, &std::pair<RowId, Buffer>::first);
-  if (entry == recent_records_.end()) return {};
-  Buffer record = std::move(entry->second);
-  recent_records_.erase(entry);
-  return record;
+  auto entry = rows_.extract(id);
+  set_phase(entry.mapped(), Phase::kWaiting);
+  get_recent_entry(id) = {id, std::move(entry.mapped().records)};
 }
 
 void Primary::fail_row(RowId id, ReplyCode code) {
-  const auto row = rows_.extract(id);
-  for (const Write& write : row.mapped().queue) finish_write(write, code, 0);
+  auto entry = rows_.extract(id);
+  set_phase(entry.mapped(), Phase::kWaiting);
+  for (QueuedWrite& write : entry.mapped().writes) finish_write(write, code);
 }
 
-void Primary::finish_write(const Write& write, ReplyCode code, Version version) {
-  queued_bytes_ -= write.content.size() + kWriteOverheadBytes;
-  if (code == ReplyCode::kOk) {
-    ++context_.status.writes_committed;
-    context_.status.write_latency.add_sample(context_.get_time() - write.arrival_time);
-  }
-  // Before the reply, which may prompt a new write.
-  if (const auto refused =
-          is_queue_full() ? std::nullopt : refused_writes_.invite_next_write(context_.get_time())) {
-    BATCHSTORE_PROBE("primary.refused_write_invited");
-    context_.send(refused->connection, WriteInvitation{refused->request_id});
-  }
-  send_reply(write.connection, {write.request.request_id, code, write.is_in_doubt, version});
+void Primary::finish_write(QueuedWrite& write, ReplyCode code, Version version) {
+  write.result.code = code;
+  write.result.version = version;
+  intake_.finish_write(write);
 }
 
-void Primary::send_reply(ConnectionId connection, WriteReply reply) {
-  reply.commit_index = std::max(context_.state.get_applied_index(),
-                                context_.state.get_ledger().get_history().get_truncated_index());
-  context_.send(connection, reply);
+std::pair<Primary::RowId, RowRecords>& Primary::get_recent_entry(RowId id) {
+  return recent_records_[mix_bits(mix_bits(id.first) + id.second) % recent_records_.size()];
 }
 
 }  // namespace batchstore

@@ -29,7 +29,7 @@ bool replay_any(ReplicaState& state, Bytes encoded) {
 ReplicaState::ReplicaState(const ServerEnvironment& environment)
     : environment_(environment),
       tables_(environment.layout),
-      ledger_(environment.config.limits.remembered_writes) {}
+      ledger_(environment.config.limits.deduplication_capacity) {}
 
 std::optional<Position> ReplicaState::find_own_position(const GroupView& view) const {
   for (size_t position = 0; position < view.members.size(); ++position) {

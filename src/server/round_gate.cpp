@@ -69,6 +69,7 @@ Duration RoundGate::get_token_time(uint32_t token_count) const {
 
 void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now) {
   bucket_full_time_ = std::max(bucket_full_time_, now) + round_duration_;
+  was_last_token_maintenance_ = is_maintenance;
   ++(is_maintenance ? status_.maintenance_tokens : status_.symbols_served);
   if (environment_.on_token) {
     environment_.on_token({term_, round, now, is_maintenance, stripe.table, stripe.stripe, round_duration_});
@@ -173,7 +174,7 @@ Duration RoundGate::run_next_waiter(Duration now) {
                 get_token_time(background_tokens));
   const Duration start = std::min({urgent_start, read_start, background_start});
   if (start > now) return start;
-  if (urgent_start > now && read_start == now) {
+  if (read_start == now && (urgent_start > now || was_last_token_maintenance_)) {
     run_queue_head(now);
     return now;
   }

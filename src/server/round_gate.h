@@ -31,7 +31,7 @@ class RoundGate {
   size_t get_queued_read_count() const { return queued_read_count_; }
 
   // Calls `on_token`, never inline, after spending a token in a round that the leader has given this server
-  // for maintenance. An urgent request goes before readers; others take only spare tokens.
+  // for maintenance. Urgent requests alternate with the reads that are due; others take only spare tokens.
   void request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token);
   void add_maintenance_rounds(std::span<const Round> idle, std::span<const Round> reserved);
   uint32_t get_idle_round_demand() const;
@@ -78,6 +78,7 @@ class RoundGate {
   std::unique_ptr<Timer> timer_;
   Duration timer_deadline_{};
   Duration bucket_full_time_{};
+  bool was_last_token_maintenance_ = false;
 
   Epoch term_ = 0;
   Round first_round_ = 0;

@@ -1,77 +1,76 @@
 #include "server/row_loader.h"
 
-#include <limits>
-
 #include "server/stored_symbol.h"
 #include "server/symbol_loader.h"
 
 namespace batchstore {
-namespace {
 
-using RecordCallback = absl::AnyInvocable<void(Buffer)>;
-
-void read_from_peers(const ServerContext& context, TableId table_id, uint64_t row, RecordCallback on_record) {
-  const TableEntry* table = context.state.get_tables().find_visible_table(table_id);
-  if (table == nullptr) return on_record({});
-  BATCHSTORE_PROBE("primary.coded_read");
-  struct Call {
-    TableSpec spec;
-    int64_t id = 0;
-    Version version = 0;
-    Buffer record;
-  };
-  auto owner =
-      std::make_unique<Call>(Call{table->spec, static_cast<int64_t>(row), 0, Buffer(table->record_bytes)});
-  Call& call = *owner;
-  call.spec.options.unwritten_rows = UnwrittenRows::kZeros;
-  const MutableBytes content = MutableBytes(call.record).first(get_row_bytes(call.spec.options));
-  context.peer_reader.get_rows(call.spec, {&call.id, 1}, content, {&call.version, 1},
-                               context.get_time() + context.get_timing().get_settle_timeout(),
-                               [owner = std::move(owner), row, content,
-                                on_record = std::move(on_record)](const Status& status) mutable {
-                                 if (!status.ok()) return on_record({});
-                                 if (owner->version != 0) {
-                                   write_trailer(owner->record,
-                                                 make_trailer(owner->spec.id, row, owner->version, content));
-                                 }
-                                 on_record(std::move(owner->record));
-                               });
+void RowLoader::start_load(const Load& load) {
+  const TableEntry& table = *context_.state.get_tables().find_table(load.key.table);
+  if (context_.get_own_slots(table, load.key.stripe).size() != 1 || !context_.state.is_table_complete(table)) {
+    return queue_coded_read(load);
+  }
+  context_.gate.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
 }
 
-// Returns an empty buffer if the symbol does not yield the row.
-Buffer extract_record(const ServerContext& context, const TableEntry& table, StripeId stripe, uint64_t row,
-                      Bytes stored) {
+void RowLoader::read_own_symbol(const Load& load) {
+  load_symbol(context_, repairer_, get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
+    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+  });
+}
+
+Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
   Buffer symbol;
   copy_symbol(table, stored, symbol);
-  if (!context.state.get_ledger().advance_to_snapshot(table, stripe, std::numeric_limits<CommitIndex>::max(),
-                                                      {}, symbol)) {
+  if (!context_.state.get_ledger().advance_to_snapshot(table, load.key.stripe, kMaxCommitIndex, {}, symbol)) {
     return {};
   }
   symbol.resize(table.record_bytes);
   const Bytes content = Bytes(symbol).first(get_row_bytes(table.spec.options));
-  return verify_row(table.spec.id, row, content, read_trailer(symbol)) ? symbol : Buffer();
+  if (!verify_row(table.spec.id, load.row, content, read_trailer(symbol))) return {};
+  return symbol;
 }
 
-}  // namespace
+void RowLoader::queue_coded_read(const Load& load) {
+  BATCHSTORE_PROBE("primary.coded_read");
+  queued_coded_loads_[load.key.table].push_back(load);
+  timer_->set_deadline({});
+}
 
-void load_row_record(const ServerContext& context, Repairer& repairer, const TableEntry& table, uint64_t row,
-                     RecordCallback on_record) {
-  const StripeKey stripe{table.spec.id, table.placement.locate_row(row).stripe};
-  if (context.get_own_slots(table, stripe.stripe).size() != 1 || !context.state.is_table_complete(table)) {
-    return read_from_peers(context, stripe.table, row, std::move(on_record));
+void RowLoader::start_coded_reads() {
+  for (auto& [table_id, loads] : std::exchange(queued_coded_loads_, {})) {
+    auto owner = std::make_unique<CodedRead>(CodedRead{.loads = std::move(loads)});
+    CodedRead& read = *owner;
+    const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+    if (table == nullptr) {
+      finish_coded_read(read, false);
+      continue;
+    }
+    read.table = table->spec;
+    read.table.options.unwritten_rows = UnwrittenRows::kZeros;
+    for (const Load& load : read.loads) read.ids.push_back(static_cast<int64_t>(load.row));
+    read.versions.resize(read.ids.size());
+    read.contents.resize(read.ids.size() * get_row_bytes(read.table.options));
+    context_.peer_reader.get_rows(
+        read.table, read.ids, read.contents, read.versions,
+        context_.get_time() + context_.get_timing().get_settle_timeout(),
+        [this, owner = std::move(owner)](const Status& status) { finish_coded_read(*owner, status.ok()); });
   }
-  context.gate.request_maintenance(
-      stripe, true, [&context, &repairer, stripe, row, on_record = std::move(on_record)]() mutable {
-        load_symbol(context, repairer, stripe,
-                    [&context, stripe, row, on_record = std::move(on_record)](const TableEntry* loaded,
-                                                                              Bytes stored) mutable {
-                      Buffer record;
-                      if (loaded != nullptr)
-                        record = extract_record(context, *loaded, stripe.stripe, row, stored);
-                      record.empty() ? read_from_peers(context, stripe.table, row, std::move(on_record))
-                                     : on_record(std::move(record));
-                    });
-      });
+}
+
+void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {
+  const size_t row_bytes = read.contents.size() / read.loads.size();
+  for (size_t index = 0; index < read.loads.size(); ++index) {
+    const Load& load = read.loads[index];
+    Buffer record(has_succeeded ? get_record_bytes(row_bytes) : 0);
+    if (has_succeeded && read.versions[index] != 0) {
+      const Bytes content = Bytes(read.contents).subspan(index * row_bytes, row_bytes);
+      std::ranges::copy(content, record.begin());
+      write_trailer(record, make_trailer(read.table.id, load.row, read.versions[index], content));
+    }
+    on_record_(load, std::move(record));
+  }
 }
 
 }  // namespace batchstore

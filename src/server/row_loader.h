@@ -1,13 +1,50 @@
-// Fetches the committed record of a row for its primary.
+// Reads the newest committed values of rows for their primary.
 #pragma once
 
 #include "server/repairer.h"
 
 namespace batchstore {
 
-// Calls `on_record`, never inline, with the row's verified record, or with an empty buffer if it cannot be
-// read now. Uses the server's own symbol if that is the plain row, and a coded read otherwise.
-void load_row_record(const ServerContext& context, Repairer& repairer, const TableEntry& table, uint64_t row,
-                     absl::AnyInvocable<void(Buffer)> on_record);
+// Uses the server's own symbol if that is the plain row, and a coded read otherwise. The coded reads of one
+// table and turn of the event loop share a call.
+class RowLoader {
+ public:
+  struct Load {
+    RowKey key;
+    uint64_t row = 0;
+    TableId written_table = 0;  // This and `id` are only passed through.
+    uint64_t id = 0;
+  };
+  // Receives the row's verified record, or an empty buffer if it cannot be read now.
+  using RecordCallback = absl::AnyInvocable<void(const Load&, Buffer record)>;
+
+  RowLoader(const ServerContext& context, Repairer& repairer, RecordCallback on_record)
+      : context_(context), repairer_(repairer), on_record_(std::move(on_record)) {}
+
+  // Calls `on_record` once, never inline. Requires that the table is visible.
+  void start_load(const Load& load);
+
+ private:
+  struct CodedRead {
+    TableSpec table;
+    std::vector<Load> loads;
+    std::vector<int64_t> ids;
+    std::vector<Version> versions;
+    Buffer contents;
+  };
+
+  void read_own_symbol(const Load& load);
+  // Returns an empty buffer if the `stored` symbol does not yield the row.
+  Buffer extract_record(const TableEntry& table, const Load& load, Bytes stored) const;
+  void queue_coded_read(const Load& load);
+  void start_coded_reads();
+  void finish_coded_read(const CodedRead& read, bool has_succeeded);
+
+  const ServerContext& context_;
+  Repairer& repairer_;
+  RecordCallback on_record_;
+  absl::btree_map<TableId, std::vector<Load>> queued_coded_loads_;
+  std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_coded_reads(); });
+};
 
 }  // namespace batchstore

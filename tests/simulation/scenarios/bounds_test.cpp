@@ -67,7 +67,7 @@ TEST_F(UnboundedState, SlowSymbolWritesPauseFoldsAndThenWrites) {
 
 TEST_F(UnboundedState, LogIsTruncated) {
   start_cluster({.timing = {.delta_retention = 10ms},
-                 .limits = {.remembered_writes = 64, .checkpoint_log_bytes = 64 << 10}});
+                 .limits = {.deduplication_capacity = 64, .checkpoint_log_bytes = 64 << 10}});
   const SimulatedDisk& disk = cluster_->servers[get_plain_server(kRow)].get_disk();
   const auto measure_usage = [&](int put_count) {
     for (; put_count > 0; --put_count, run_for(2ms)) write_row(WriteKind::kPut, kRow);

@@ -88,7 +88,7 @@ TEST_F(RetriedRequest, IsDeduplicatedAfterLogTruncationAndRestart) {
 }
 
 TEST_F(RetriedRequest, OlderThanTheDeduplicationWindowHasAnUnknownOutcome) {
-  start_cluster({.limits = {.remembered_writes = 2}});
+  start_cluster({.limits = {.deduplication_capacity = 2}});
   intercept_frames(MessageType::kWriteReply, FrameAction::kReset, "client0");
   const PendingCall add = start_write(WriteKind::kAdd, {kRow});
   wait_for_interception();

@@ -35,7 +35,7 @@ Limits draw_limits(Random& random) {
   reduce_limit(limits.queued_reads, {4, 32});
   reduce_limit(limits.queued_write_bytes, {1, 4096});
   reduce_limit(limits.retained_delta_bytes, {4096, 65536});
-  reduce_limit(limits.remembered_writes, {1, 8, 64});
+  reduce_limit(limits.deduplication_capacity, {1, 8, 64});
   reduce_limit(limits.unstable_commits, {2, 32});
   reduce_limit(limits.remembered_changes, {1, 16});
   limits.skipped_holder_percent = random.draw_element({50, 100, 100});
@@ -86,7 +86,7 @@ std::string describe_options(const ClusterOptions& options) {
       options.read_budget, options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
       timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
       timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
-      limits.retained_delta_bytes, limits.remembered_writes, limits.unstable_commits,
+      limits.retained_delta_bytes, limits.deduplication_capacity, limits.unstable_commits,
       limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes,
       limits.skipped_holder_percent);
 }

@@ -147,7 +147,7 @@ bool Workload::check_writes_succeed() {
     // succeed.
     if (status.code == ErrorCode::kOutcomeUnknown &&
         status.message.ends_with("no longer remembers the request") &&
-        cluster_.config.limits.remembered_writes < Limits{}.remembered_writes) {
+        cluster_.config.limits.deduplication_capacity < Limits{}.deduplication_capacity) {
       status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
     }
     if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);

@@ -14,9 +14,22 @@ class RowWrite : public ScriptedCluster {
   void SetUp() override { start_client(); }
 
   void answer_write(const Sent<WriteRequest>& request, ReplyCode code, Version version = 0) {
-    network_.deliver_message(request.connection,
-                             WriteReply{request.message.request_id, code, false, version, ++commit_index_});
+    WriteReply reply{.commit_index = ++commit_index_};
+    for (const RowWrite& write : request.message.writes) {
+      reply.results.push_back({.request_id = write.request_id, .code = code, .version = version});
+    }
+    network_.deliver_message(request.connection, reply);
     run_for(200us);
+  }
+  size_t count_sent_writes() {
+    size_t count = 0;
+    for (const auto& request : network_.take_messages<WriteRequest>()) count += request.message.writes.size();
+    return count;
+  }
+  static std::vector<int64_t> list_first_ids(size_t count) {
+    std::vector<int64_t> ids(count);
+    std::iota(ids.begin(), ids.end(), 0);
+    return ids;
   }
   void evict_primary() {
     ++view_.epoch;
@@ -28,8 +41,8 @@ TEST_F(RowWrite, PutSendsOnlyTheLastOfRepeatedIds) {
   const PendingCall& call = start_write(WriteKind::kPut, {kRow, kRow, kRow});
   const auto request = take_message<WriteRequest>();
   EXPECT_EQ(request.host, "server" + std::to_string(get_plain_position(kRow)));
-  EXPECT_EQ(request.message.content[0], std::byte{2});
-  EXPECT_EQ(request.message.since, 100);
+  EXPECT_EQ(request.message.writes.at(0).input[0], std::byte{2});
+  EXPECT_EQ(request.message.writes.at(0).since, 100);
   answer_write(request, ReplyCode::kOk, 9);
   EXPECT_TRUE(call.result.value().ok());
   EXPECT_THAT(call.versions, ElementsAre(9, 9, 9));
@@ -37,9 +50,30 @@ TEST_F(RowWrite, PutSendsOnlyTheLastOfRepeatedIds) {
 
 TEST_F(RowWrite, AddSendsEachRepeatWithItsOwnRequestId) {
   start_write(WriteKind::kAdd, {kRow, kRow});
+  const std::vector<RowWrite> writes = take_message<WriteRequest>().message.writes;
+  ASSERT_EQ(writes.size(), 2);
+  EXPECT_NE(writes[0].request_id, writes[1].request_id);
+}
+
+TEST_F(RowWrite, SendsOneRequestPerPrimaryAndRetriesItsWritesTogether) {
+  start_write(WriteKind::kPut, list_first_ids(1000));
   const auto requests = network_.take_messages<WriteRequest>();
-  ASSERT_EQ(requests.size(), 2);
-  EXPECT_NE(requests[0].message.request_id, requests[1].message.request_id);
+  EXPECT_EQ(requests.size(), view_.members.size());
+  answer_write(requests.at(0), ReplyCode::kBusy);
+  EXPECT_EQ(take_message<WriteRequest>().message.writes.size(), requests[0].message.writes.size());
+}
+
+TEST_F(RowWrite, TimeoutTellsASlowCallFromASilentPrimary) {
+  const PendingCall& slow = start_write(WriteKind::kPut, {1, 2, 3}, 300ms);
+  const auto requests = network_.take_messages<WriteRequest>();
+  run_for(280ms);
+  answer_write(requests.at(0), ReplyCode::kOk, 4);
+  run_for(20ms);
+  expect_failure(slow, ErrorCode::kOutcomeUnknown, "after 1 of 3 ids: the call was still progressing");
+  const PendingCall& stalled = start_write(WriteKind::kPut, {1, 2, 3}, 300ms);
+  answer_write(network_.take_messages<WriteRequest>().at(0), ReplyCode::kOk, 5);
+  run_for(300ms);
+  expect_failure(stalled, ErrorCode::kOutcomeUnknown, "after 1 of 3 ids: the primary of row");
 }
 
 TEST_F(RowWrite, MovesFromAStalledPrimaryWithTheSameIdAndSince) {
@@ -51,8 +85,8 @@ TEST_F(RowWrite, MovesFromAStalledPrimaryWithTheSameIdAndSince) {
   commit_index_ += 50;
   const auto second = take_message<WriteRequest>(150ms);
   EXPECT_NE(second.host, first.host);
-  EXPECT_EQ(second.message.request_id, first.message.request_id);
-  EXPECT_EQ(second.message.since, first.message.since);
+  EXPECT_EQ(second.message.writes.at(0).request_id, first.message.writes.at(0).request_id);
+  EXPECT_EQ(second.message.writes.at(0).since, first.message.writes.at(0).since);
 }
 
 TEST_F(RowWrite, ShortHistoryIsRetriedUnlessAnAttemptIsInDoubt) {
@@ -60,7 +94,7 @@ TEST_F(RowWrite, ShortHistoryIsRetriedUnlessAnAttemptIsInDoubt) {
   const auto first = take_message<WriteRequest>();
   answer_write(first, ReplyCode::kHistoryTooShort);
   const auto second = take_message<WriteRequest>();
-  EXPECT_GT(second.message.since, first.message.since);
+  EXPECT_GT(second.message.writes.at(0).since, first.message.writes.at(0).since);
   network_.disconnect_host(second.host);
   answer_write(take_message<WriteRequest>(), ReplyCode::kHistoryTooShort);
   expect_failure(call, ErrorCode::kOutcomeUnknown, "row 5");
@@ -89,7 +123,8 @@ TEST_F(RowWrite, SendsNothingToAnUnreachablePrimary) {
 
 TEST_F(RowWrite, FailureWaitsUntilTheOtherRowsAreSettled) {
   const PendingCall& call = start_write(WriteKind::kAdd, {1, 2, 3});
-  const auto requests = network_.take_messages<WriteRequest>();
+  auto requests = network_.take_messages<WriteRequest>();
+  std::ranges::sort(requests, {}, [](const auto& request) { return request.message.writes.at(0).row; });
   answer_write(requests.at(0), ReplyCode::kUnwrittenRow);
   answer_write(requests.at(1), ReplyCode::kBusy);
   run_for(50ms);
@@ -101,16 +136,16 @@ TEST_F(RowWrite, FailureWaitsUntilTheOtherRowsAreSettled) {
 }
 
 TEST_F(RowWrite, WindowIsBoundedAndPassesToWaitingCalls) {
-  std::vector<int64_t> ids(5000);
-  std::iota(ids.begin(), ids.end(), 0);
+  const std::vector<int64_t> ids = list_first_ids(30'000);
+  const double window_row_count = (6 << 20) / (kRowBytes + 256.0);
   const PendingCall& first = start_write(WriteKind::kPut, ids);
-  EXPECT_EQ(network_.take_messages<WriteRequest>().size(), 512);
+  EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
   for (int count = 0; count < 4; ++count) start_write(WriteKind::kPut, ids);
-  EXPECT_EQ(network_.take_messages<WriteRequest>().size(), 3 * 512);
+  EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
   core_->cancel_call(first.id);
   expect_failure(first, ErrorCode::kOutcomeUnknown, "cancelled");
   run_for(1ms);
-  EXPECT_EQ(network_.take_messages<WriteRequest>().size(), 512);
+  EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
 }
 
 }  // namespace
