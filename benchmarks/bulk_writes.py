@@ -103,7 +103,9 @@ def start_valkey(directory: Path, options: argparse.Namespace) -> Iterator[Syste
 @contextlib.contextmanager
 def start_batchstore(directory: Path, options: argparse.Namespace) -> Iterator[System]:
     with (
-        batchstore.LocalCluster(options.servers, code=options.system, read_budget=0, directory=directory) as cluster,
+        batchstore.LocalCluster(
+            options.servers, code=options.system, read_budget=0, directory=directory
+        ) as cluster,
         cluster.connect(cache_bytes=0, timeout=60) as client,
     ):
         table = client.create_table("items", rows=options.rows, dim=options.dimension, dtype="float32")
@@ -111,11 +113,15 @@ def start_batchstore(directory: Path, options: argparse.Namespace) -> Iterator[S
         yield System({"put": table.put, "add": table.add}, table.get, [node["pid"] for node in nodes])
 
 
-def measure_writes(system: System, operation: str, expected: np.ndarray, options: argparse.Namespace) -> Result:
+def measure_writes(
+    system: System, operation: str, expected: np.ndarray, options: argparse.Namespace
+) -> Result:
     """Applies the same writes to `expected` afterwards. The values are integers, so sums are exact."""
     random = np.random.default_rng()
     id_sets = [random.choice(options.rows, options.batch, replace=False) for _ in range(INPUT_COUNT)]
-    values = random.integers(-99, 100, (options.batch + INPUT_COUNT + 1, options.dimension)).astype(np.float32)
+    values = random.integers(-99, 100, (options.batch + INPUT_COUNT + 1, options.dimension)).astype(
+        np.float32
+    )
 
     def get_input(index: int) -> tuple[np.ndarray, np.ndarray]:
         return id_sets[index % INPUT_COUNT], values[index % (INPUT_COUNT + 1) :][: options.batch]

@@ -132,7 +132,8 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   RowWrite& attempt = attempts.emplace_back(write.source->make_row_write(write.index));
   attempt.request_id = request_id;
   attempt.since = write.since;
-  if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes) send_attempts(*primary, attempts);
+  if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
+    send_attempts(*primary, attempts);
   if (std::exchange(write.was_sent, true)) ++context_.statistics.write_retries;
   ++write.doubt_count;
   write.server = primary;

@@ -138,10 +138,12 @@ Status WriteCall::describe_timeout() const {
   Status status{ErrorCode::kBusy, "earlier writes of this client fill its window"};
   const Duration timeout = get_deadline() - get_start_time();
   if (last_completion_time_ >= get_deadline() - timeout / 4) {
-    const double rate = static_cast<double>(completed_count_) / std::chrono::duration<double>(timeout).count();
-    status = {ErrorCode::kTimeout,
-              fmt::format("the call was still progressing, at {:.0f} rows/s; use a longer timeout or fewer ids",
-                          rate)};
+    const double rate =
+        static_cast<double>(completed_count_) / std::chrono::duration<double>(timeout).count();
+    status = {
+        ErrorCode::kTimeout,
+        fmt::format("the call was still progressing, at {:.0f} rows/s; use a longer timeout or fewer ids",
+                    rate)};
   } else {
     for (const auto& group : groups_) status = group->get_writer().describe_delay(*this).value_or(status);
   }

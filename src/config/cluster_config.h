@@ -64,7 +64,7 @@ struct Limits {
   uint32_t queued_reads = 4096;              // Per server.
   uint64_t queued_write_bytes = 16 << 20;    // Per primary.
   uint64_t retained_delta_bytes = 32 << 20;  // Per server; writes pause above it.
-  uint32_t deduplication_capacity = 65536;        // Request ids per server.
+  uint32_t deduplication_capacity = 65536;   // Request ids per server.
   uint32_t unstable_commits = 65536;         // Per group; writes pause above it.
   uint32_t remembered_changes = 65536;       // Cache invalidations per group.
   uint32_t skipped_holder_percent = 50;      // Of f: the most holders that a commit may skip.

@@ -1,6 +1,8 @@
 // Replicating and committing writes, fetching skipped deltas, and comparing digests. See docs/protocol.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/bit_set.h"
 #include "protocol/read_messages.h"
 
@@ -12,14 +14,15 @@ struct AppliedWrite {
   uint64_t request_id = 0;
   Version version = 0;
 };
+using AppliedWrites = absl::InlinedVector<AppliedWrite, 1>;
 
 // One step of a row from a committed version to the next.
 struct RowDelta {
   RowKey row;
   Version base_version = 0;
   Version version = 0;
-  std::vector<AppliedWrite> writes;  // The writes merged into this delta.
-  Bytes bytes;                       // The XOR of the row's records at the two versions.
+  AppliedWrites writes;  // The writes merged into this delta.
+  Bytes bytes;           // The XOR of the row's records at the two versions.
   // If not 0, the delta commits only together with that table's delta of the same stripe, slot and version.
   TableId anchor_table = 0;
   uint64_t hash = 0;  // hash_bytes(bytes).

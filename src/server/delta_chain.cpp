@@ -42,12 +42,13 @@ void DeltaChain::mark_committed(const CommitEntry& entry) {
     return other.is_pending() && other.base_version < entry.version && other.version != entry.version &&
            other.version != entry.base_version;
   };
-  if (std::erase_if(deltas, is_superseded) != 0) BATCHSTORE_PROBE("delta.pending_superseded");
+  if (erase_deltas(is_superseded)) BATCHSTORE_PROBE("delta.pending_superseded");
   Delta* delta = find_delta(entry.version);
   if (delta == nullptr) {
     BATCHSTORE_PROBE("delta.commit_without_prepare");
-    delta = &*deltas.insert(find_lower_bound(deltas, entry.version),
-                            {.base_version = entry.base_version, .version = entry.version});
+    delta = deltas.emplace(find_lower_bound(deltas, entry.version));
+    delta->base_version = entry.base_version;
+    delta->version = entry.version;
   }
   if (delta->is_stable()) return;
   if (delta->is_pending()) delta->first_index = entry.index;
@@ -80,16 +81,18 @@ bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) cons
     return !range.empty();
   }
   BATCHSTORE_PROBE("delta.long_range");
+  if (!cached_sum_) cached_sum_ = std::make_unique<RangeSum>();
+  RangeSum& sum = *cached_sum_;
   // XOR is its own inverse, so the same deltas move the cached range's end forward or back.
-  Range difference = find_range(std::min(to, cached_to_), std::max(to, cached_to_));
-  if (cached_sum_.empty() || cached_from_ != from || (difference.empty() && to != cached_to_)) {
-    cached_sum_.assign(record.size(), std::byte{0});
+  Range difference = find_range(std::min(to, sum.to), std::max(to, sum.to));
+  if (sum.bytes.empty() || sum.from != from || (difference.empty() && to != sum.to)) {
+    sum.bytes.assign(record.size(), std::byte{0});
     difference = range;
   }
-  for (const Delta* delta : difference) xor_bytes(cached_sum_, delta->bytes);
-  cached_from_ = from;
-  cached_to_ = to;
-  xor_bytes(record, cached_sum_);
+  for (const Delta* delta : difference) xor_bytes(sum.bytes, delta->bytes);
+  sum.from = from;
+  sum.to = to;
+  xor_bytes(record, sum.bytes);
   return true;
 }
 

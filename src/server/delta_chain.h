@@ -3,6 +3,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+#include <memory>
+
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
@@ -28,7 +31,7 @@ struct Delta {
   CommitIndex first_index = 0;
   CommitIndex last_index = 0;
   Buffer bytes;  // Empty if this holder has not received them.
-  std::vector<AppliedWrite> writes;
+  AppliedWrites writes;
   Duration stable_time{};  // Not stored.
   BATCHSTORE_FIELDS(base_version, version, prepare_epoch, anchor_table, commit_state, absorption, first_index,
                     last_index, bytes, writes)
@@ -57,10 +60,16 @@ class DeltaChain {
   Version find_version_at(CommitIndex snapshot) const;
   // Returns the newest version that has been stable since `time`, or 0.
   Version find_version_stable_since(Duration time) const;
+  // Returns whether it erased any.
+  bool erase_deltas(auto should_erase) {
+    const auto erased = std::ranges::remove_if(deltas, should_erase);
+    if (!erased.empty()) deltas.erase(erased.begin(), erased.end());
+    return !erased.empty();
+  }
   Delta* find_delta(Version version);
   const Delta* find_delta(Version version) const;
 
-  std::vector<Delta> deltas;
+  absl::InlinedVector<Delta, 1> deltas;
 
  private:
   using Range = absl::InlinedVector<const Delta*, 8>;
@@ -70,9 +79,12 @@ class DeltaChain {
 
   // The XOR of the row's records at two versions. A hot row has hundreds of deltas, and successive reads
   // need nearly the same range of them.
-  mutable Version cached_from_ = 0;
-  mutable Version cached_to_ = 0;
-  mutable Buffer cached_sum_;
+  struct RangeSum {
+    Version from = 0;
+    Version to = 0;
+    Buffer bytes;
+  };
+  mutable std::unique_ptr<RangeSum> cached_sum_;
 };
 
 }  // namespace batchstore

@@ -24,8 +24,8 @@ auto find_slot(auto& rows, uint32_t slot) {
 const DeltaChain* DeltaLedger::find_chain(const RowKey& row) const {
   const auto stripe = stripes_.find(get_stripe_key(row));
   if (stripe == stripes_.end()) return nullptr;
-  const auto entry = find_slot(stripe->second.rows, row.slot);
-  return entry == stripe->second.rows.end() ? nullptr : &entry->second;
+  const auto* entry = find_slot(stripe->second.rows, row.slot);
+  return entry == stripe->second.rows.end() ? nullptr : entry->second.get();
 }
 
 const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
@@ -39,20 +39,23 @@ bool DeltaLedger::has_missing_delta(const RowKey& row) const {
 }
 
 void DeltaLedger::modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify) {
-  auto& rows = stripes_[get_stripe_key(row)].rows;
-  auto entry = find_slot(rows, row.slot);
-  if (entry == rows.end()) entry = rows.emplace(rows.end(), static_cast<Slot>(row.slot), DeltaChain());
-  DeltaChain& chain = entry->second;
+  const auto [stripe, is_new] = stripes_.try_emplace(get_stripe_key(row));
+  auto& rows = stripe->second.rows;
+  auto* entry = find_slot(rows, row.slot);
+  if (entry == rows.end())
+    entry = &rows.emplace_back(static_cast<Slot>(row.slot), std::make_unique<DeltaChain>());
+  DeltaChain& chain = *entry->second;
   retained_bytes_ -= count_bytes(chain);
   modify(chain);
-  std::erase_if(chain.deltas, [&](const Delta& delta) {
+  chain.erase_deltas([&](const Delta& delta) {
     const bool is_retired = delta.is_stable() && delta.absorption == Absorption::kAbsorbed;
     if (is_retired) retired_index_ = std::max(retired_index_, delta.last_index);
     return is_retired;
   });
   retained_bytes_ += count_bytes(chain);
   if (chain.deltas.empty()) rows.erase(entry);
-  if (rows.empty()) stripes_.erase(get_stripe_key(row));
+  if (is_new || rows.empty()) sorted_stripes_.clear();
+  if (rows.empty()) stripes_.erase(stripe);
 }
 
 void DeltaLedger::modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify) {
@@ -71,7 +74,8 @@ void DeltaLedger::modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaCh
 
 void DeltaLedger::add_to_indexes(const RowKey& row, const Delta& delta) {
   const CommitSet::value_type commit{delta.last_index, {row, delta.version}};
-  if (delta.commit_state == CommitState::kCommitted) unstable_commits_.insert(commit);
+  if (delta.commit_state == CommitState::kCommitted)
+    unstable_commits_.insert(unstable_commits_.end(), commit);
   if (delta.is_missing()) missing_commits_.insert(commit);
 }
 
@@ -90,7 +94,7 @@ void DeltaLedger::add_prepared(const RowKey& row, Delta delta) {
 void DeltaLedger::mark_committed(const CommitEntry& entry) {
   const DeltaId id{entry.row, entry.version};
   // A new leader announces every commit that one holder reports as unstable.
-  if (history_.contains_delta(id) && find_delta(id) == nullptr) {
+  if (find_delta(id) == nullptr && history_.contains_delta(id)) {
     return BATCHSTORE_PROBE("delta.folded_commit_repeated");
   }
   modify_delta(id, [&](DeltaChain& chain) { chain.mark_committed(entry); });
@@ -152,7 +156,7 @@ void DeltaLedger::erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta
   });
   for (const RowKey& row : rows) {
     modify_chain(row, [&](DeltaChain& chain) {
-      std::erase_if(chain.deltas, [&](const Delta& delta) { return should_erase(row, delta); });
+      chain.erase_deltas([&](const Delta& delta) { return should_erase(row, delta); });
     });
   }
 }
@@ -172,11 +176,19 @@ void DeltaLedger::erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open
 }
 
 void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const {
-  for (auto stripe = stripes_.lower_bound(first); stripe != stripes_.end() && stripe->first <= last;
-       ++stripe) {
-    for (const auto& [slot, chain] : stripe->second.rows) {
-      for (const Delta& delta : chain.deltas) visit({stripe->first.stripe, stripe->first.table, slot}, delta);
-    }
+  if (sorted_stripes_.empty()) {
+    for (const auto& [stripe, deltas] : stripes_) sorted_stripes_.push_back(stripe);
+    std::ranges::sort(sorted_stripes_);
+  }
+  for (auto stripe = std::ranges::lower_bound(sorted_stripes_, first);
+       stripe != sorted_stripes_.end() && *stripe <= last; ++stripe) {
+    visit_stripe(*stripe, visit);
+  }
+}
+
+void DeltaLedger::visit_stripe(StripeKey stripe, DeltaVisitor visit) const {
+  for (const auto& [slot, chain] : stripes_.at(stripe).rows) {
+    for (const Delta& delta : chain->deltas) visit({stripe.stripe, stripe.table, slot}, delta);
   }
 }
 
@@ -190,9 +202,9 @@ bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, Mutable
   if (entry == stripes_.end()) return true;
   for (const auto& [slot, chain] : entry->second.rows) {
     const Version stored = get_slot_version(table, symbol, slot);
-    const Version target = get_target(slot, chain);
+    const Version target = get_target(slot, *chain);
     if (target <= stored) continue;  // A delta applied twice would cancel itself.
-    if (!chain.apply_range(stored, target, symbol.first(table.record_bytes))) return false;
+    if (!chain->apply_range(stored, target, symbol.first(table.record_bytes))) return false;
     set_slot_version(table, symbol, slot, target);
   }
   return true;
@@ -239,13 +251,14 @@ void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
   if (entry == stripes_.end()) return;
   entry->second.awaits_fold = false;
   std::optional<Duration> last_stable_time;
-  visit_deltas(stripe, stripe, [&](const RowKey&, const Delta& delta) {
+  visit_stripe(stripe, [&](const RowKey&, const Delta& delta) {
     if (delta.is_stable() && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
   });
   if (last_stable_time) queue_fold(stripe, is_urgent ? *last_stable_time : now);
 }
 
 size_t DeltaLedger::count_folds(Duration time) const {
+  if (fold_queue_.empty() || fold_queue_.back().first <= time) return fold_queue_.size();
   return static_cast<size_t>(std::partition_point(fold_queue_.begin(), fold_queue_.end(),
                                                   [&](const auto& fold) { return fold.first <= time; }) -
                              fold_queue_.begin());

@@ -2,8 +2,8 @@
 // Pure: Replica logs each change, and repeats it when it replays the log.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -63,9 +63,12 @@ class DeltaLedger {
   const WriteHistory& get_history() const { return history_; }
 
  private:
+  struct StripeHash {
+    size_t operator()(StripeKey key) const { return mix_bits(key.stripe + (uint64_t{key.table} << 40U)); }
+  };
   struct StripeDeltas {
-    std::vector<std::pair<Slot, DeltaChain>> rows;
     bool awaits_fold = false;
+    absl::InlinedVector<std::pair<Slot, std::unique_ptr<DeltaChain>>, 2> rows;
   };
 
   const DeltaChain* find_chain(const RowKey& row) const;
@@ -76,11 +79,13 @@ class DeltaLedger {
   void modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify);
   void add_to_indexes(const RowKey& row, const Delta& delta);
   void remove_from_indexes(const RowKey& row, const Delta& delta);
+  void visit_stripe(StripeKey stripe, DeltaVisitor visit) const;
   void queue_fold(StripeKey stripe, Duration time);
   bool advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
                     absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;
 
-  absl::btree_map<StripeKey, StripeDeltas> stripes_;
+  absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash> stripes_;
+  mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
   CommitSet unstable_commits_;
   CommitSet missing_commits_;
   std::deque<std::pair<Duration, StripeKey>> fold_queue_;

@@ -15,13 +15,19 @@ class FoldWorker {
 
  private:
   void fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored);
-  Duration get_fold_horizon(Duration delay = {}) const;
+  // Returns the latest stable time of a delta that may be folded.
+  Duration get_fold_horizon(bool has_short_retention) const;
+  double get_retained_fraction() const;
   bool is_short_of_memory() const;
+  void start_fold(StripeKey stripe);
   // Returns how much longer than the retention a stripe waits for its fold.
   Duration get_congestion_delay() const;
 
   const ServerContext& context_;
   Repairer& repairer_;
+  // Popped from the ledger, in decreasing order. Folds of neighbors share index pages and device writes.
+  std::vector<StripeKey> due_stripes_;
+  bool has_short_retention_ = false;  // For those stripes.
   size_t active_count_ = 0;
   Buffer symbol_;
 };

@@ -52,7 +52,7 @@ struct PrepareRecord {
     Version base_version = 0;
     Version version = 0;
     TableId anchor_table = 0;
-    std::vector<AppliedWrite> writes;
+    AppliedWrites writes;
     Bytes bytes;  // Empty if an earlier record has them.
     BATCHSTORE_FIELDS(row, base_version, version, anchor_table, writes, bytes)
   };

@@ -66,7 +66,8 @@ void Primary::queue_write(QueuedWrite write, uint64_t turn_offset) {
   const TableEntry& table = *tables.find_table(id.first);
   row.key = get_row_key(table, id.second);
   row.holder_count = static_cast<uint32_t>(tables.get_holders(row.key).size());
-  row.active_cost = (table.record_bytes + kDeltaOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
+  row.active_cost =
+      (table.record_bytes + kDeltaOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
   if (auto& recent = get_recent_entry(id); recent.first == id) row.records = std::exchange(recent, {}).second;
   make_waiting(id, row, turn_offset);
 }
@@ -117,7 +118,8 @@ void Primary::schedule_progress(Duration time) {
 bool Primary::has_capacity() const {
   const Duration round_duration = context_.environment.config.get_round_duration();
   return active_bytes_ < kMaxActiveBytes &&
-         (loading_count_ < 2 || 2 * loading_count_ * round_duration < context_.get_timing().heartbeat_interval);
+         (loading_count_ < 2 ||
+          2 * loading_count_ * round_duration < context_.get_timing().heartbeat_interval);
 }
 
 void Primary::advance_rows() {
@@ -131,11 +133,13 @@ void Primary::advance_rows() {
     const auto [turn, id] = waiting_rows_.top();
     waiting_rows_.pop();
     current_turn_ = turn;
-    if (Row* row = find_row(id, Phase::kWaiting); row != nullptr && prepare_row(id, *row)) make_loaded(id, *row);
+    if (Row* row = find_row(id, Phase::kWaiting); row != nullptr && prepare_row(id, *row))
+      make_loaded(id, *row);
   }
   if (loading_count_ == 0 || loaded_rows_deadline_ <= now) {
     for (const RowId& id : std::exchange(loaded_rows_, {})) {
-      if (Row* row = find_row(id, Phase::kLoaded); row != nullptr && prepare_row(id, *row)) start_batch(id, *row);
+      if (Row* row = find_row(id, Phase::kLoaded); row != nullptr && prepare_row(id, *row))
+        start_batch(id, *row);
     }
   }
   if (!waiting_rows_.empty() && has_capacity()) schedule_progress({});
@@ -227,7 +231,8 @@ bool Primary::answer_from_history(QueuedWrite& write, const RowKey& key) {
   }
   if (write.since >= history.get_truncated_index()) return false;
   BATCHSTORE_PROBE("primary.history_too_short");
-  const PositionSet peers = write.has_asked_peers ? PositionSet{} : history_query_.choose_peers(key, write.since);
+  const PositionSet peers =
+      write.has_asked_peers ? PositionSet{} : history_query_.choose_peers(key, write.since);
   if (peers.empty()) {
     finish_write(write, ReplyCode::kHistoryTooShort);
   } else {
@@ -238,7 +243,8 @@ bool Primary::answer_from_history(QueuedWrite& write, const RowKey& key) {
 }
 
 void Primary::finish_query(QueuedWrite write, const HistoryReply& reply) {
-  if (reply.code != ReplyCode::kOk || reply.version != 0) return finish_write(write, reply.code, reply.version);
+  if (reply.code != ReplyCode::kOk || reply.version != 0)
+    return finish_write(write, reply.code, reply.version);
   // No attempt committed through the peer's index. This server's own history must cover the later commits.
   write.since = reply.applied_index;
   write.has_asked_peers = true;

@@ -15,7 +15,8 @@ namespace batchstore {
 
 class Primary {
  public:
-  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer, HistoryQuery& history_query);
+  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
+          HistoryQuery& history_query);
 
   void handle_write(ConnectionId connection, const WriteRequest& request);
   // Call after Replicator::start_epoch. Refuses the writes of the rows that this server has lost.
@@ -27,8 +28,8 @@ class Primary {
  private:
   using RowId = std::pair<TableId, uint64_t>;
 
-  // Each phase but kLoading and kReplicating has a list of rows below. An entry is ignored if its row has been
-  // erased or is in another phase.
+  // Each phase but kLoading and kReplicating has a list of rows below. An entry is ignored if its row has
+  // been erased or is in another phase.
   enum class Phase : uint8_t {
     kWaiting,  // For capacity.
     kBlocked,  // Not Replicator::can_write.
@@ -95,7 +96,8 @@ class Primary {
   Duration loaded_rows_deadline_{};
   uint64_t active_bytes_ = 0;
   size_t loading_count_ = 0;
-  // Direct-mapped. Nobody else writes these rows. Keeping them spares the token of a hot row's busiest server.
+  // Direct-mapped. Nobody else writes these rows. Keeping them spares the token of a hot row's busiest
+  // server.
   std::array<std::pair<RowId, RowRecords>, 128> recent_records_;
   uint64_t last_load_id_ = 0;
   uint32_t version_counter_ = 0;

@@ -18,7 +18,7 @@ class RefusedWrites {
     std::vector<uint64_t> request_ids;  // Not empty.
     ConnectionId connection = 0;
     uint64_t byte_count = 0;
-    Duration refusal_time{};  // Of the latest attempt.
+    Duration refusal_time{};                    // Of the latest attempt.
     std::optional<Duration> notification_time;  // Since that attempt.
   };
 
@@ -40,7 +40,8 @@ class RefusedWrites {
   // Returns the oldest request that has not been notified since its latest refusal, and marks it as notified.
   std::optional<Entry> take_next_notification(Duration now) {
     remove_expired_entries(now);
-    const auto entry = std::ranges::find_if(entries_, [](const Entry& other) { return !other.notification_time; });
+    const auto entry =
+        std::ranges::find_if(entries_, [](const Entry& other) { return !other.notification_time; });
     if (entry == entries_.end()) return std::nullopt;
     entry->notification_time = now;
     return *entry;
@@ -57,7 +58,8 @@ class RefusedWrites {
   }
 
  private:
-  static constexpr size_t kMaxEntries = 256;  // Further requests rely on their backoff until an entry is free.
+  static constexpr size_t kMaxEntries =
+      256;  // Further requests rely on their backoff until an entry is free.
   static constexpr Duration kEntryLifetime = std::chrono::milliseconds(256);  // Twice the longest backoff.
   static constexpr Duration kReservationLifetime = std::chrono::milliseconds(25);
 

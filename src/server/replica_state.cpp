@@ -137,8 +137,7 @@ void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
   emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
   for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
   const WriteHistory& history = ledger_.get_history();
-  emit_record(encode_record(HistoryRecord{history.get_truncated_index(),
-                                          {history.get_entries().begin(), history.get_entries().end()}}));
+  emit_record(encode_record(HistoryRecord{history.get_truncated_index(), history.list_entries()}));
   ledger_.visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     emit_record(encode_record(DeltaRecord{row, delta}));
   });

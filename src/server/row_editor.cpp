@@ -23,7 +23,7 @@ void RowEditor::start_edit(const TableEntry& table, uint64_t row, RowRecords& re
 
 void RowEditor::apply_write(QueuedWrite& write, Version new_version) {
   WriteResult& result = write.result;
-  std::vector<AppliedWrite>& applied = deltas_[0].writes;
+  AppliedWrites& applied = deltas_[0].writes;
   const auto earlier_attempt = std::ranges::find(applied, result.request_id, &AppliedWrite::request_id);
   if (earlier_attempt != applied.end()) {
     result.code = ReplyCode::kOk;

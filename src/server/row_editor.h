@@ -38,11 +38,11 @@ class RowEditor {
  public:
   // The arguments must stay valid until finish_edit.
   void start_edit(const TableEntry& table, uint64_t row, RowRecords& records);
-  // Sets the code and version of write.result. The write gets `new_version` if it is applied. Requires that it
-  // uses no state table, or that of the records.
+  // Sets the code and version of write.result. The write gets `new_version` if it is applied. Requires that
+  // it uses no state table, or that of the records.
   void apply_write(QueuedWrite& write, Version new_version);
-  // Completes the records' trailers. Returns no delta if no write was applied, and otherwise the row's, then the
-  // state's if a write used it. They are valid until the next start_edit.
+  // Completes the records' trailers. Returns no delta if no write was applied, and otherwise the row's, then
+  // the state's if a write used it. They are valid until the next start_edit.
   std::span<const RowDelta> finish_edit(const RowKey& key);
 
  private:

@@ -7,17 +7,19 @@ namespace batchstore {
 
 void RowLoader::start_load(const Load& load) {
   const TableEntry& table = *context_.state.get_tables().find_table(load.key.table);
-  if (context_.get_own_slots(table, load.key.stripe).size() != 1 || !context_.state.is_table_complete(table)) {
+  if (context_.get_own_slots(table, load.key.stripe).size() != 1 ||
+      !context_.state.is_table_complete(table)) {
     return queue_coded_read(load);
   }
   context_.gate.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
 }
 
 void RowLoader::read_own_symbol(const Load& load) {
-  load_symbol(context_, repairer_, get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
-    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
-    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
-  });
+  load_symbol(context_, repairer_, get_stripe_key(load.key),
+              [this, load](const TableEntry* table, Bytes stored) {
+                Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
+                record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+              });
 }
 
 Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {

@@ -42,7 +42,7 @@ struct PrepareRecord {
   RowKey row;
   Version base_version = 0;
   Version version = 0;
-  std::vector<AppliedWrite> writes;
+  AppliedWrites writes;
   Bytes delta;
   uint64_t delta_hash = 0;
   BATCHSTORE_FIELDS(epoch, sender, sequence, row, base_version, version, writes, delta, delta_hash)
@@ -94,7 +94,7 @@ struct DeltaRecord {
   bool is_stable = false;
   bool is_absorbed = false;
   Buffer bytes;
-  std::vector<AppliedWrite> writes;
+  AppliedWrites writes;
   BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, index, is_committed, is_stable, is_absorbed,
                     bytes, writes)
 };

@@ -14,7 +14,8 @@ ReplyCode check_update(const TableDirectory& tables, const TableSpec& table, con
   }
   const TableEntry* state = tables.find_visible_table(update.state_table);
   if (state == nullptr) return tables.get_missing_table_code(update.state_table);
-  return is_state_table_of(state->spec, table, update.step.kind) ? ReplyCode::kOk : ReplyCode::kInvalidArgument;
+  return is_state_table_of(state->spec, table, update.step.kind) ? ReplyCode::kOk
+                                                                 : ReplyCode::kInvalidArgument;
 }
 
 }  // namespace
@@ -35,7 +36,8 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
       (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {
     return ReplyCode::kInvalidArgument;
   }
-  return operation.kind == WriteKind::kUpdate ? check_update(tables, table->spec, operation.update) : ReplyCode::kOk;
+  return operation.kind == WriteKind::kUpdate ? check_update(tables, table->spec, operation.update)
+                                              : ReplyCode::kOk;
 }
 
 ReplyCode check_write(const ServerContext& context, const WriteOperation& operation, const RowWrite& write) {

@@ -16,10 +16,11 @@ uint64_t WriteIntake::get_free_bytes(uint64_t reserved_bytes) const {
 }
 
 std::vector<QueuedWrite> WriteIntake::admit_writes(ConnectionId connection, const WriteOperation& operation,
-                                                      std::span<const RowWrite> writes) {
+                                                   std::span<const RowWrite> writes) {
   if (writes.empty()) return {};
   const uint64_t cost = get_queue_cost(writes.front());
-  const uint64_t reserved_bytes = refused_writes_.count_reserved_bytes(writes.front().request_id, context_.get_time());
+  const uint64_t reserved_bytes =
+      refused_writes_.count_reserved_bytes(writes.front().request_id, context_.get_time());
   const size_t count = std::min(writes.size(), (get_free_bytes(reserved_bytes) + cost - 1) / cost);
   if (count < writes.size()) refuse_writes(connection, writes.subspan(count));
   if (count == 0) return {};

@@ -11,8 +11,8 @@ class WriteIntake {
  public:
   explicit WriteIntake(const ServerContext& context) : context_(context) {}
 
-  // Copies and returns the first of `writes`, as many as fit, and answers the others with kBusy. Each returned
-  // write must be passed to finish_write. All inputs must have the same size.
+  // Copies and returns the first of `writes`, as many as fit, and answers the others with kBusy. Each
+  // returned write must be passed to finish_write. All inputs must have the same size.
   std::vector<QueuedWrite> admit_writes(ConnectionId connection, const WriteOperation& operation,
                                         std::span<const RowWrite> writes);
   // Sends write.result.

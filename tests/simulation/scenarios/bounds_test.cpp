@@ -107,13 +107,15 @@ TEST_F(UnboundedState, PlansFitShortReadQueues) {
 }
 
 TEST_F(UnboundedState, RefusedWritesEnterTheQueueInOrderOnceItHasRoom) {
-  start_cluster({.limits = {.queued_write_bytes = 1}});
+  // The held reply also delays heartbeats, which must not move the row to another primary.
+  start_cluster({.timing = {.lag_timeout = 500ms}, .limits = {.queued_write_bytes = 1}});
   intercept_frames(MessageType::kCommitReply, FrameAction::kHold);
   std::vector<PendingCall> puts(10);
   for (PendingCall& put : puts) {
     put = start_write(WriteKind::kPut, {kRow});
     run_for(20ms);
   }
+  ASSERT_EQ(get_probe_count("client.write_moved_to_new_primary"), 0);
   // The oldest writes now have the longest backoff.
   cluster_->set_frame_hook(nullptr);
   for (const PendingCall& put : puts) {

@@ -46,7 +46,7 @@ TEST_F(BulkWrite, CostsEachPairOfServersOnePrepare) {
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, list_ids(0, 2000))), ErrorCode::kOk);
   cluster_->set_frame_hook(nullptr);
   EXPECT_EQ(frame_counts[MessageType::kWriteRequest], 7);
-  EXPECT_EQ(frame_counts[MessageType::kPrepare], 7 * 6);
+  EXPECT_EQ(frame_counts[MessageType::kPrepare], 7 * 3);  // All rows of a primary have the same holders.
   EXPECT_LE(frame_counts[MessageType::kCommitRequest], 7 * 3);
   EXPECT_LE(frame_counts[MessageType::kWriteReply], 7 * 3);
 }
@@ -56,11 +56,13 @@ TEST_F(BulkWrite, LeavesLookupsWithinTheLatencyBound) {
 }
 
 TEST_F(BulkWrite, DoesNotQueueASmallWriteBehindAllItsRows) {
-  EXPECT_LE(count_rounds_beside_large_put([&](int64_t id) { return start_write(WriteKind::kPut, {id}); }), 50);
+  EXPECT_LE(count_rounds_beside_large_put([&](int64_t id) { return start_write(WriteKind::kPut, {id}); }),
+            50);
 }
 
 TEST_F(BulkWrite, IsNotLimitedToTheRetainedBytesPerRetention) {
-  start_cluster_with_small_rows({.timing = {.delta_retention = 10s}, .limits = {.retained_delta_bytes = 1 << 20}});
+  start_cluster_with_small_rows(
+      {.timing = {.delta_retention = 10s}, .limits = {.retained_delta_bytes = 1 << 20}});
   const Duration start_time = cluster_->world.events.get_time();
   for (int64_t first_id = 0; first_id < 10'000; first_id += 200, run_for(20ms)) {
     ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, list_ids(first_id, 200))), ErrorCode::kOk);

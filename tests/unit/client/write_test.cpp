@@ -15,7 +15,7 @@ class RowWrite : public ScriptedCluster {
 
   void answer_write(const Sent<WriteRequest>& request, ReplyCode code, Version version = 0) {
     WriteReply reply{.commit_index = ++commit_index_};
-    for (const RowWrite& write : request.message.writes) {
+    for (const auto& write : request.message.writes) {
       reply.results.push_back({.request_id = write.request_id, .code = code, .version = version});
     }
     network_.deliver_message(request.connection, reply);
@@ -50,7 +50,7 @@ TEST_F(RowWrite, PutSendsOnlyTheLastOfRepeatedIds) {
 
 TEST_F(RowWrite, AddSendsEachRepeatWithItsOwnRequestId) {
   start_write(WriteKind::kAdd, {kRow, kRow});
-  const std::vector<RowWrite> writes = take_message<WriteRequest>().message.writes;
+  const auto writes = take_message<WriteRequest>().message.writes;
   ASSERT_EQ(writes.size(), 2);
   EXPECT_NE(writes[0].request_id, writes[1].request_id);
 }

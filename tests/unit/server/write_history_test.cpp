@@ -1,0 +1,30 @@
+#include "server/write_history.h"
+
+#include <gtest/gtest.h>
+
+namespace batchstore {
+namespace {
+
+TEST(WriteHistory, HoldsExactlyTheNewestEntries) {
+  for (const uint64_t capacity : {1, 5, 64}) {
+    WriteHistory history(capacity);
+    for (uint64_t newest = 1; newest <= 300; ++newest) {
+      history.add_entry({.write = {newest, newest + 1000}, .index = newest, .row = {.stripe = newest % 3}});
+      const uint64_t evicted_count = newest - std::min(newest, capacity);
+      ASSERT_EQ(history.get_truncated_index(), evicted_count);
+      ASSERT_EQ(history.list_entries().front().index, evicted_count + 1);
+      ASSERT_EQ(history.list_entries().back().index, newest);
+      for (uint64_t id = 1; id <= newest + 1; ++id) {
+        const bool is_held = id > evicted_count && id <= newest;
+        ASSERT_EQ(history.find_version(id), is_held ? std::optional(id + 1000) : std::nullopt);
+        ASSERT_EQ(history.contains_delta({{.stripe = id % 3}, id + 1000}), is_held);
+        ASSERT_FALSE(history.contains_delta({{.stripe = id % 3, .slot = 1}, id + 1000}));
+      }
+    }
+    history.clear_entries();
+    EXPECT_EQ(history.find_version(300), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace batchstore
