@@ -96,6 +96,10 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
       return {ErrorCode::kUnwrittenRow, row + " was never written"};
     case ReplyCode::kNonFinite:
       return {ErrorCode::kNonFinite, "the update of " + row + " would store an infinity or a NaN"};
+    case ReplyCode::kDiskFull:
+      return {
+          ErrorCode::kDiskFull,
+          "cannot write " + row + ": the disk of a server that holds it is full; drop a table or add space"};
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
     case ReplyCode::kHistoryTooShort:

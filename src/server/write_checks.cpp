@@ -56,6 +56,7 @@ ReplyCode check_row(const ServerContext& context, const RowKey& key) {
   if (table == nullptr) return state.get_tables().get_missing_table_code(key.table);
   if (!context.is_own_stripe(*table, key.stripe) || !state.is_primary(key)) return ReplyCode::kNotPrimary;
   const PositionSet holders = state.get_tables().get_holders(key);
+  if (holders.intersects(context.session.get_admission().full_disks)) return ReplyCode::kDiskFull;
   return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
 }
 
