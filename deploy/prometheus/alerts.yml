@@ -55,6 +55,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} found corrupt symbols. Check its disk."
+      - alert: BatchstoreDiskLow
+        expr: >-
+          batchstore_server_disk_writable_bytes <= 0.1 * batchstore_server_disk_capacity_bytes
+          or predict_linear(batchstore_server_disk_writable_bytes[1h], 4 * 3600) < 0
+          and batchstore_server_disk_writable_bytes <= 0.4 * batchstore_server_disk_capacity_bytes
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} will soon be full. Drop a table or add space."
+      - alert: BatchstoreDiskFull
+        expr: batchstore_server_disk_writable_bytes == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full, so it takes no writes. Drop a table or add space."
       - alert: BatchstoreRepairStalled
         expr: batchstore_server_pending_repairs > 0 and rate(batchstore_server_symbols_repaired_total[5m]) == 0
         for: 10m

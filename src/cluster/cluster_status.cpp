@@ -150,6 +150,12 @@ absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<
 
 absl::Status check_cluster_serving(const ClusterStatus& status) {
   BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    if (status.groups[group].accepts_all_writes()) continue;
+    return absl::UnavailableError(
+        fmt::format("group {} refuses writes, because {} of its servers have a full disk", group,
+                    status.groups[group].leader_status.full_disks.size()));
+  }
   const EtcdHealth& etcd = status.etcd;
   std::vector<NodeState> member_states;
   for (const NodeStatus& node : status.nodes) {

@@ -41,6 +41,7 @@ struct GroupStatus {
     return leader_status.accepts_reads && leader_status.accepts_writes &&
            leader_status.view.get_positions(MemberState::kUnreachable).empty();
   }
+  bool accepts_all_writes() const { return is_serving() && leader_status.full_disks.empty(); }
 };
 
 struct ClusterStatus {

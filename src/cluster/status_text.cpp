@@ -33,7 +33,7 @@ std::string format_table(const Table& rows) {
 std::string format_optional(const auto& value) { return value ? fmt::to_string(*value) : "-"; }
 
 const char* describe_service(const GroupStatus& group) {
-  if (group.is_serving()) return "read-write";
+  if (group.accepts_all_writes()) return "read-write";
   return group.leader_status.accepts_reads ? "read-only" : "unavailable";
 }
 
@@ -60,6 +60,9 @@ std::string describe_node(const NodeStatus& node) {
   if (!node.reply.ok()) return std::string(node.reply.status().message());
   const ServerStatus* server = node.get_server_status();
   if (server == nullptr) return "";
+  if (server->disk_state == DiskState::kFull) return "its disk is full";
+  if (server->disk_state == DiskState::kLow)
+    return fmt::format("its disk is low, with {} MiB left to write", server->disk_writable_bytes >> 20U);
   if (node.state != NodeState::kCatchingUp) return fmt::format("{} symbols served", server->symbols_served);
   return fmt::format("{} symbols repaired, {} pending, {} buckets to compare", server->symbols_repaired,
                      server->pending_repairs, server->unscanned_buckets);
@@ -69,7 +72,9 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
   Table rows = {{"NODE", "STATE", "GROUP", "POSITION", "ADDRESS", "PID", "DETAIL"}};
   size_t omitted_count = 0;
   for (const NodeStatus& node : status.nodes) {
-    if (!lists_all_nodes && check_node_ready(node).ok() && !node.is_drained) continue;
+    const ServerStatus* server = node.get_server_status();
+    const bool lacks_space = server != nullptr && server->disk_state != DiskState::kNormal;
+    if (!lists_all_nodes && check_node_ready(node).ok() && !node.is_drained && !lacks_space) continue;
     if (!lists_all_nodes && rows.size() > kMaxListedProblems && node.node.role == NodeRole::kServer) {
       ++omitted_count;
       continue;

@@ -70,6 +70,7 @@ void Leader::run_tick() {
   group_.check_invariants();
   plans_.observe_group();
   health_ = compute_health();
+  if (health_ == LeaderHealth::kBlocked) full_disks_ = monitor_.find_full_members();
   if (monitor_.hears_majority(context_.get_timing().lag_timeout) &&
       writer_.get_phase() == ViewWriter::Phase::kIdle)
     propose_view();
@@ -128,6 +129,7 @@ bool Leader::needs_new_epoch() const {
 
 void Leader::propose_view() {
   GroupView view = policy_.choose_view(monitor_.make_membership_input());
+  full_disks_ = monitor_.find_full_members() & view.get_active_positions();
   const auto tie_choices = [](const GroupView& other) {
     return std::tie(other.members, other.drained, other.skip_limit, other.witnesses);
   };
@@ -223,7 +225,8 @@ void Leader::send_heartbeat(Position position) {
   if (group_.phase == LeaderPhase::kOpen && group_.joined.contains(position)) {
     heartbeat.log = group_.take_log_update(position);
     heartbeat.writes = {.accepts_writes = accepts_writes_,
-                        .skip_limit = std::min(group_.skip_limit, policy_.get_target_skip_limit())};
+                        .skip_limit = std::min(group_.skip_limit, policy_.get_target_skip_limit()),
+                        .full_disks = full_disks_};
     group_.recovery.list_closed_rows(position, group_.tables, heartbeat.writes);
   }
   context_.links.send_request(group_.view.members[position].server, heartbeat);
@@ -338,6 +341,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.view = group_.view;
   status.readable = group_.readable;
   status.slow = slow_members_;
+  status.full_disks = full_disks_;
   status.has_closed_rows = group_.recovery.has_closed_rows();
   status.unstable_commits = group_.commits.get_unstable_count();
   status.backlog_rounds = plans_.list_backlogs();

@@ -68,6 +68,7 @@ class Leader {
   Duration slice_time_{};
   std::optional<Duration> handover_deadline_;
   PositionSet slow_members_;
+  PositionSet full_disks_;  // Of active members that no view is about to evict.
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;  // GroupState::accepts_writes at the last apply_events.
 };

@@ -109,6 +109,26 @@ bool MemberMonitor::is_ready(ServerId server, const MemberSession* session) cons
   return !health.is_stopping && health.sync_delay <= timing.lag_timeout;
 }
 
+PositionSet MemberMonitor::find_full_members() const {
+  PositionSet full;
+  for (const Position position : group_.active) {
+    if (group_.sessions[position].reply.progress.disk_state == DiskState::kFull) full.insert(position);
+  }
+  return full;
+}
+
+// A group's disks fill at one rate. Evicting full members helps only if at most f are short of space.
+bool MemberMonitor::has_mostly_free_disks() const {
+  size_t short_count = 0;
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    const HeartbeatReply& reply = group_.sessions[position].reply;
+    const ServerLink& link = context_.links.get_link(group_.view.members[position].server);
+    const DiskState state = reply.epoch != 0 ? reply.progress.disk_state : link.probe_reply.disk_state;
+    short_count += state != DiskState::kNormal ? 1 : 0;
+  }
+  return short_count <= context_.get_parameters().fault_limit;
+}
+
 MembershipInput MemberMonitor::make_membership_input() const {
   absl::flat_hash_map<ServerId, const MemberSession*> sessions;
   for (Position position = 0; position < group_.sessions.size(); ++position) {
@@ -116,8 +136,15 @@ MembershipInput MemberMonitor::make_membership_input() const {
     if (session.connection != 0) sessions[group_.view.members[position].server] = &session;
   }
   MembershipInput input{.now = context_.get_time(), .failed = failures_.failed, .silent = failures_.silent};
+  const bool has_space = has_mostly_free_disks();
+  if (has_space) input.full_outliers = find_full_members();
   for (const ServerId server : context_.links.get_servers()) {
-    if (is_ready(server, sessions[server])) input.ready_servers.push_back(server);
+    // A newer catalog may drop a table, and so free the disk.
+    const LeaderProbeReply& probe = context_.links.get_link(server).probe_reply;
+    const bool stays_full = has_space && sessions[server] == nullptr &&
+                            probe.disk_state == DiskState::kFull &&
+                            probe.catalog_version == group_.tables.get_catalog().get_version();
+    if (!stays_full && is_ready(server, sessions[server])) input.ready_servers.push_back(server);
   }
   return input;
 }

@@ -19,6 +19,7 @@ class MemberMonitor {
   // Returns the positions with a session that answer in time.
   PositionSet find_responsive_members() const;
   PositionSet find_readable_members() const;
+  PositionSet find_full_members() const;
   PositionSet find_slow_members() const { return detector_.find_slow_members(group_.readable); }
   // Without a majority, this leader may be the one that is cut off.
   bool hears_majority(Duration timeout) const;
@@ -26,6 +27,7 @@ class MemberMonitor {
   bool take_probe_request(Position position) { return partitions_.take_probe_request(position); }
 
  private:
+  bool has_mostly_free_disks() const;
   std::vector<MemberDelay> measure_delays();
   bool is_ready(ServerId server, const MemberSession* session) const;
   void log_changes(const MemberFailures& previous, const PositionSet& partitioned) const;

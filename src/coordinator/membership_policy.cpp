@@ -65,7 +65,10 @@ PositionSet MembershipPolicy::list_eviction_candidates(const GroupView& view,
     if (check == DiskCheck::kUndecided || check == DiskCheck::kOld) continue;
     const bool has_failed =
         member.is_active() ? input.failed.contains(position) : !may_return(member.server, input);
-    if (has_failed || std::ranges::binary_search(drained_, member.server)) candidates.insert(position);
+    if (has_failed || input.full_outliers.contains(position) ||
+        std::ranges::binary_search(drained_, member.server)) {
+      candidates.insert(position);
+    }
   }
   return candidates;
 }
@@ -108,7 +111,8 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
     const bool has_failed = member == group_.view.members[position] && input.failed.contains(position);
     const bool is_drained = std::ranges::binary_search(drained_, member.server);
     if (evicted.contains(position) ||
-        (member.state == MemberState::kCatchingUp && (has_failed || is_drained))) {
+        (member.state == MemberState::kCatchingUp &&
+         (has_failed || is_drained || input.full_outliers.contains(position)))) {
       member.state = MemberState::kOut;
     } else if (has_failed) {
       BATCHSTORE_PROBE("membership.marked_unreachable");

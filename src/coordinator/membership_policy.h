@@ -7,8 +7,9 @@ namespace batchstore {
 
 struct MembershipInput {
   Duration now{};
-  PositionSet failed;  // Active members that should be removed.
-  PositionSet silent;  // Failed members outside this set have stalled writes, and would again.
+  PositionSet failed;         // Active members that should be removed.
+  PositionSet silent;         // Failed members outside this set have stalled writes, and would again.
+  PositionSet full_outliers;  // Their disks are full, unlike most. They are evicted if that is possible.
   std::vector<ServerId> ready_servers;  // They answer in time and reach their peers. In increasing order.
 };
 

@@ -105,6 +105,10 @@ MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig
   builder.add_counter("server_symbols_repaired", "Symbols rebuilt from peers.", status.symbols_repaired);
   builder.add_counter("server_symbols_scrubbed", "Symbols verified by the scrubber.",
                       status.symbols_scrubbed);
+  builder.add_gauge("server_disk_capacity_bytes", "Size of the data directory's file system.",
+                    status.disk_capacity_bytes);
+  builder.add_gauge("server_disk_writable_bytes", "Space that is left until the server refuses writes.",
+                    status.disk_writable_bytes);
   builder.add_gauge("server_pending_repairs", "Symbols that wait to be rebuilt.", status.pending_repairs);
   builder.add_gauge("server_unscanned_buckets", "Buckets that the catch-up has yet to compare with peers.",
                     status.unscanned_buckets);

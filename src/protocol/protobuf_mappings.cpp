@@ -53,13 +53,14 @@ BATCHSTORE_DEFINE_PROTOBUF(LatencyHistogram, counts, total_nanoseconds)
 
 BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, maintenance_tokens, busy_replies,
                            queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
-                           symbol_count, corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
+                           symbol_count, disk_capacity_bytes, disk_writable_bytes, disk_state,
+                           corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
                            unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash)
+                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/disk_state.h"
 #include "protocol/group_view.h"
 #include "protocol/message.h"
 
@@ -41,6 +42,9 @@ struct ServerStatus {
   uint64_t deltas_fetched = 0;  // After a commit has skipped this server.
   uint64_t retained_delta_bytes = 0;
   uint64_t symbol_count = 0;
+  uint64_t disk_capacity_bytes = 0;
+  uint64_t disk_writable_bytes = 0;  // What is left until DiskState::kFull.
+  DiskState disk_state = DiskState::kNormal;
   uint64_t corrupt_symbols = 0;
   uint64_t symbols_repaired = 0;
   uint64_t symbols_scrubbed = 0;
@@ -75,6 +79,7 @@ struct CoordinatorStatus {
   GroupView view;                // The fields from here to `backlog_rounds` are set on a leader only.
   PositionSet readable;          // The positions that plans may name.
   PositionSet slow;              // Those of `readable` that plans avoid.
+  PositionSet full_disks;        // Their rows take no writes.
   bool has_closed_rows = false;  // Some rows await more holders after a takeover.
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.

@@ -89,7 +89,7 @@ void CatchUp::erase_replaced_stores() {
   if (!store.has_other_stores()) return;
   const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairer_.get_pending_count() == 0;
   const StoreSpace space = store.get_space();
-  if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause))) return;
+  if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause()))) return;
   BATCHSTORE_PROBE("catch_up.replaced_store_erased");
   spdlog::info("deleting the files of the replaced store, because {}",
                is_rebuilt ? "this server is in sync" : "the rebuild needs their space");

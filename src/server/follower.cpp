@@ -222,6 +222,10 @@ ServerStatus Follower::get_status() const {
   status.queued_reads = gate_.get_queued_read_count();
   status.retained_delta_bytes = context_.state.get_ledger().get_retained_bytes();
   status.symbol_count = context_.replica.get_store().get_symbol_count();
+  const StoreSpace space = context_.replica.get_store().get_space();
+  status.disk_capacity_bytes = space.capacity_bytes;
+  status.disk_writable_bytes = space.writable_bytes;
+  status.disk_state = context_.replica.get_disk_state();
   status.pending_repairs = repairer_.get_pending_count();
   status.unscanned_buckets = catch_up_.count_unscanned_buckets();
   return status;

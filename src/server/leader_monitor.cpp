@@ -28,6 +28,7 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
                                 .leader_silence = environment_.runtime.get_time() - leader_time_,
                                 .leader_health = leader_health_,
                                 .has_leader_closed = has_leader_closed_,
+                                .disk_state = replica_.get_disk_state(),
                                 .catalog_version = state.get_tables().get_catalog().get_version()});
 }
 

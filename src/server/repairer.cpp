@@ -23,7 +23,8 @@ void Repairer::start_batches() {
     if (context_.replica.is_write_buffer_full()) {
       return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
     }
-    if (context_.replica.get_store().get_space().needs_pause) return;  // Each heartbeat calls start_batches.
+    if (context_.replica.get_store().get_space().needs_pause())
+      return;  // Each heartbeat calls start_batches.
     const auto next = waiting_.lower_bound(cursor_);
     cursor_ = next == waiting_.end() ? *waiting_.begin() : *next;
     if (const TableEntry* table = context_.state.get_tables().find_visible_table(cursor_.table)) {

@@ -120,15 +120,15 @@ void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes sym
 }
 
 // A damaged store is erased when its replacement needs the space, so the disk is not full while it has one.
-DiskState Replica::get_disk_state() {
+DiskState Replica::get_disk_state() const {
   const StoreSpace space = store_->get_space();
   if (space.writable_bytes == 0 && !store_->has_other_stores()) return DiskState::kFull;
   return space.is_low ? DiskState::kLow : DiskState::kNormal;
 }
 
-bool Replica::needs_write_pause() {
+bool Replica::needs_write_pause() const {
   const StoreSpace space = store_->get_space();
-  return space.needs_pause && space.writable_bytes > 0;
+  return space.needs_pause() && space.writable_bytes > 0;
 }
 
 void Replica::sync(Callback on_durable) {

@@ -40,9 +40,9 @@ class Replica : private StoreObserver {
   // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
   bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
 
-  DiskState get_disk_state();
+  DiskState get_disk_state() const;
   // Returns whether the group's writes must wait while folds and a checkpoint free disk space.
-  bool needs_write_pause();
+  bool needs_write_pause() const;
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }

@@ -23,8 +23,10 @@ Replicator::Replicator(const ServerContext& context, PeerLinks& links, DeltaRece
       resume_times_(context.environment.layout->get_parameters().position_count, Duration::min()),
       reachable_epochs_(resume_times_.size()) {}
 
+// The holders' disks are about as full as this one, and each receives about as much as one primary sends.
 bool Replicator::can_write(const RowKey& row) const {
   return context_.session.get_admission().accepts_writes &&
+         unit_bytes_ < context_.replica.get_store().get_space().burst_bytes &&
          context_.session.is_row_open(context_.state.get_tables(), row) &&
          !context_.state.get_ledger().has_missing_delta(row);
 }
@@ -62,6 +64,7 @@ void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, boo
   }
   unit.encoded_deltas = wire::encode(prepared);
   unit.holders = context_.state.get_tables().get_holders(row);
+  unit_bytes_ += unit.count_bytes();
   send_timer_->set_deadline({});
 }
 
@@ -142,6 +145,7 @@ void Replicator::handle_commit_reply(const CommitReply& reply) {
   for (auto [sequence, index] : reply.units) {
     auto unit = units_.extract(sequence);
     if (unit.empty()) continue;
+    unit_bytes_ -= unit.mapped().count_bytes();
     for (CommitEntry& entry : unit.mapped().commit.entries) {
       entry.index = index++;
       progress.add_commit(entry);
@@ -156,7 +160,10 @@ void Replicator::abort_units(absl::FunctionRef<bool(const Unit&)> should_abort) 
   std::vector<ResultCallback> callbacks;
   for (auto entry = units_.begin(); entry != units_.end();) {
     const bool is_aborted = should_abort(entry->second);
-    if (is_aborted) callbacks.push_back(std::move(entry->second.on_result));
+    if (is_aborted) {
+      unit_bytes_ -= entry->second.count_bytes();
+      callbacks.push_back(std::move(entry->second.on_result));
+    }
     entry = is_aborted ? units_.erase(entry) : std::next(entry);
   }
   std::erase_if(unsent_request_.units,

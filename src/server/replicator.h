@@ -44,6 +44,8 @@ class Replicator {
     Duration start_time{};
     bool is_requested = false;  // In the current epoch.
     ResultCallback on_result;
+
+    uint64_t count_bytes() const { return encoded_deltas.size() * holders.size(); }
   };
 
   void start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
@@ -62,6 +64,7 @@ class Replicator {
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> resend_timer_;
   std::map<uint64_t, Unit> units_;  // By sequence.
+  uint64_t unit_bytes_ = 0;         // The sum of Unit::count_bytes.
   uint64_t next_sequence_ = 1;
   uint64_t first_unsent_sequence_ = 1;
   CommitRequest unsent_request_;

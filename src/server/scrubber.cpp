@@ -8,6 +8,8 @@ namespace {
 // Late timers and slow reads are made up for, up to this much.
 constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
 constexpr uint64_t kUrgentSymbolsPerCorruption = 4096;
+// The data directory may have been restored from an inconsistent copy.
+constexpr uint64_t kUrgentSymbolsAtStart = 64;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ Scrubber::Scrubber(const ServerContext& context, Repairer& repairer)
     : context_(context),
       repairer_(repairer),
       timer_(context.environment.runtime.create_timer([this] { scrub_next_symbol(); })),
-      last_scrub_time_(context.get_time()) {
+      last_scrub_time_(context.get_time()),
+      urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, context.replica.get_store().get_symbol_count())) {
   schedule_next_symbol();
 }
 

@@ -64,7 +64,7 @@ class ServerProcess final : public Server, private NetworkHandler {
     const Duration now = environment_.runtime.get_time();
     if (now >= shutdown_deadline_) return stop(absl::OkStatus());
     shutdown_timer_->set_deadline(now + environment_.config.timing.heartbeat_interval);
-    if (get_status().queued_reads == 0) replica_.sync([this] { stop(absl::OkStatus()); });
+    if (get_status().queued_reads == 0) replica_.get_store().flush([this] { stop(absl::OkStatus()); });
   }
 
   void stop(const absl::Status& cause) {

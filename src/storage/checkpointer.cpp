@@ -63,9 +63,7 @@ void Checkpointer::sync_imports(Callback on_durable) {
 }
 
 void Checkpointer::request_compaction() {
-  if (is_running_ ||
-      estimate_compaction_gain() < std::max(kMinCompactionGainBytes, last_size_.total_bytes / 4))
-    return;
+  if (is_running_ || estimate_compaction_gain() < get_min_compaction_gain()) return;
   needs_compaction_ = true;
   schedule_if_due();
 }
@@ -88,6 +86,10 @@ bool Checkpointer::is_due() const {
 
 void Checkpointer::schedule_if_due() {
   if (!is_running_ && !start_timer_->is_set() && is_due()) start_timer_->set_deadline(Duration::zero());
+}
+
+uint64_t Checkpointer::get_min_compaction_gain() const {
+  return std::max(kMinCompactionGainBytes, get_permanent_bytes() / 4);
 }
 
 uint64_t Checkpointer::estimate_compaction_gain() const {

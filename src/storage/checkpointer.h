@@ -47,6 +47,7 @@ class Checkpointer {
   uint64_t get_permanent_bytes() const { return last_size_.total_bytes - last_size_.pending_bytes; }
   // Returns the disk space that a compaction frees once the observer has no pending bytes. Thread-safe.
   uint64_t get_reclaimable_bytes() const { return store_.log.get_file_bytes() + stored_pending_bytes_; }
+  uint64_t get_min_compaction_gain() const;
 
  private:
   double draw_stagger_factor() const;

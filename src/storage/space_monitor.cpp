@@ -6,10 +6,16 @@ namespace batchstore::storage {
 namespace {
 
 constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
+// A pending byte may be written to the next checkpoint, to the log and to a slot.
+constexpr uint64_t kCopiesPerPendingByte = 3;
+// Another program cannot take so much space between two measurements, so the reserve need not follow each
+// burst.
+constexpr uint64_t kAmpleSpaceBytes = uint64_t{4} << 30U;
 constexpr uint64_t kLogReserveBytes = uint64_t{256} << 10U;
 constexpr uint64_t kMinCheckpointReserveBytes = uint64_t{256} << 10U;
 // The disk is full when only its headroom is left, which takes the writes that are already on their way.
 constexpr uint64_t kHeadroomDivisor = 8;
+constexpr uint64_t kMinHeadroomBytes = uint64_t{1} << 20U;
 constexpr uint64_t kMaxHeadroomBytes = uint64_t{256} << 20U;
 // The disk is low when this fraction of its capacity is left to write.
 constexpr uint64_t kLowDivisor = 10;
@@ -20,36 +26,47 @@ constexpr uint64_t kMaxStoresPerDisk = 1024;
 
 absl::Status SpaceMonitor::initialize() {
   measurement_time_ = store_.runtime.get_time();
-  measured_reserve_bytes_ = get_reserve_bytes();
-  BATCHSTORE_ASSIGN_OR_RETURN(measured_space_,
-                              store_.directory.get_reserve().resize_reserve(measured_reserve_bytes_));
+  const uint64_t reserve_bytes = get_idle_reserve_bytes();
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      measured_space_, store_.directory.get_reserve().resize_reserve(reserve_bytes, reserve_bytes * 5 / 4));
   return absl::OkStatus();
 }
 
-// The next checkpoint coexists with the last, and with a log that is too small to compact. A pending byte may
-// be written to that checkpoint, to the log and to a slot.
-uint64_t SpaceMonitor::get_reserve_bytes() const {
-  return kLogReserveBytes +
-         std::max(kMinCheckpointReserveBytes, checkpointer_.get_permanent_bytes() * 5 / 4) +
-         3 * store_.observer.get_pending_bytes() + store_.log.get_buffered_bytes() +
+// The next checkpoint coexists with the last, and with a log that is too small to compact.
+uint64_t SpaceMonitor::get_idle_reserve_bytes() const {
+  return kLogReserveBytes + std::max(kMinCheckpointReserveBytes, checkpointer_.get_permanent_bytes() * 5 / 4);
+}
+
+uint64_t SpaceMonitor::get_transient_bytes() const {
+  return kCopiesPerPendingByte * store_.observer.get_pending_bytes() + store_.log.get_buffered_bytes() +
          store_.buffer.get_buffered_bytes();
 }
 
+uint64_t SpaceMonitor::get_transient_reserve_bytes() const {
+  return measured_space_.available_bytes < kAmpleSpaceBytes ? get_transient_bytes() : 0;
+}
+
+// Unless the disk is full, a pause ends once the pending bytes are written and the log is compacted.
 StoreSpace SpaceMonitor::get_space() {
   const auto subtract = [](uint64_t left, uint64_t right) { return left - std::min(left, right); };
   const uint64_t capacity_bytes = measured_space_.capacity_bytes;
-  const uint64_t headroom_bytes = std::min(capacity_bytes / kHeadroomDivisor, kMaxHeadroomBytes);
-  const uint64_t available_bytes = subtract(measured_space_.available_bytes, unmeasured_bytes_);
-  const uint64_t reserve_bytes = get_reserve_bytes();
-  const uint64_t reclaimable_bytes = checkpointer_.get_reclaimable_bytes();
-  StoreSpace space{
-      .capacity_bytes = capacity_bytes,
-      .writable_bytes = subtract(available_bytes, headroom_bytes + store_.observer.get_pending_bytes()),
-      .needs_pause = subtract(available_bytes, reclaimable_bytes) < reserve_bytes + headroom_bytes / 2};
-  space.is_low = space.writable_bytes <= capacity_bytes / kLowDivisor;
-  if (space.needs_pause) checkpointer_.request_compaction();
-  if (space.needs_pause || unmeasured_bytes_ > space.writable_bytes / kMaxStoresPerDisk ||
-      reserve_bytes > measured_reserve_bytes_ * 9 / 8 ||
+  const uint64_t headroom_bytes =
+      std::clamp(capacity_bytes / kHeadroomDivisor, kMinHeadroomBytes, kMaxHeadroomBytes);
+  const uint64_t free_bytes =
+      subtract(measured_space_.available_bytes, unmeasured_bytes_ + get_idle_reserve_bytes());
+  const uint64_t reclaimable_bytes =
+      subtract(checkpointer_.get_reclaimable_bytes(), checkpointer_.get_min_compaction_gain());
+  const uint64_t unused_bytes =
+      subtract(free_bytes, reclaimable_bytes + get_transient_bytes() + headroom_bytes / 2);
+  const uint64_t writable_bytes = subtract(free_bytes, headroom_bytes);
+  const StoreSpace space{.capacity_bytes = capacity_bytes,
+                         .writable_bytes = writable_bytes,
+                         .is_low = writable_bytes <= capacity_bytes / kLowDivisor,
+                         .burst_bytes = unused_bytes / (kCopiesPerPendingByte + 1)};
+  if (space.needs_pause()) checkpointer_.request_compaction();
+  if (store_.directory.get_reserve().was_released() ||
+      unmeasured_bytes_ > writable_bytes / kMaxStoresPerDisk ||
+      get_transient_reserve_bytes() > transient_reserve_bytes_ * 3 / 2 ||
       store_.runtime.get_time() >= measurement_time_ + kMeasurementInterval) {
     start_measurement();
   }
@@ -59,11 +76,14 @@ StoreSpace SpaceMonitor::get_space() {
 void SpaceMonitor::start_measurement() {
   if (std::exchange(is_measuring_, true)) return;
   measurement_time_ = store_.runtime.get_time();
-  measured_reserve_bytes_ = get_reserve_bytes();
+  transient_reserve_bytes_ = get_transient_reserve_bytes();
+  const uint64_t min_bytes = get_idle_reserve_bytes() + transient_reserve_bytes_;
+  const uint64_t max_bytes = get_idle_reserve_bytes() * 5 / 4 + 2 * transient_reserve_bytes_;
   const auto space = std::make_shared<DiskSpace>();
   store_.buffer.submit_job(
-      [this, space, reserve_bytes = measured_reserve_bytes_] {
-        BATCHSTORE_ASSIGN_OR_RETURN(*space, store_.directory.get_reserve().resize_reserve(reserve_bytes));
+      [this, space, min_bytes, max_bytes] {
+        BATCHSTORE_ASSIGN_OR_RETURN(*space,
+                                    store_.directory.get_reserve().resize_reserve(min_bytes, max_bytes));
         space->available_bytes += checkpointer_.get_reclaimable_bytes();
         return absl::OkStatus();
       },

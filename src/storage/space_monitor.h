@@ -20,14 +20,18 @@ class SpaceMonitor {
   void start_measurement();
 
  private:
-  uint64_t get_reserve_bytes() const;
+  uint64_t get_idle_reserve_bytes() const;
+  // Returns the space that the pending and buffered bytes may take until they are in their slots.
+  uint64_t get_transient_bytes() const;
+  // Returns the part of those that the reserve covers.
+  uint64_t get_transient_reserve_bytes() const;
 
   const StoreParts store_;
   Checkpointer& checkpointer_;
   DiskSpace measured_space_;  // Counts the reserve and the reclaimable bytes as available.
   Duration measurement_time_{};
-  uint64_t measured_reserve_bytes_ = 0;  // The result of get_reserve_bytes at measurement_time_.
-  uint64_t unmeasured_bytes_ = 0;        // Accepted, and possibly not on the disk at measurement_time_.
+  uint64_t transient_reserve_bytes_ = 0;  // At measurement_time_.
+  uint64_t unmeasured_bytes_ = 0;         // Accepted, and possibly not on the disk at measurement_time_.
   bool is_measuring_ = false;
 };
 

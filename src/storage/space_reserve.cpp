@@ -20,6 +20,7 @@ absl::Status SpaceReserve::run_with_reserve(absl::FunctionRef<absl::Status()> op
   for (uint64_t release_bytes = kFirstReleaseBytes; size > 0 && absl::IsResourceExhausted(status);
        release_bytes *= 2) {
     BATCHSTORE_PROBE("storage.reserve_released");
+    was_released_ = true;
     size -= std::min(size, release_bytes);
     BATCHSTORE_RETURN_IF_ERROR(file_->truncate(size));
     status = operation();
@@ -27,16 +28,17 @@ absl::Status SpaceReserve::run_with_reserve(absl::FunctionRef<absl::Status()> op
   return status;
 }
 
-absl::StatusOr<DiskSpace> SpaceReserve::resize_reserve(uint64_t min_bytes) {
+absl::StatusOr<DiskSpace> SpaceReserve::resize_reserve(uint64_t min_bytes, uint64_t max_bytes) {
   const std::scoped_lock lock(mutex_);
+  was_released_ = false;
   BATCHSTORE_ASSIGN_OR_RETURN(DiskSpace space, files_.get_disk_space());
   const absl::StatusOr<uint64_t> size = open_and_get_size(OpenMode::kCreate);
   if (absl::IsResourceExhausted(size.status())) return space;
   BATCHSTORE_RETURN_IF_ERROR(size.status());
   space.available_bytes += *size;
   const uint64_t new_size =
-      std::min(min_bytes + min_bytes / 8, space.available_bytes) / kBlockBytes * kBlockBytes;
-  if (*size > min_bytes + min_bytes / 4) {
+      std::min((min_bytes + max_bytes) / 2, space.available_bytes) / kBlockBytes * kBlockBytes;
+  if (*size > max_bytes) {
     BATCHSTORE_RETURN_IF_ERROR(file_->truncate(new_size));
   } else if (*size < std::min(min_bytes, new_size)) {
     absl::Status status = file_->allocate(0, new_size);

@@ -76,6 +76,10 @@ class FileSymbolStore final : public SymbolStore {
 
   void sync(Callback on_durable) override { log_.sync(std::move(on_durable)); }
 
+  void flush(Callback on_written) override {
+    buffer_.run_after_flush(&absl::OkStatus, std::move(on_written));
+  }
+
   void read_symbol(TableId table, StripeId stripe, ReadMode mode, SymbolCallback on_symbol) override {
     reader_.read_symbol(table, stripe, mode, std::move(on_symbol));
   }

@@ -67,11 +67,14 @@ class StoreObserver {
 
 struct StoreSpace {
   uint64_t capacity_bytes = 0;
-  // What is left for new symbols, after the pending ones and a headroom. The disk is full if this is 0.
+  // What is left for new symbols, after a headroom. The disk is full if this is 0.
   uint64_t writable_bytes = 0;
   bool is_low = false;  // writable_bytes is at most a tenth of the capacity.
-  // The log and the pending bytes occupy the space that further writes need. The store is freeing it.
-  bool needs_pause = false;
+  // The further pending bytes that fit now. The log and the pending bytes reduce it until the store has freed
+  // them.
+  uint64_t burst_bytes = 0;
+
+  bool needs_pause() const { return burst_bytes == 0; }
 };
 
 struct StoreOptions {
@@ -116,6 +119,8 @@ class SymbolStore {
   virtual void append_record(Bytes record) = 0;
   // Calls `on_durable`, never inline, once all changes so far are durable. Callbacks run in call order.
   virtual void sync(Callback on_durable) = 0;
+  // Like sync, but also waits until the symbols so far are in their files, and not only in the log.
+  virtual void flush(Callback on_written) = 0;
 
   // Yields the symbol as it is when `on_symbol` runs, checksum verified. That is inline unless the device
   // must be read. The bytes are empty unless kPresent, and valid until the next call to the store.

@@ -1,6 +1,16 @@
 # Input of `promtool test rules`.
 rule_files: [../../deploy/prometheus/alerts.yml]
 tests:
+  # A disk that fills quickly raises an alert while it still has space.
+  - interval: 1m
+    input_series:
+      - {series: 'batchstore_server_disk_capacity_bytes{cluster="c", group="0"}', values: 1000x40}
+      - {series: 'batchstore_server_disk_writable_bytes{cluster="c", group="0"}', values: 700-10x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="BatchstoreDiskLow"}', value: 1}
   # A healthy group raises no alert.
   - interval: 1m
     input_series:
@@ -21,6 +31,8 @@ tests:
       - {series: 'batchstore_coordinator_etcd_alarms{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_coordinator_metadata_unusable{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0x40}
+      - {series: 'batchstore_server_disk_capacity_bytes{cluster="c", group="0"}', values: 1000x40}
+      - {series: 'batchstore_server_disk_writable_bytes{cluster="c", group="0"}', values: 300x40}
       - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
       - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 0+1x40}
     promql_expr_test:
@@ -46,6 +58,8 @@ tests:
       - {series: 'batchstore_coordinator_etcd_alarms{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_coordinator_metadata_unusable{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_server_corrupt_symbols_total{cluster="c", group="0"}', values: 0+1x40}
+      - {series: 'batchstore_server_disk_capacity_bytes{cluster="c", group="0"}', values: 1000x40}
+      - {series: 'batchstore_server_disk_writable_bytes{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_server_pending_repairs{cluster="c", group="0"}', values: 9x40}
       - {series: 'batchstore_server_symbols_repaired_total{cluster="c", group="0"}', values: 7x40}
     promql_expr_test:
@@ -60,6 +74,8 @@ tests:
           - {labels: '{alertname="BatchstoreNoStandby"}', value: 1}
           - {labels: '{alertname="BatchstoreOverloaded"}', value: 1}
           - {labels: '{alertname="BatchstoreCorruptSymbols"}', value: 1}
+          - {labels: '{alertname="BatchstoreDiskLow"}', value: 1}
+          - {labels: '{alertname="BatchstoreDiskFull"}', value: 1}
           - {labels: '{alertname="BatchstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="BatchstoreFrequentEvictions"}', value: 1}
           - {labels: '{alertname="BatchstoreEtcdMemberDown"}', value: 1}

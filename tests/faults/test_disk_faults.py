@@ -137,7 +137,7 @@ def test_corrupt_symbols_are_repaired_and_never_served(new_run: FaultRun) -> Non
     new_run.check_promises()
 
 
-def test_a_full_disk_stops_only_its_server(run: FaultRun) -> None:
+def test_a_server_with_a_full_disk_is_evicted_restarts_and_returns(run: FaultRun) -> None:
     cluster = run.cluster
     server = cluster.list_members()[0]
     directory = Path(server["data_dir"])
@@ -153,11 +153,16 @@ def test_a_full_disk_stops_only_its_server(run: FaultRun) -> None:
         run.wait_for_recovery()
         with pytest.raises(OSError, match="No space left"):
             (directory / "filler").write_bytes(bytes(64 << 20))
-        wait_until(lambda: cluster.get_node(server["name"])["pid"] is None, "the server has stopped")
-        assert "No space left" in (cluster.directory / "logs" / f"{server['name']}.log").read_text()
+        cluster.wait_for_state(server["name"], "catching_up")
+        run.recorder.wait_for_progress()
+        cluster.kill_nodes([cluster.get_node(server["name"])])
+        cluster.start_nodes([server])
+        wait_until(
+            lambda: cluster.get_node(server["name"]).get("disk_writable_bytes") == 0,
+            "the server has restarted on its full disk",
+        )
         run.recorder.wait_for_progress()
         (directory / "filler").unlink()
-        cluster.start_nodes([server])
         run.check_promises()
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)

@@ -32,6 +32,13 @@ class DamagedStore : public Scenario {
     server.get_disk().restore_snapshot(directory);
   }
 
+  void rename_file_on_all_servers(const std::string& old_name, const std::string& new_name) {
+    for (ServerNode& server : cluster_->servers) {
+      edit_disk(server, [&](auto& entries) { entries[new_name] = entries.extract(old_name).mapped(); });
+    }
+    std::ranges::for_each(cluster_->servers, &Node::start);
+  }
+
   std::vector<int64_t> ids_ = std::vector<int64_t>(210);
 };
 
@@ -61,6 +68,16 @@ TEST_F(DamagedStore, LostWritesOfARunningServerAreRepaired) {
     run_for(15s);
   }
   EXPECT_GT(server.get_status().symbols_repaired, 0);
+}
+
+TEST_F(DamagedStore, ReturningTheLogFileOfEveryServerRestoresTheRows) {
+  const history::RowValue expected_value = read_row(kRow);
+  rename_file_on_all_servers("log-1", "moved");
+  run_for(10s);
+  EXPECT_NE(wait_for_call(start_read({kRow}, 0, 1s)), ErrorCode::kOk);
+  rename_file_on_all_servers("moved", "log-1");
+  EXPECT_EQ(read_row(kRow), expected_value);
+  wait_until([&] { return cluster_->servers[0].get_disk().list_files("checkpoint").size() == 1; });
 }
 
 TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {

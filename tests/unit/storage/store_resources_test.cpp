@@ -78,7 +78,7 @@ TEST_F(StoreResourcesTest, AWriterThatObeysTheSpaceFillsMostOfTheDiskAndADropFre
   uint64_t low_symbol_count = 0;
   for (StoreSpace space = poll_space(); space.writable_bytes > 0; space = store->get_space()) {
     ASSERT_LT(events.get_time(), 60s);
-    for (int count = 0; count < 20 && !space.needs_pause; ++count, ++symbol_count) {
+    for (int count = 0; count < 20 && !space.needs_pause(); ++count, ++symbol_count) {
       write_symbol(kLargeShape, symbol_count, symbol_count + 1);
       low_symbol_count += space.is_low ? 1 : 0;
     }
@@ -98,14 +98,14 @@ TEST_F(StoreResourcesTest, TheReserveCoversWritesRestartsAndADropOnADiskThatStay
   for (uint64_t tag = 1; tag <= 5; ++tag) {
     fill_disk();
     write_synced_symbols(tag, tag);
-    EXPECT_TRUE(poll_space().needs_pause);
+    EXPECT_TRUE(poll_space().needs_pause());
     fill_disk();
     ASSERT_EQ(reopen_store(), absl::OkStatus());
     EXPECT_EQ(read_symbol(kShape, tag % 4), tag);
   }
   fill_disk();
   store->drop_table(kLargeShape.id);
-  EXPECT_FALSE(poll_space().needs_pause);
+  EXPECT_FALSE(poll_space().needs_pause());
   EXPECT_TRUE(observer.failure.ok());
 }
 

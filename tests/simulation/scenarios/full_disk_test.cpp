@@ -1,0 +1,96 @@
+// Trap: all disks of a group fill together, and freeing them needs running servers.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class FullDisk : public Scenario {
+ protected:
+  static constexpr uint64_t kCapacityBytes = uint64_t{8} << 20U;
+  static constexpr TableOptions kLargeOptions{.row_count = 2400, .dimension = 4096};  // 13 MB per server.
+
+  void SetUp() override {
+    start_cluster({});
+    write_row(WriteKind::kPut, kRow);
+  }
+
+  void shrink_all_disks() {
+    for (ServerNode& server : cluster_->servers)
+      server.get_disk().get_behavior().capacity_bytes = kCapacityBytes;
+    run_for(2s);
+  }
+
+  // Returns the number of rows of table_ that were written before the first error, and that error.
+  std::pair<int64_t, ErrorCode> put_rows_until_error() {
+    std::vector<int64_t> ids(20);
+    for (int64_t row_count = 0;; row_count += std::ssize(ids)) {
+      std::iota(ids.begin(), ids.end(), row_count);
+      const ErrorCode code = wait_for_call(start_write(WriteKind::kPut, ids));
+      if (code != ErrorCode::kOk) return {row_count, code};
+    }
+  }
+};
+
+TEST_F(FullDisk, RefusesWritesButServesReadsRestartsAndDrops) {
+  shrink_all_disks();
+  ClientNode& client = cluster_->clients[0];
+  const auto spec = cluster_->run_call<Result<TableSpec>>(
+      [&](TableCallback on_complete) {
+        client.start_creation("large", kLargeOptions, kCallTimeout, std::move(on_complete));
+      },
+      kCallTimeout);
+  RecordedTable* const small_table = std::exchange(table_, &cluster_->add_table(*spec));
+  const auto [row_count, code] = put_rows_until_error();
+  ASSERT_EQ(code, ErrorCode::kDiskFull);
+  EXPECT_GT(cluster_->servers[0].get_status().symbol_count * get_row_bytes(kLargeOptions),
+            kCapacityBytes * 3 / 4);
+  EXPECT_EQ(get_eviction_count(), 0);
+
+  restart_cluster_after_power_loss();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_EQ(wait_for_call(start_read({0, row_count - 1})), ErrorCode::kOk);
+  table_->may_be_dropped = true;
+  const auto start_drop = [&](auto on_complete) {
+    client.start_catalog_action(CatalogAction::kDrop, *spec, kCallTimeout, std::move(on_complete));
+  };
+  EXPECT_TRUE(cluster_->run_call<Result<Catalog>>(start_drop, kCallTimeout).ok());
+  run_for(1s);
+  table_ = small_table;
+  write_row(WriteKind::kAdd, kRow);
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+TEST_F(FullDisk, RefusesAnOversizedImportBeforeItStoresASymbol) {
+  shrink_all_disks();
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    ImportRequest request;
+    intercepted_count_ += decode_message(info.frame, request) ? request.runs.size() : 0;
+    return FrameAction::kDeliver;
+  });
+  const auto spec = cluster_->run_call<Result<TableSpec>>(
+      [&](TableCallback on_complete) {
+        cluster_->clients[0].start_import("large", kLargeOptions, std::move(on_complete));
+      },
+      kCallTimeout);
+  EXPECT_EQ(spec.get_status().code, ErrorCode::kDiskFull);
+  EXPECT_THAT(spec.get_status().message, testing::HasSubstr("too little free disk space"));
+  EXPECT_EQ(intercepted_count_, 0);
+}
+
+TEST_F(FullDisk, OfOneServerFailsNoWrite) {
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
+  for (int count = 0; count < 500; ++count, run_for(10ms)) write_row(WriteKind::kAdd, kRow);
+  EXPECT_EQ(get_eviction_count(), 1);
+  EXPECT_EQ(server.get_status().disk_state, DiskState::kFull);
+  server.get_disk().get_behavior() = {};
+  EXPECT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
