@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from batchstore.errors import ArgumentTypeError, InvalidArgumentError
+from batchstore.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 
 Array = Any
 """A numpy.ndarray or a torch.Tensor."""
@@ -51,10 +51,19 @@ def view_tensor(tensor: Any) -> NDArray[Any]:
     return array
 
 
+def check_not_tracing() -> None:
+    """A tracer would record the allocation of a lookup's output, but not how it is filled."""
+    torch = sys.modules["torch"]
+    modes = torch.utils._python_dispatch._get_current_dispatch_mode_stack()
+    if torch.jit.is_tracing() or any(hasattr(mode, "tracer") for mode in modes):  # The second is make_fx.
+        raise UnsupportedOperationError("a trace cannot record a call on a table; use torch.compile")
+
+
 def convert_to_array(parameter: str, value: Any) -> NDArray[Any]:
     """Preserves the values; a bfloat16 tensor becomes float32."""
     try:
         if is_tensor(value):
+            check_not_tracing()
             value = value.detach().cpu()
             value = (value.float() if value.dtype == get_torch_dtype("bfloat16") else value).numpy()
         return np.asarray(value)

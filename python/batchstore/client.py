@@ -169,7 +169,9 @@ class Client(Connection):
         """
         requests = [convert_write(write) for write in writes]
         try:
-            complete_operation(self._get_handles().client.start_writes(requests, convert_timeout(timeout)))
+            complete_operation(
+                _native.start_writes(self._get_handles().client, requests, convert_timeout(timeout))
+            )
         except Error as error:
             error.versions = np.concatenate(
                 [np.zeros(0, np.uint64), *(request.versions for request in requests)], axis=None
@@ -185,7 +187,8 @@ class Client(Connection):
         """
         requests = [convert_write(write) for write in writes]
         return Future(
-            self._get_handles().client.enqueue_writes(requests, convert_timeout(timeout)), lambda: None
+            _native.enqueue_writes(self._get_handles().client, requests, convert_timeout(timeout)),
+            lambda: None,
         )
 
     def _start_lookups(
@@ -201,7 +204,7 @@ class Client(Connection):
             id_array = convert_ids(ids).copy()
             outputs.append(check_type("table", table, Table)._prepare_output(id_array, is_tensor(ids), out))
             requests.append((table._get_native_table(), id_array, outputs[-1].buffer, None))
-        return self._get_handles().client.start_lookups(requests, convert_timeout(timeout)), outputs
+        return _native.start_lookups(self._get_handles().client, requests, convert_timeout(timeout)), outputs
 
 
 def connect(
@@ -215,9 +218,9 @@ def connect(
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
-    `cache_bytes` limits the coherent row cache; 0 turns it off. The clients of one user, host and cluster share
-    it if their `cache_bytes` and `cache_name` are equal, unless the name is empty. With `deduplicate`, a
-    repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
+    `cache_bytes` limits the coherent row cache; 0 turns it off. The clients of one user, host and cluster
+    share it if their `cache_bytes` and `cache_name` are equal, unless the name is empty. With `deduplicate`,
+    a repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
     `max_queued_writes` limits the enqueue_writes calls in progress.
     """
     client = Client(

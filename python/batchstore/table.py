@@ -237,7 +237,9 @@ class Table:
     ) -> tuple[_native.Operation, Output]:
         output = self._prepare_output(ids, as_tensor, out)
         request = (self._get_native_table(), ids, output.buffer, versions)
-        return self.client._get_handles().client.start_lookups([request], convert_timeout(timeout)), output
+        return _native.start_lookups(
+            self.client._get_handles().client, [request], convert_timeout(timeout)
+        ), output
 
     def _prepare_write(
         self,
@@ -260,9 +262,9 @@ class Table:
         client, timeout = self.client._get_handles().client, convert_timeout(timeout)
         try:
             if request.kind is CallKind.compare_and_set:
-                complete_operation(client.start_compare_and_set(request, expected_version, timeout))
+                complete_operation(_native.start_compare_and_set(client, request, expected_version, timeout))
             else:
-                complete_operation(client.start_writes([request], timeout))
+                complete_operation(_native.start_writes(client, [request], timeout))
         except Error as error:
             error.versions = request.versions
             raise

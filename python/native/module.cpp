@@ -178,8 +178,16 @@ void bind_operation(nb::module_& module) {
       .def(nb::init<>())
       .def("get_descriptor", [](const QueueHandle& handle) { return handle.queue->get_descriptor(); })
       .def("take_tokens", [](const QueueHandle& handle) { return handle.queue->take_tokens(); });
+  const nb::arg required;
+  const auto nullable = nb::arg().none();
+  // Not methods of Client, because torch.compile drops the instance when it calls a bound method of nanobind.
+  module.def("start_lookups", &BufferedOperation::start_lookups, required, required, nullable)
+      .def("start_writes", &BufferedOperation::start_writes, required, required, nullable)
+      .def("start_compare_and_set", &BufferedOperation::start_compare_and_set, required, required, required,
+           nullable)
+      .def("enqueue_writes", &BufferedOperation::enqueue_writes, required, required, nullable);
   nb::class_<BufferedOperation>(module, "Operation")
-      .def("wait", &BufferedOperation::wait, nb::arg().none())
+      .def("wait", &BufferedOperation::wait, nullable)
       .def("is_complete", &BufferedOperation::is_complete)
       .def("cancel", &BufferedOperation::cancel)
       .def("add_subscriber",
@@ -210,10 +218,6 @@ void bind_classes(nb::module_& module) {
       .def("drop_table", &drop_table)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
            required, required, required, required, required)
-      .def("start_lookups", &BufferedOperation::start_lookups, required, nullable)
-      .def("start_writes", &BufferedOperation::start_writes, required, nullable)
-      .def("start_compare_and_set", &BufferedOperation::start_compare_and_set, required, required, nullable)
-      .def("enqueue_writes", &BufferedOperation::enqueue_writes, required, nullable)
       .def("flush", &flush_client)
       .def("get_statistics", &get_statistics);
 }

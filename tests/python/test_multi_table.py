@@ -31,6 +31,10 @@ def test_one_call_serves_tables_of_different_shapes(client, create_table):
 
 @pytest.mark.parametrize("method", ["write_many", "enqueue_writes"])
 def test_one_invalid_write_prevents_all(client, create_table, local_cluster, method):
+    def write_rows(writes):
+        getattr(client, method)(writes)
+        client.flush()  # An id beyond the known row count is refused only after a read of the catalog.
+
     table = create_table()
     for write, error_type, message in (
         (Put(table, [100], ONES), batchstore.InvalidArgumentError, "id 100"),
@@ -49,8 +53,7 @@ def test_one_invalid_write_prevents_all(client, create_table, local_cluster, met
         ((table, [1], ONES), batchstore.ArgumentTypeError, "expected Put"),
     ):
         with pytest.raises(error_type, match=message):
-            getattr(client, method)([Put(table, [0], ONES), write])
-    client.flush()
+            write_rows([Put(table, [0], ONES), write])
     assert not table.get_versioned([0, 1]).written.any()
 
 

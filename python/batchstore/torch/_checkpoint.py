@@ -19,16 +19,16 @@ def _split_rows(rows: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor
     return zip(torch.arange(len(rows), device="cpu").split(chunk_size), rows.split(chunk_size), strict=True)
 
 
-def copy_rows(table: Table, save_rows: bool | None) -> torch.Tensor:
+def copy_rows(weight: TableWeight, table: Table) -> torch.Tensor:
     """Raises UnsupportedOperationError if the table has no complete copy of an acceptable size."""
     dtype = get_torch_dtype(table.dtype)
-    byte_count = table.row_count * table.dim * torch.finfo(dtype).bits // 8
-    if not save_rows and byte_count > _MAX_DEFAULT_COPY_BYTES:
+    byte_count = len(weight) * table.dim * torch.finfo(dtype).bits // 8
+    if not weight.save_rows and byte_count > _MAX_DEFAULT_COPY_BYTES:
         raise UnsupportedOperationError(
             f"a copy of table {table.name!r} takes {byte_count / 2**30:,.1f} GiB, and the limit without "
             f"save_rows=True is {_MAX_DEFAULT_COPY_BYTES // 2**30} GiB"
         )
-    rows = torch.empty(table.row_count, table.dim, dtype=dtype, device="cpu")
+    rows = torch.empty(len(weight), table.dim, dtype=dtype, device="cpu")
     try:
         for ids, chunk in _split_rows(rows):
             table.get(ids, out=chunk)
@@ -48,7 +48,7 @@ def is_reference(entry: torch.Tensor) -> bool:
 def make_entry(weight: TableWeight, table: Table) -> torch.Tensor:
     """`table` is that of `weight`, or one of its optimizer states."""
     try:
-        return copy_rows(table, weight.save_rows)
+        return copy_rows(weight, table)
     except UnsupportedOperationError as error:
         if weight.save_rows:
             raise
@@ -56,7 +56,7 @@ def make_entry(weight: TableWeight, table: Table) -> torch.Tensor:
         return torch.tensor(_make_reference(table, weight.requires_grad), device="cpu")
 
 
-def check_entry(key: str, entry: torch.Tensor, table: Table) -> None:
+def check_entry(key: str, entry: torch.Tensor, weight: TableWeight, table: Table) -> None:
     """Raises unless `entry` holds rows for `table`, or refers to it and was saved while it was frozen."""
     if is_reference(entry):
         if entry.tolist() != _make_reference(table, is_trainable=False):
@@ -64,20 +64,22 @@ def check_entry(key: str, entry: torch.Tensor, table: Table) -> None:
                 f"{key} was saved without its rows, so it cannot restore table {table.name!r}. "
                 "Restore the table separately, and create its module with save_rows=False."
             )
-    elif entry.shape != (expected_shape := (table.row_count, table.dim)):
+    elif entry.shape != (expected_shape := (len(weight), table.dim)):
         raise UnsupportedOperationError(
             f"size mismatch for {key}: it has shape {tuple(entry.shape)}; "
-            f"table {table.name!r} has {expected_shape}"
+            f"the module of table {table.name!r} has {expected_shape}"
         )
 
 
-def find_changed_rows(table: Table, rows: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-    """Yields the ids and the content of those `rows` that the table does not hold, in chunks."""
-    dtype = min(rows.dtype, get_torch_dtype(table.dtype), key=lambda dtype: torch.finfo(dtype).bits)
+def find_changed_rows(
+    table: Table, rows: torch.Tensor, dtype: torch.dtype
+) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+    """Yields, in chunks, the ids and `rows` whose storing would change what a module with `dtype` reads."""
+    stored_dtype = get_torch_dtype(table.dtype)
     for ids, chunk in _split_rows(rows.detach().cpu()):
         try:
             is_equal = torch.isclose(
-                table.get(ids).to(dtype), chunk.to(dtype), rtol=0, atol=0, equal_nan=True
+                table.get(ids).to(dtype), chunk.to(stored_dtype).to(dtype), rtol=0, atol=0, equal_nan=True
             )
             is_changed = ~is_equal.all(dim=1)
         except UnwrittenRowError:

@@ -10,7 +10,7 @@ from torch.nn.parallel.distributed import DistributedDataParallel, _find_tensors
 from torch.utils._pytree import tree_flatten
 
 from batchstore.errors import OutcomeUnknownError, UnsupportedOperationError
-from batchstore.torch._version import HAS_EXTENSION_API
+from batchstore.torch._version import HAS_EXTENSION_API, disable_compilation
 from batchstore.torch._weight import TableWeight, list_dense_parameters
 
 _NO_GRADIENT = -1
@@ -79,8 +79,9 @@ class _AveragingHook:
 
     def __init__(self, weights: list[TableWeight]) -> None:
         self._weights = weights
-        self._is_due = False
+        self._scheduled_task_id: int | None = None
 
+    @disable_compilation
     def __call__(self, model: DistributedDataParallel, inputs: object, output: object) -> None:
         if not any(weight.gradient_state.is_trainable for weight in self._weights):
             return
@@ -94,14 +95,13 @@ class _AveragingHook:
                 f"DistributedDataParallel with trainable tables cannot find a tensor in an output "
                 f"of type {type(output).__name__}"
             )
-        self._is_due = True
         for tensor in tensors:
             if tensor.grad_fn is not None:
                 tensor.register_hook(lambda _: self._schedule_averaging(model.process_group))
 
     def _schedule_averaging(self, group: Any) -> None:
-        if self._is_due:
-            self._is_due = False
+        if (task_id := torch._C._current_graph_task_id()) != self._scheduled_task_id:
+            self._scheduled_task_id = task_id
             weights = [weight for weight in self._weights if weight.requires_grad]
             torch.autograd.Variable._execution_engine.queue_callback(
                 lambda: _average_gradients(weights, group)
@@ -119,9 +119,10 @@ def _prepare_data_parallel(parent: torch.nn.Module, name: str, module: torch.nn.
     averaged_weights = {
         id(weight): weight for name, weight in weights.items() if name not in parent.parameters_to_ignore
     }
-    parent.register_forward_hook(
-        torch.compiler.disable(_AveragingHook(list(averaged_weights.values())).__call__)
-    )
+    parent.register_forward_hook(_AveragingHook(list(averaged_weights.values())))
+    if parent.process_group.size() > 1:
+        for weight in averaged_weights.values():
+            weight.parallel_models.add(parent)
     parent.parameters_to_ignore.update(weights)
     # It derives the name of a parameter of the root module differently in one place.
     parent.parameters_to_ignore.update(f".{name}" for name in weights)

@@ -5,6 +5,9 @@ from typing import Any
 
 import torch
 
+from batchstore.errors import UnsupportedOperationError
+from batchstore.torch._version import disable_compilation
+
 
 @dataclass(eq=False)
 class GradientState:
@@ -77,9 +80,21 @@ class RowGradient(torch.Tensor):
         gradient.state = state
         return gradient
 
+    def __deepcopy__(self, memo: object) -> torch.Tensor:
+        return self.clone()
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.clone().__reduce_ex__(protocol)
+
     @classmethod
+    @disable_compilation
     def __torch_function__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         name, kwargs = func.__name__, kwargs or {}
+        if name == "all_reduce":
+            raise UnsupportedOperationError(
+                "after all_reduce, each rank would apply the whole gradient to the one shared table; "
+                "use DistributedDataParallel"
+            )
         with torch._C.DisableTorchFunction():
             if name == "_amp_foreach_non_finite_check_and_unscale_":
                 return _unscale_once(*args, **kwargs)

@@ -2,13 +2,16 @@
 
 import secrets
 import weakref
+from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import torch
 
-from batchstore._arrays import convert_ids, get_torch_dtype
+from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
+from batchstore.torch._version import disable_compilation
 from batchstore.torch._weight import TableWeight
 
 _handle_targets: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -43,7 +46,12 @@ class TableLookup:
         self.device = weight.device if input.device.type == "cpu" else input.device
         ids, indices = torch.unique(input, return_inverse=True)
         self.ids, self.indices = ids.cpu(), indices.to(self.device, non_blocking=True)
-        self._is_outdated: torch.Tensor | None = None
+        if len(self.ids) and (last_id := self.ids.numpy()[-1]) >= len(weight):  # The table may have grown.
+            raise InvalidArgumentError(
+                f"id {last_id} is out of range [0, {len(weight)}) of the module of {weight.table!r}"
+            )
+        # Per later step of this process. Once it is full, all rows count as outdated.
+        self.written_ids: deque[torch.Tensor] = deque(maxlen=16)
 
     def allocate_rows(self) -> torch.Tensor | None:
         if self.device.type == "cpu":
@@ -51,18 +59,18 @@ class TableLookup:
         table = self.weight.table
         return torch.empty(len(self.ids), table.dim, dtype=get_torch_dtype(table.dtype), device=self.device)
 
-    def mark_outdated(self, written_ids: torch.Tensor) -> None:
-        is_written = torch.isin(self.ids, written_ids, assume_unique=True)
-        self._is_outdated = is_written if self._is_outdated is None else self._is_outdated | is_written
-
     def list_outdated_indices(self) -> torch.Tensor:
-        return self.ids[:0] if self._is_outdated is None else self._is_outdated.nonzero().flatten()
+        if len(self.written_ids) == self.written_ids.maxlen:
+            return torch.arange(len(self.ids), device="cpu")
+        written_ids = np.concatenate([ids.numpy() for ids in self.written_ids])
+        return torch.from_numpy(np.flatnonzero(np.isin(self.ids.numpy(), written_ids)))
 
 
 def mark_written_rows(weight: TableWeight, ids: torch.Tensor) -> None:
-    """Makes the prefetched inputs of `weight` read the distinct `ids` again."""
-    for lookup in weight.prefetched_lookups:
-        lookup.mark_outdated(ids)
+    """Makes the prefetched inputs of `weight` read `ids` again. Other threads may be adding inputs."""
+    for reference in weight.prefetched_lookups.valuerefs():
+        if lookup := reference():
+            lookup.written_ids.append(ids)
 
 
 class _Reads:
@@ -83,9 +91,9 @@ class _Reads:
 class PrefetchedInput:
     """The result of a module's prefetch. Pass it to that module instead of the input."""
 
+    @disable_compilation
     def __init__(self, weights: Sequence[TableWeight], inputs: Sequence[Any], features: Any = None) -> None:
-        if torch.jit.is_tracing():
-            raise UnsupportedOperationError("torch.jit.trace cannot record a lookup; use torch.compile")
+        check_not_tracing()
         if not all(isinstance(weight, TableWeight) for weight in weights):
             raise UnsupportedOperationError(
                 "the weight of a batchstore module was replaced by a local tensor"
@@ -95,7 +103,7 @@ class PrefetchedInput:
         self.handle = create_handle(self)
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
-            lookup.weight.prefetched_lookups.add(lookup)
+            lookup.weight.prefetched_lookups[id(lookup)] = lookup
         self._reads = _Reads(
             [(lookup.weight.table, lookup.ids, lookup.allocate_rows()) for lookup in self.lookups]
         )
@@ -107,7 +115,7 @@ class PrefetchedInput:
         outdated = {
             index: indices
             for index, lookup in enumerate(self.lookups)
-            if len(indices := lookup.list_outdated_indices())
+            if lookup.written_ids and len(indices := lookup.list_outdated_indices())
         }
         rereads = _Reads(
             [(weights[index].table, self.lookups[index].ids[outdated[index]]) for index in outdated]

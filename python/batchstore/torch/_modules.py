@@ -41,7 +41,12 @@ class TableModule(torch.nn.Module):
         self.embedding_dim = table.dim
         self.padding_idx = None if padding_idx is None else padding_idx % row_count
         self.weight = TableWeight(
-            table, save_rows, get_torch_dtype(table.dtype), torch.device("cpu"), not freeze
+            table,
+            save_rows,
+            (row_count, table.dim),
+            get_torch_dtype(table.dtype),
+            torch.device("cpu"),
+            not freeze,
         )
 
     @property
@@ -92,7 +97,7 @@ class TableModule(torch.nn.Module):
             )
         weight = self.weight
         if id(weight) not in memo:
-            rows = copy_rows(self.table, weight.save_rows).to(weight.device, weight.dtype)
+            rows = copy_rows(weight, self.table).to(weight.device, weight.dtype)
             memo[id(weight)] = torch.nn.Parameter(rows, weight.requires_grad)
         module = self._make_local_module(memo[id(weight)].detach())
         module.weight = memo[id(weight)]
@@ -137,15 +142,15 @@ class TableModule(torch.nn.Module):
             missing_keys.remove(key)
         if entry is None or entry is weight or (weight.save_rows is False and is_reference(entry)):
             return
-        check_entry(key, entry, self.table)
-        for ids, rows in () if is_reference(entry) else find_changed_rows(self.table, entry):
+        check_entry(key, entry, weight, self.table)
+        for ids, rows in () if is_reference(entry) else find_changed_rows(self.table, entry, weight.dtype):
             if self.freeze:
                 raise UnsupportedOperationError(
                     f"{key} differs from table {self.table.name!r} in row {ids[0]}, and a frozen module "
                     "never writes. To overwrite the table, call requires_grad_() on the module first."
                 )
-            mark_written_rows(weight, ids)
             self.table.put(ids, rows)
+            mark_written_rows(weight, ids)
 
 
 def _fetch_for_compiler(

@@ -87,12 +87,12 @@ class _StatefulOptimizer(TableOptimizer):
                     f"state_dict has no {self.kind} state for table {weight.table.name!r}"
                 )
             entry = torch.cat(parts, dim=1) - initial_value if has_rows else parts[0]
-            check_entry(f"state {key}", entry, self._open_state(weight))
+            check_entry(f"state {key}", entry, weight, self._open_state(weight))
             if has_rows:
                 restored_rows.append((self._open_state(weight), entry))
         super().load_state_dict(state_dict | {"state": states})
         for table, entry in restored_rows:
-            for ids, rows in find_changed_rows(table, entry):
+            for ids, rows in find_changed_rows(table, entry, torch.float64):
                 table.put(ids, rows)
 
 

@@ -1,7 +1,7 @@
 """What the optimizers of tables share. A step sends gradients, and each row's primary applies them."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, ClassVar
 
 import torch
@@ -13,7 +13,7 @@ from batchstore.table import Table
 from batchstore.table_requests import Gradient
 from batchstore.torch._distributed import synchronize_writes
 from batchstore.torch._lookup import mark_written_rows
-from batchstore.torch._version import HAS_EXTENSION_API
+from batchstore.torch._version import HAS_EXTENSION_API, disable_compilation
 from batchstore.torch._weight import TableWeight
 
 Group = dict[str, Any]
@@ -28,9 +28,13 @@ def _expand_module(parameters: Any) -> Any:
     return weights
 
 
-def list_weights(optimizer: torch.optim.Optimizer) -> Iterator[tuple[Group, TableWeight]]:
-    for group in optimizer.param_groups:
-        yield from ((group, parameter) for parameter in group["params"] if isinstance(parameter, TableWeight))
+def list_weights(optimizer: torch.optim.Optimizer) -> list[tuple[Group, TableWeight]]:
+    return [
+        (group, parameter)
+        for group in optimizer.param_groups
+        for parameter in group["params"]
+        if isinstance(parameter, TableWeight)
+    ]
 
 
 def _get_gradient(weight: TableWeight) -> torch.Tensor | None:
@@ -45,6 +49,11 @@ def _get_gradient(weight: TableWeight) -> torch.Tensor | None:
         raise UnsupportedOperationError(
             f"an earlier step has used the gradient of table {weight.table.name!r}; "
             "call zero_grad between steps"
+        )
+    if weight.parallel_models and state.process_group is None and gradient._nnz() != 0:
+        raise UnsupportedOperationError(
+            f"DistributedDataParallel has not averaged the gradient of table {weight.table.name!r}; "
+            "run the last backward pass before a step through it, outside no_sync"
         )
     return gradient
 
@@ -101,6 +110,7 @@ class TableOptimizer(torch.optim.Optimizer):
         for _, weight in list_weights(self):
             weight.optimizers.add(self)
 
+    @disable_compilation
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)
         for _, weight in list_weights(self):
@@ -111,6 +121,7 @@ class TableOptimizer(torch.optim.Optimizer):
         for client in {weight.table.client for _, weight in list_weights(self)}:
             client.flush()
 
+    @disable_compilation
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         """Updates each row that has a gradient, exactly once. Writes nothing if one is not finite."""
         with torch.enable_grad():
@@ -160,6 +171,7 @@ class TableOptimizer(torch.optim.Optimizer):
         process_groups = {weight.gradient_state.process_group: weight.device for _, weight, _ in gradients}
         process_groups.pop(None, None)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
+        stack = contextlib.ExitStack()
         for (group, weight, _), (ids, values) in zip(
             gradients, _copy_to_host([entry[2] for entry in gradients]), strict=True
         ):
@@ -168,7 +180,7 @@ class TableOptimizer(torch.optim.Optimizer):
                 raise NonFiniteError(
                     f"the gradient of table {weight.table.name!r} is not finite; nothing was written"
                 )
-            mark_written_rows(weight, ids)
+            stack.callback(mark_written_rows, weight, ids)
             is_queued = group["asynchronous"] and not process_groups
             calls.setdefault((weight.table.client, is_queued), []).append(
                 self._make_write(group, weight, ids, values)
@@ -180,7 +192,7 @@ class TableOptimizer(torch.optim.Optimizer):
         ) in gradients:  # First, so that repeating a failed step never applies a gradient twice.
             weight.gradient_state.is_applied, weight.gradient_state.skipped_gradient = True, None
             self.state[weight]["step"] = int(self.state[weight].get("step", 0)) + 1
-        with contextlib.ExitStack() as stack:
+        with stack:
             for process_group, device in process_groups.items():
                 stack.enter_context(synchronize_writes(process_group, device))
             for (client, is_queued), writes in calls.items():
@@ -201,10 +213,7 @@ def _copy_to_host(gradients: list[torch.Tensor]) -> list[list[torch.Tensor]]:
     return copies
 
 
-def _hide_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
-    """Lets a torch optimizer of model.parameters() skip the tables that have their own optimizer."""
-    if isinstance(optimizer, TableOptimizer):
-        return
+def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
     for _group, weight in list_weights(optimizer):
         if (gradient := weight.grad) is None:
             continue
@@ -217,6 +226,24 @@ def _hide_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
         torch.Tensor.grad.__set__(weight, None)
 
 
+@disable_compilation
+def _prepare_dense_step(optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: Group) -> Any:
+    """Lets a torch optimizer of model.parameters() skip the tables that have their own optimizer."""
+    if isinstance(optimizer, TableOptimizer):
+        return None
+    closure = args[1] if len(args) == 2 else kwargs.get("closure")
+    if closure is None:
+        return _hide_gradients(optimizer)
+
+    def run_closure() -> Any:
+        loss = closure()
+        _hide_gradients(optimizer)
+        return loss
+
+    return args[:1], kwargs | {"closure": run_closure}
+
+
+@disable_compilation
 def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
     for _group, weight in list_weights(optimizer):
         state = weight.gradient_state
@@ -226,8 +253,17 @@ def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
             state.skipped_gradient = None
 
 
+def _limit_to_tables(hook: Callable[..., Any]) -> Callable[..., Any]:
+    """Spares the optimizers that hold no table a graph break."""
+
+    def run_hook(optimizer: torch.optim.Optimizer, *arguments: Any) -> Any:
+        return hook(optimizer, *arguments) if list_weights(optimizer) else None
+
+    return run_hook
+
+
 if HAS_EXTENSION_API:
     from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-    register_optimizer_step_pre_hook(_hide_gradients)
-    register_optimizer_step_post_hook(_restore_gradients)
+    register_optimizer_step_pre_hook(_limit_to_tables(_prepare_dense_step))
+    register_optimizer_step_post_hook(_limit_to_tables(_restore_gradients))

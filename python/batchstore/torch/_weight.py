@@ -9,6 +9,7 @@ from torch.utils._pytree import tree_flatten
 from batchstore.errors import UnsupportedOperationError
 from batchstore.table import Table
 from batchstore.torch._gradient import GradientState, RowGradient, make_sparse_rows
+from batchstore.torch._version import disable_compilation
 
 _GRAD = torch.Tensor.grad
 _REQUIRES_GRAD = torch.Tensor.requires_grad
@@ -18,33 +19,43 @@ class TableWeight(torch.nn.Parameter):
     """Has the shape, dtype, device and sparse gradient of a local weight, but no elements.
 
     Any operation on its elements raises UnsupportedOperationError. `table` reads and writes them.
+    The shape stays the same if the table grows.
     """
 
     def __new__(
         cls,
         table: Table,
         save_rows: bool | None,
+        shape: tuple[int, ...],
         dtype: torch.dtype,
         device: torch.device,
         requires_grad: bool,
     ) -> Any:
-        shape = (table.row_count, table.dim)
-        return torch.Tensor._make_wrapper_subclass(
-            cls, shape, dtype=dtype, device=device, requires_grad=requires_grad
-        )
+        with torch.inference_mode(False):
+            return torch.Tensor._make_wrapper_subclass(
+                cls, shape, dtype=dtype, device=device, requires_grad=requires_grad
+            )
 
     def __init__(self, table: Table, save_rows: bool | None, *_: object) -> None:
         self.table = table
         self.save_rows = save_rows
         self.gradient_state = GradientState(self.requires_grad)
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
-        self.prefetched_lookups: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.prefetched_lookups: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        self.parallel_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()  # With several ranks.
 
     def __repr__(self) -> str:
         return f"TableWeight({self.table!r}, device='{self.device}', requires_grad={self.requires_grad})"
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        return TableWeight, (self.table, self.save_rows, self.dtype, self.device, self.requires_grad)
+        return TableWeight, (
+            self.table,
+            self.save_rows,
+            self.shape,
+            self.dtype,
+            self.device,
+            self.requires_grad,
+        )
 
     def __deepcopy__(self, memo: object) -> None:
         raise self._make_error("deepcopy")
@@ -54,6 +65,7 @@ class TableWeight(torch.nn.Parameter):
         return bool(_REQUIRES_GRAD.__get__(self))
 
     @requires_grad.setter
+    @disable_compilation
     def requires_grad(self, requires_grad: bool) -> None:
         _REQUIRES_GRAD.__set__(self, requires_grad)
         self.gradient_state.is_trainable = requires_grad
@@ -63,6 +75,7 @@ class TableWeight(torch.nn.Parameter):
         return self
 
     @property
+    @disable_compilation
     def grad(self) -> torch.Tensor | None:
         gradient = _GRAD.__get__(self)
         with torch._C.DisableTorchFunction():
@@ -73,6 +86,7 @@ class TableWeight(torch.nn.Parameter):
         return gradient
 
     @grad.setter
+    @disable_compilation
     def grad(self, gradient: torch.Tensor | None) -> None:
         _GRAD.__set__(self, gradient)
         if gradient is None:
@@ -88,7 +102,9 @@ class TableWeight(torch.nn.Parameter):
             return
         gradient = self.grad
         _GRAD.__set__(self, None)
-        torch.Tensor.data.__set__(self, TableWeight(self.table, self.save_rows, dtype, device, False))
+        torch.Tensor.data.__set__(
+            self, TableWeight(self.table, self.save_rows, self.shape, dtype, device, False)
+        )
         if gradient is not None:
             self.grad = gradient.to(device, dtype)
 
@@ -119,7 +135,7 @@ class TableWeight(torch.nn.Parameter):
         weight = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
         aten = torch.ops.aten
         if func is aten.detach.default:
-            return cls(weight.table, weight.save_rows, weight.dtype, weight.device, False)
+            return cls(weight.table, weight.save_rows, weight.shape, weight.dtype, weight.device, False)
         if (
             func is aten.full_like.default
         ):  # torch.optim.Adagrad allocates state even for what it never updates.

@@ -6,10 +6,10 @@
 namespace batchstore {
 
 struct Client::State {
-  State(std::shared_ptr<const client::ClusterAccess> cluster_access, ClientOptions client_options,
+  State(std::shared_ptr<const client::ClusterAccess> cluster_access, const ClientOptions& client_options,
         std::unique_ptr<client::ClientEngine> engine)
       : access(std::move(cluster_access)),
-        options(std::move(client_options)),
+        options(client_options),
         thread(client::ClientThread::start(std::move(engine))) {}
   ~State() {
     write_queue.drain();

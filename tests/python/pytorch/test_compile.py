@@ -56,3 +56,35 @@ def test_one_compiled_graph_serves_each_module_its_own_table(create_table):
     for seed in range(10):  # More than the limit of recompilations.
         table = create_table(unwritten_rows="random", initial_seed=seed)
         assert_close(compiled(Model(Embedding(table)), IDS), table.get(IDS))
+
+
+def test_compiled_training_step_matches_torch(table):
+    def train_model(model):
+        optimizers = (
+            torch.optim.Adam((model if model.has_table() else model.head).parameters()),
+            model.make_optimizer(),
+        )
+
+        def run_step():
+            model.zero_grad()
+            model(IDS).backward()
+            torch.nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+            for optimizer in optimizers:
+                optimizer.step()
+
+        function = torch.compile(run_step, backend="eager") if model.has_table() else run_step
+        for _ in range(3):
+            function()
+
+    compare_with_local_model(table, train_model, sparse=False)
+
+
+def test_table_calls_work_between_compiled_graphs(table):
+    def double_rows(ids):
+        table.put(ids, table.get(ids) * 2)
+        return table.get(ids) + 1
+
+    compiled = torch.compile(double_rows, backend="aot_eager")
+    for ids in ALL_IDS.split(50):
+        expected = table.get(ids) * 2 + 1
+        assert_close(compiled(ids), expected)

@@ -27,6 +27,7 @@ def accumulate_and_clip(model):
         with parallel_model.no_sync():
             parallel_model(generate_ids(1000 + 2 * step + rank)).backward()
         losses.append(parallel_model(generate_ids(2 * step + rank)[rank:]))
+        torch.autograd.grad(losses[-1], model.head.bias, retain_graph=True)
         losses[-1].backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
         for optimizer in optimizers:
@@ -51,6 +52,14 @@ def train_without_dense_parameters(model):
 def check_rank(rank, tables):
     for table, program in zip(tables, (accumulate_and_clip, train_without_dense_parameters), strict=False):
         compare_with_local_model(table, program, sparse=False)
+
+    model = DistributedDataParallel(Model(Embedding(tables[2], freeze=False)))
+    with model.no_sync():
+        model(IDS).backward()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="not averaged"):
+        SparseSGD(model).step()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="all_reduce"):
+        distributed.all_reduce(model.module.embedding.weight.grad.data)
 
     # Row 1 is the share of rank 1, and only its update overflows.
     model = DistributedDataParallel(Model(Embedding(tables[2], freeze=False)))

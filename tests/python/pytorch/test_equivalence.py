@@ -11,6 +11,7 @@ import torch.utils.checkpoint
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, EmbeddingBag, SparseSGD, list_dense_parameters
 from support.torch_models import ALL_IDS, IDS, Model, compare_with_local_model, requires_torch_2, run_steps
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
 
@@ -66,7 +67,7 @@ def edit_gradient(model):
     weight.grad /= 4
     weight.grad = weight.grad * 0.5
     model.make_optimizer().step()
-    return weight.grad.to_dense()
+    return copy.deepcopy(weight.grad).to_dense()
 
 
 def train_beside_a_copy(model):
@@ -177,7 +178,9 @@ def test_grad_scaler_unscales_once_and_skips_an_overflow(table, unscales_first, 
 def test_torch_optimizer_skips_a_table_that_has_its_own(table, dense_type, order):
     def train_model(model):
         dense_optimizer = dense_type((model if model.has_table() else model.head).parameters(), lr=0.1)
-        return run_steps(model, *(model.make_optimizer(), dense_optimizer)[::order])
+        optimizers = (model.make_optimizer(), dense_optimizer)
+        dense_optimizer.step(lambda: model(IDS).backward())
+        return run_steps(model, *optimizers[::order])
 
     compare_with_local_model(table, train_model)
 
@@ -205,6 +208,8 @@ def test_modules_share_a_weight(table):
         lambda model, weight: weight[IDS],
         lambda model, weight: copy.deepcopy(weight),
         lambda model, weight: torch.jit.trace(model, IDS),
+        lambda model, weight: torch.jit.trace(lambda ids: weight.table.get(ids), IDS),
+        lambda model, weight: make_fx(lambda ids: model.embedding.table.get(ids))(IDS),
     ],
 )
 def test_unsupported_operation_raises_before_any_write(table, operation):

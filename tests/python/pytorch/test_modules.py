@@ -106,3 +106,14 @@ def test_recommendation_example_reaches_the_loss_of_a_local_table(local_cluster)
     initial_loss, loss, local_loss = map(float, re.findall(r"loss: (\S+)", output))
     assert loss == pytest.approx(local_loss, rel=1e-3)
     assert loss < initial_loss / 10
+
+
+def test_module_keeps_its_shape_when_the_table_grows(table):
+    module = Embedding(table, freeze=False)
+    state_dict = module.state_dict()
+    table.resize(200)
+    module = pickle.loads(pickle.dumps(module.double().float()))
+    module.load_state_dict(state_dict)
+    assert_close(module.state_dict(), state_dict)
+    with pytest.raises(batchstore.InvalidArgumentError, match="id 100"):
+        module(torch.tensor([100]))

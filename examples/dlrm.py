@@ -1,0 +1,182 @@
+"""Trains TorchRec's DLRM on 26 batchstore tables with 188 million rows in all, on synthetic clicks.
+
+A checkpoint holds the dense model, and the rows that training has changed with their optimizer state.
+All other rows follow from the tables' seeds, so a run can resume on any cluster.
+"""
+
+import argparse
+import contextlib
+import time
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import batchstore
+import torch
+from batchstore.torch import Adagrad, EmbeddingBagCollection
+from torchrec import EmbeddingBagConfig, KeyedJaggedTensor
+from torchrec.models.dlrm import DLRM
+
+ROW_COUNTS = (
+    *(40_000_000, 39_000, 17_000, 7_400, 20_000, 3, 7_100, 1_500, 63, 38_500_000, 3_000_000, 400_000, 10),
+    *(2_200, 12_000, 155, 4, 976, 14, 40_000_000, 25_600_000, 39_700_000, 586_000, 13_000, 108, 36),
+)
+FEATURE_NAMES = [f"feature_{index}" for index in range(len(ROW_COUNTS))]
+DIMENSION, DENSE_FEATURE_COUNT, BATCH_SIZE = 128, 13, 512
+ZIPF_EXPONENT = 1.3
+ID_STRIDE = 2_654_435_761  # A prime, which scatters the hot ids over each table.
+ADAGRAD_OPTIONS = {"lr": 0.02, "eps": 1e-5}
+DENSE_LEARNING_RATE = 0.1
+
+
+class Batch(NamedTuple):
+    dense_features: torch.Tensor
+    ids: torch.Tensor  # One row per table, one column per sample.
+    labels: torch.Tensor
+
+    def make_sparse_features(self) -> KeyedJaggedTensor:
+        lengths = torch.ones(self.ids.numel(), dtype=torch.int64, device=self.ids.device)
+        return KeyedJaggedTensor.from_lengths_sync(FEATURE_NAMES, self.ids.flatten(), lengths)
+
+
+def generate_batch(step: int) -> Batch:
+    """Draws ids from a bounded power law. A click depends on a dense feature and the parity of four ids."""
+    generator = torch.Generator().manual_seed(step)
+    row_counts, power = torch.tensor(ROW_COUNTS)[:, None], 1 - ZIPF_EXPONENT
+    quantiles = torch.rand(len(ROW_COUNTS), BATCH_SIZE, dtype=torch.float64, generator=generator)
+    ranks = (1 + quantiles * ((row_counts + 1.0) ** power - 1)) ** (1 / power)
+    ids = ranks.long() * ID_STRIDE % row_counts
+    dense_features = torch.randn(BATCH_SIZE, DENSE_FEATURE_COUNT, generator=generator)
+    logits = dense_features[:, 0] + (ids[:4] % 2 * 2 - 1).sum(dim=0)
+    return Batch(dense_features, ids, torch.bernoulli(logits.sigmoid(), generator=generator))
+
+
+@contextlib.contextmanager
+def create_tables(client: batchstore.Client) -> Iterator[list[batchstore.Table]]:
+    prefix, tables = f"dlrm-{uuid.uuid4().hex}", []
+    with contextlib.ExitStack() as stack:
+        for seed, row_count in enumerate(ROW_COUNTS):
+            options = {"unwritten_rows": "random", "initial_seed": seed, "initial_scale": 0.05}
+            tables.append(client.create_table(f"{prefix}-{seed}", row_count, DIMENSION, **options))
+            stack.callback(client.drop_table, tables[-1].name)
+        yield tables
+
+
+def make_configs(row_counts=ROW_COUNTS) -> list[EmbeddingBagConfig]:
+    return [
+        EmbeddingBagConfig(row_count, DIMENSION, name, feature_names=[name])
+        for name, row_count in zip(FEATURE_NAMES, row_counts, strict=True)
+    ]
+
+
+def make_collection(tables: list[batchstore.Table]) -> EmbeddingBagCollection:
+    return EmbeddingBagCollection(
+        dict(zip(FEATURE_NAMES, tables, strict=True)), make_configs(), freeze=False, save_rows=False
+    )
+
+
+class Trainer:
+    def __init__(self, collection: torch.nn.Module, sparse_optimizer: torch.optim.Optimizer) -> None:
+        torch.manual_seed(0)
+        self.model = DLRM(collection, DENSE_FEATURE_COUNT, [512, 256, DIMENSION], [1024, 1024, 512, 256, 1])
+        dense_parameters = [*self.model.dense_arch.parameters(), *self.model.over_arch.parameters()]
+        self.sparse_optimizer = sparse_optimizer
+        self.dense_optimizer = torch.optim.SGD(dense_parameters, lr=DENSE_LEARNING_RATE)
+
+    def run_step(self, batch: Batch, sparse_features) -> float:
+        logits = self.model(batch.dense_features, sparse_features).flatten()
+        loss = torch.nn.functional.binary_cross_entropy_with_logits(logits, batch.labels)
+        loss.backward()
+        for optimizer in (self.sparse_optimizer, self.dense_optimizer):
+            optimizer.step()
+            optimizer.zero_grad()
+        return loss.item()
+
+
+def prefetch_batches(collection: EmbeddingBagCollection, batches) -> Iterator[tuple]:
+    """Yields each batch with its sparse features, while the lookup of the next batch is in progress."""
+    pending = []
+    for batch in batches:
+        pending.append((batch, collection.prefetch(batch.make_sparse_features())))
+        if len(pending) == 2:
+            yield pending.pop(0)
+    yield from pending
+
+
+class Checkpointer:
+    def __init__(self, path: Path, trainer: Trainer, tables: list[batchstore.Table]) -> None:
+        self.path = path
+        self.objects = (trainer.model, trainer.sparse_optimizer, trainer.dense_optimizer)
+        self.table_pairs = [(table, table.open_optimizer_state("adagrad")) for table in tables]
+        self.changed_ids = [set() for _ in tables]
+
+    def record_ids(self, ids_by_table) -> None:
+        for changed_ids, ids in zip(self.changed_ids, ids_by_table, strict=True):
+            changed_ids.update(ids.tolist())
+
+    def save_checkpoint(self, step: int) -> None:
+        ids_by_table = [torch.tensor(list(ids)) for ids in self.changed_ids]
+        rows = [
+            [table.get(ids) for table in pair]
+            for pair, ids in zip(self.table_pairs, ids_by_table, strict=True)
+        ]
+        state_dicts = [saved_object.state_dict() for saved_object in self.objects]
+        temporary_path = self.path.with_name(self.path.name + ".partial")
+        torch.save(
+            {"step": step, "state_dicts": state_dicts, "ids": ids_by_table, "rows": rows}, temporary_path
+        )
+        temporary_path.replace(self.path)
+
+    def load_checkpoint(self) -> int:
+        """Returns the number of completed steps. The tables must be new."""
+        checkpoint = torch.load(self.path)
+        for saved_object, state_dict in zip(self.objects, checkpoint["state_dicts"], strict=True):
+            saved_object.load_state_dict(state_dict)
+        for pair, ids, pair_rows in zip(self.table_pairs, checkpoint["ids"], checkpoint["rows"], strict=True):
+            for table, rows in zip(pair, pair_rows, strict=True):
+                table.put(ids, rows)
+        self.record_ids(checkpoint["ids"])
+        return checkpoint["step"]
+
+
+def train_model(tables: list[batchstore.Table], arguments: argparse.Namespace) -> None:
+    collection = make_collection(tables)
+    trainer = Trainer(collection, Adagrad(collection, asynchronous=True, **ADAGRAD_OPTIONS))
+    checkpointer = arguments.checkpoint and Checkpointer(arguments.checkpoint, trainer, tables)
+    first_step = checkpointer.load_checkpoint() if checkpointer and arguments.checkpoint.exists() else 0
+    batches = prefetch_batches(collection, map(generate_batch, range(first_step, arguments.steps)))
+    for step, (batch, sparse_features) in enumerate(batches, first_step + 1):
+        start_time = time.perf_counter()
+        loss = trainer.run_step(batch, sparse_features)
+        step_milliseconds = (time.perf_counter() - start_time) * 1000
+        if checkpointer:
+            checkpointer.record_ids(batch.ids)
+        if step % arguments.interval == 0 or step == arguments.steps:
+            trainer.sparse_optimizer.flush()
+            print(f"step {step}: loss {loss:.6f}, {step_milliseconds:.0f} ms", flush=True)
+            if checkpointer:
+                checkpointer.save_checkpoint(step)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", help="path of cluster.toml (default: start a local replica3 cluster)")
+    parser.add_argument(
+        "--steps", type=int, default=200, help="total steps, those of the checkpoint included"
+    )
+    parser.add_argument("--checkpoint", type=Path, help="file to resume from if it exists, and to save to")
+    parser.add_argument("--interval", type=int, default=50, help="steps between reports and checkpoints")
+    arguments = parser.parse_args()
+    if arguments.interval < 1:
+        parser.error(f"--interval is {arguments.interval}; expected at least 1")
+    with contextlib.ExitStack() as stack:
+        cluster_file = (
+            arguments.cluster
+            or stack.enter_context(batchstore.LocalCluster(code="replica3", read_budget=0)).cluster_file
+        )
+        train_model(stack.enter_context(create_tables(batchstore.connect(cluster_file))), arguments)
+
+
+if __name__ == "__main__":
+    main()

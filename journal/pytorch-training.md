@@ -1,0 +1,49 @@
+# Tables as PyTorch weights
+
+## Problem
+
+In 0.3.0 a module kept the rows' gradient in a private attribute. Everything in PyTorch that walks `parameters()` missed it, so
+ordinary code stored wrong rows: NaN after `model.zero_grad()`, -6553.6 instead of -0.1 under `GradScaler`, sums instead of means
+under `DistributedDataParallel`. The goal is one rule: the same result as `nn.Embedding(sparse=True)`, or an error before any write.
+
+## What the parameter is
+
+Only the last option was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| No parameter; override `zero_grad`, `requires_grad_` and so on | A parent module calls none of its children's overrides. Clipping cannot be reached. |
+| A dense parameter that holds the rows of this step | Clipping and scaling work. But `weight[ids]`, a tied output layer, an L2 term and a manual `p -= lr * p.grad` run and are wrong. |
+| A full-shape tensor with stride 0, guarded by `__torch_function__` | C++ callers bypass the guard; the broadcast of `DistributedDataParallel` would allocate the whole table. |
+| A wrapper subclass without storage, with a sparse gradient | Chosen. Every operator reaches `__torch_dispatch__`, which raises by default, so a use that nobody thought of is an error. |
+
+torch cannot clip sparse gradients, so `weight.grad` is a subclass that runs norms, scalar products and clamps on the values.
+
+## Decisions
+
+- **A step no longer clears the gradient, and using one twice raises.** Clearing differs from torch. Accumulating as torch does
+  would silently change 0.3.0 programs that never call `zero_grad`. Only the error is never wrong.
+- **`torch.optim.Adam(model.parameters())` beside `SparseSGD`** was the documented example, and now holds the weight. Removing the
+  weight from its groups would break `load_state_dict`, so a global step hook hides the gradient instead. Two consequences needed
+  code: `GradScaler` visits the gradient once per optimizer, and that optimizer's `zero_grad` may precede the table's step.
+- **State dicts hold rows up to 2 GiB.** Raising above that would fail a long run at its first checkpoint, so the entry is a
+  reference, and loading it raises. A frozen module never writes, or an evaluation job could roll back a live table.
+- **`DistributedDataParallel`** can reduce sparse gradients only for subclasses of `nn.Embedding` and `nn.EmbeddingBag`. A module
+  registration hook adds the weights to its ignore list, and two `all_gather` calls serve all tables. Each rank cannot simply
+  send gradient / ranks: Adagrad is not linear, and clipping and overflow checks must agree on all ranks.
+- **Optimizer state is a hidden table with the parent's placement.** Wider rows would make every lookup carry the state, and would
+  not work on existing tables. Client-side state needs a compare-and-set per row, which fails on exactly the hot rows.
+- **Queued writes order later calls by row**, with one hash set per queued write. One map from row to its last writer would be
+  cheaper, but forgets the earlier writer when a later one times out.
+- **CI installs PyTorch from PyPI**: 5.7 GB and 2 minutes beside the builds. conda-forge's CPU build is smaller, but would need a
+  second package manager on every machine.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Compiled graphs support no sparse gradient, so a proxy tensor stands for the weight. It first had 0 rows. | `aot_eager` was right, but Inductor removed the operator with the empty result, and the table got no gradient. The proxy has 1 row. |
+| A backward operator without a call number | For `e(ids) + e(ids)` the compiler merged the two equal calls: gradient sum 0.8417 instead of 1.6834. |
+| `start_lookups` as a method of the native client | Dynamo called the bound method without its instance, so `table.get` failed inside a compiled function. It is a module function. |
+| Averaging once per forward pass | By reading: an `autograd.grad` before `backward` would use up that one time. It is once per autograd task. |
+| `creation_id` as a field of `TableInfo` | Broke structured bindings of that struct. It is a method of `Table`. |

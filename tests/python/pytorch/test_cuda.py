@@ -1,0 +1,95 @@
+"""Ids, outputs and models on a GPU."""
+
+import pytest
+import torch
+from batchstore.torch import Embedding, EmbeddingBag, SparseSGD
+from support.torch_models import ALL_IDS, IDS, compare_with_local_model, generate_ids, run_steps
+from torch.testing import assert_close
+
+pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_table_reads_and_writes_cuda_tensors(create_table, dtype):
+    table, rows = create_table(dtype=dtype), torch.rand(100, 4, dtype=dtype, device="cuda")
+    table.put(ALL_IDS.cuda(), rows)
+    out = torch.empty(3, 3, 4, dtype=dtype, device="cuda")
+    assert table.get(IDS.cuda(), out=out) is out
+    assert torch.equal(out, rows[IDS])
+
+
+def test_lookups_complete_while_earlier_copies_are_queued(create_table):
+    module = Embedding(create_table(dim=1024, unwritten_rows="random")).cuda()
+    inputs = [generate_ids(seed) for seed in range(8)]
+    for _ in range(
+        2
+    ):  # The first pass loads the kernels and fills the allocators, which may wait for the GPU.
+        torch.cuda.synchronize()
+        torch.cuda._sleep(4 * 10**9)
+        end_of_sleep = torch.cuda.current_stream().record_event()
+        outputs = [module(ids) for ids in inputs]
+    assert not end_of_sleep.query()
+    assert_close([output.cpu() for output in outputs], [module.table.get(ids) for ids in inputs])
+
+
+@pytest.mark.parametrize(("module_device", "id_device"), [("cpu", "cuda"), ("cuda", "cpu"), ("cuda", "cuda")])
+def test_bag_trains_with_ids_and_module_on_either_device(table, module_device, id_device):
+    options = {"mode": "sum", "padding_idx": 99, "freeze": False}
+    module = EmbeddingBag(table, **options).to(module_device)
+    reference = torch.nn.EmbeddingBag.from_pretrained(table.get(ALL_IDS), **options).cuda()
+    prefetched = module.prefetch(IDS.to(id_device))
+    run_steps(lambda _: module(prefetched).square().mean(), SparseSGD(module, lr=0.1))
+    run_steps(
+        lambda _: reference(IDS.cuda()).square().mean(), torch.optim.SGD(reference.parameters(), lr=0.1)
+    )
+    assert_close(module(IDS.to(id_device)), reference(IDS.cuda()))
+
+
+@pytest.mark.parametrize("name", ["SparseSGD", "Adagrad"])
+def test_mixed_precision_with_clipping_matches_torch(table, name):
+    def train_model(model):
+        optimizer, scaler = model.make_optimizer(name), torch.amp.GradScaler(init_scale=2**22)
+        model.cuda()
+        for step in range(12):
+            model.zero_grad()
+            with torch.autocast("cuda"):
+                loss = model(generate_ids(step).cuda())
+            scaler.scale(loss).backward()
+            scaler.unscale_(optimizer)
+            torch.nn.utils.clip_grad_norm_(model.embedding.parameters(), 0.05)
+            scaler.step(optimizer)
+            scaler.update()
+        assert 2**10 < scaler.get_scale() < 2**22
+        return scaler.get_scale()
+
+    compare_with_local_model(table, train_model, sparse=False)
+
+
+@pytest.mark.parametrize("mode", ["default", "reduce-overhead"])
+def test_compiled_training_matches_torch(table, mode):
+    def train_model(model):
+        torch.compiler.reset()
+        function = (
+            torch.compile(model.cuda(), fullgraph=True, mode=mode) if model.has_table() else model.cuda()
+        )
+        return run_steps(
+            lambda ids: function(ids.cuda()).clone(),
+            model.make_optimizer(),
+            torch.optim.SGD(model.head.parameters()),
+            step_count=6,
+        )
+
+    compare_with_local_model(table, train_model)
+
+
+def test_data_parallel_gathers_through_nccl(table, tmp_path, monkeypatch):
+    def train_model(model):
+        parallel_model = torch.nn.parallel.DistributedDataParallel(model.cuda(), device_ids=[0])
+        return run_steps(parallel_model, model.make_optimizer())
+
+    monkeypatch.setenv("NCCL_SOCKET_IFNAME", "lo")
+    torch.distributed.init_process_group("nccl", (tmp_path / "rendezvous").as_uri(), rank=0, world_size=1)
+    try:
+        compare_with_local_model(table, train_model, sparse=False)
+    finally:
+        torch.distributed.destroy_process_group()

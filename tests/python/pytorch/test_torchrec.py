@@ -1,0 +1,136 @@
+"""EmbeddingBagCollection against TorchRec's, alone and in TorchRec's DLRM."""
+
+import re
+import runpy
+
+import batchstore.torch
+import pytest
+import torch
+from support.local_cluster import REPOSITORY
+from support.torch_models import ALL_IDS, run_ranks
+from torch.testing import assert_close
+
+torchrec = pytest.importorskip("torchrec")
+dlrm = pytest.importorskip("torchrec.models.dlrm")
+
+FEATURE_NAMES = ["c", "a", "unused", "b"]
+BATCH_SIZE = 8
+
+
+@pytest.fixture
+def tables(create_table):
+    options = {"unwritten_rows": "random", "initial_scale": 0.5}
+    return {
+        name: create_table(initial_seed=seed, **options) for seed, name in enumerate(("users", "products"))
+    }
+
+
+def make_collections(tables, product_features=("c",), is_weighted=False):
+    """Returns ours, and TorchRec's with the same rows."""
+    pooling = torchrec.PoolingType.SUM if is_weighted else torchrec.PoolingType.MEAN
+    configs = [
+        torchrec.EmbeddingBagConfig(100, 4, "users", feature_names=["a", "b"]),
+        torchrec.EmbeddingBagConfig(
+            100, 4, "products", feature_names=list(product_features), pooling=pooling
+        ),
+    ]
+    collection = batchstore.torch.EmbeddingBagCollection(tables, configs, is_weighted, freeze=False)
+    reference = torchrec.EmbeddingBagCollection(configs, is_weighted)
+    reference.load_state_dict(collection.state_dict())
+    return collection, reference
+
+
+def generate_features(seed):
+    torch.manual_seed(seed)
+    lengths = torch.randint(4, (len(FEATURE_NAMES) * BATCH_SIZE,), dtype=torch.int32)
+    ids = torch.randint(100, (int(lengths.sum()),))
+    return torchrec.KeyedJaggedTensor.from_lengths_sync(FEATURE_NAMES, ids, lengths, torch.rand(len(ids)))
+
+
+def make_dlrm(collection):
+    torch.manual_seed(0)
+    return dlrm.DLRM(collection, 3, [8, 4], [8, 1])
+
+
+def train_dlrm(model, sparse_optimizer, rank=0):
+    dense_parameters = [value for name, value in model.named_parameters() if "embedding_bags" not in name]
+    optimizers, losses = (sparse_optimizer, torch.optim.SGD(dense_parameters, lr=0.05)), []
+    for step in range(200):
+        features, dense_features = generate_features(2 * step + rank), torch.rand(BATCH_SIZE, 3)
+        labels = (dense_features[:, :1] > 0.5).float()
+        losses.append(
+            torch.nn.functional.binary_cross_entropy_with_logits(model(dense_features, features), labels)
+        )
+        losses[-1].backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    return torch.stack(losses).detach()
+
+
+def compare_dlrm_training(
+    tables, optimizer_name, wrap_model=lambda model: model, wrap_reference=lambda model: model, rank=0
+):
+    collection, reference = make_collections(tables)
+    reference_type = torch.optim.Adagrad if optimizer_name == "Adagrad" else torchrec.optim.RowWiseAdagrad
+    options = {"lr": 0.05, "eps": 1e-6}
+    expected = train_dlrm(
+        wrap_reference(make_dlrm(reference)), reference_type(reference.parameters(), **options), rank
+    )
+    model = wrap_model(make_dlrm(collection))
+    losses = train_dlrm(model, getattr(batchstore.torch, optimizer_name)(model, **options), rank)
+    assert_close(losses, expected, rtol=0, atol=1e-4)
+    assert_close(collection.state_dict(), reference.state_dict(), rtol=0, atol=1e-4)
+    return model
+
+
+@pytest.mark.parametrize("is_weighted", [False, True])
+def test_outputs_and_gradients_match_torchrec(tables, is_weighted):
+    collection, reference = make_collections(tables, ["c", "a"], is_weighted)
+    features = generate_features(0)
+    compiled = torch.compile(collection, fullgraph=True, backend="aot_eager")
+    for output in (collection(features), collection(collection.prefetch(features)), compiled(features)):
+        expected = reference(features)
+        assert_close(output.to_dict(), expected.to_dict())
+        assert output.keys() == expected.keys()
+        (output.values().square().sum() + expected.values().square().sum()).backward()
+    for name, weight in reference.named_parameters():
+        assert_close(collection.get_parameter(name).grad.to_dense(), weight.grad)
+
+
+@pytest.mark.parametrize("optimizer_name", ["Adagrad", "RowWiseAdagrad"])
+def test_dlrm_losses_match_torchrec(tables, optimizer_name):
+    compare_dlrm_training(tables, optimizer_name)
+
+
+def check_rank(rank, tables):
+    wrappers = (torchrec.distributed.DistributedModelParallel, torch.nn.parallel.DistributedDataParallel)
+    model = compare_dlrm_training(tables, "RowWiseAdagrad", *wrappers, rank)
+    state_dict = {name: torch.ones_like(value) for name, value in model.state_dict().items()}
+    torch.distributed.barrier()
+    model.load_state_dict(state_dict)
+    assert tables["products"].get(ALL_IDS).eq(1).all()
+
+
+def test_distributed_model_parallel_matches_torchrec(tables, tmp_path):
+    run_ranks(tmp_path, check_rank, tables)
+
+
+def test_configuration_must_match_its_table(client, table):
+    with pytest.raises(batchstore.InvalidArgumentError, match=r"shape \(100, 8\)"):
+        batchstore.torch.EmbeddingBagCollection(client, [torchrec.EmbeddingBagConfig(100, 8, table.name)])
+
+
+def test_dlrm_example_resumes_with_the_losses_of_an_uninterrupted_run(
+    local_cluster, tmp_path, capsys, monkeypatch
+):
+    def run_example(*arguments):
+        monkeypatch.setattr(
+            "sys.argv", ["dlrm.py", f"--cluster={local_cluster.cluster_file}", "--interval=1", *arguments]
+        )
+        runpy.run_path(str(REPOSITORY / "examples/dlrm.py"), run_name="__main__")
+        return re.findall(r"step (\d+): loss ([\d.]+)", capsys.readouterr().out)
+
+    expected, checkpoint = run_example("--steps=4"), f"--checkpoint={tmp_path / 'checkpoint.pt'}"
+    assert len(expected) == 4
+    assert run_example("--steps=2", checkpoint) + run_example("--steps=4", checkpoint) == expected
