@@ -87,8 +87,10 @@ class ValkeyCollection(torch.nn.Module):
 
     def store_values(self, keys: list[int], values: torch.Tensor) -> None:
         self.server.mset({key: value.tobytes() for key, value in zip(keys, values.numpy(), strict=True)})
-        if (sync_counts := self.server.waitaof(1, 2, 60_000)) != [1, 2]:
-            raise RuntimeError(f"WAITAOF returned {sync_counts}; expected the primary and 2 replicas")
+        # A replica answers WAITAOF before it syncs, and otherwise reports only once per second. So ask again.
+        self.server.wait(2, 60_000)
+        if not any(self.server.waitaof(1, 2, 2) == [1, 2] for _ in range(30_000)):
+            raise RuntimeError("the primary and its 2 replicas did not sync within 60 s")
 
     def forward(self, features: torchrec.KeyedJaggedTensor) -> torchrec.KeyedTensor:
         keys, indices = (features.values().view(-1, dlrm.BATCH_SIZE) + self.first_keys).unique(
@@ -116,7 +118,7 @@ def start_valkey(executable: str, *options: str) -> Iterator[int]:
     settings = (
         f"--bind 127.0.0.1 --port {port} --appendonly yes --appendfsync always --repl-diskless-sync-delay 0"
     )
-    command = [executable, *settings.split(), "--save", "", *options]
+    command = [executable, *settings.split(), "--hz", "500", "--save", "", *options]
     with (
         tempfile.TemporaryDirectory() as directory,
         subprocess.Popen(command, cwd=directory, stdout=subprocess.DEVNULL) as process,

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
@@ -51,7 +52,7 @@ class TableLookup:
                 f"id {last_id} is out of range [0, {len(weight)}) of the module of {weight.table!r}"
             )
         # Per later step of this process. Once it is full, all rows count as outdated.
-        self.written_ids: deque[torch.Tensor] = deque(maxlen=16)
+        self.written_ids: deque[NDArray[np.int64]] = deque(maxlen=16)
 
     def allocate_rows(self) -> torch.Tensor | None:
         if self.device.type == "cpu":
@@ -62,15 +63,17 @@ class TableLookup:
     def list_outdated_indices(self) -> torch.Tensor:
         if len(self.written_ids) == self.written_ids.maxlen:
             return torch.arange(len(self.ids), device="cpu")
-        written_ids = np.concatenate([ids.numpy() for ids in self.written_ids])
-        return torch.from_numpy(np.flatnonzero(np.isin(self.ids.numpy(), written_ids)))
+        ids, is_written = self.ids.numpy(), np.zeros(len(self.ids), bool)
+        for written_ids in self.written_ids:
+            is_written |= written_ids.take(written_ids.searchsorted(ids), mode="clip") == ids
+        return torch.from_numpy(is_written.nonzero()[0])
 
 
 def mark_written_rows(weight: TableWeight, ids: torch.Tensor) -> None:
-    """Makes the prefetched inputs of `weight` read `ids` again. Other threads may be adding inputs."""
+    """Makes the prefetched inputs of `weight` read the ascending `ids` again. Thread-safe."""
     for reference in weight.prefetched_lookups.valuerefs():
-        if lookup := reference():
-            lookup.written_ids.append(ids)
+        if (lookup := reference()) and len(ids):
+            lookup.written_ids.append(ids.numpy())
 
 
 class _Reads:
