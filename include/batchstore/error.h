@@ -13,7 +13,7 @@ enum class ErrorCode : uint8_t {
   kInvalidArgument,  // A bad id, shape, name or file. Nothing was changed.
   kNotFound,         // The table does not exist.
   kAlreadyExists,
-  kPermissionDenied,  // The secret is unreadable or the cluster rejected it.
+  kPermissionDenied,  // The secret is unreadable, rejected, or of a role without this right.
   kBusy,              // The cluster refused the work for overload until the timeout.
   kTimeout,
   kUnavailable,     // Too many servers are down, or a group has no leader.

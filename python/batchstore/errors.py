@@ -34,7 +34,7 @@ class AlreadyExistsError(Error):
 
 
 class PermissionDeniedError(Error):
-    """The client secret is unreadable, or the cluster rejected it."""
+    """The client secret is unreadable, rejected, or of a role without this right."""
 
 
 class BusyError(Error):

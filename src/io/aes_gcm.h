@@ -8,7 +8,7 @@
 
 #include "common/types.h"
 
-struct IMB_MGR;
+struct IMB_MGR;  // NOLINT(readability-identifier-naming)
 
 namespace batchstore {
 

@@ -59,7 +59,7 @@ absl::StatusOr<std::vector<Credential>> read_secret_file(const std::filesystem::
   std::array<char, kMaxSecretFileBytes + 1> text{};
   const ssize_t size = file.is_open() ? read(file.get(), text.data(), text.size()) : -1;
   if (size < 0) return absl::ErrnoToStatus(errno, read_error);
-  const absl::Status format_error =
+  absl::Status format_error =
       make_invalid_argument("secret file {} must hold {} hexadecimal digits or {}:ROLE:SECRET:PUBLIC_KEY",
                             path.string(), kDigitCount, kCredentialFormat);
   std::vector<Credential> credentials;
