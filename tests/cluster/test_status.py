@@ -4,9 +4,10 @@ import json
 import re
 import shutil
 import signal
+from pathlib import Path
 
 from support.local_cluster import run_batchstore, wait_until
-from support.workload import assert_no_failed_lookup, import_random_table
+from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
 
 def test_json_has_the_documented_fields(shared_cluster):
@@ -82,3 +83,16 @@ def test_a_group_that_lost_all_disks_is_neither_ready_nor_serving(cluster):
     result = cluster.run_command("status", check=False)
     assert result.returncode == 1
     assert "unavailable" in result.stdout
+
+
+def test_up_fails_but_keeps_a_cluster_that_only_serves_reads(start_cluster):
+    cluster = start_cluster(7)
+    rows = import_random_table(cluster.cluster_file)
+    servers = cluster.list_nodes(role="server")
+    cluster.run_command("down")
+    for server in servers[:3]:
+        shutil.rmtree(server["data_dir"])
+        Path(server["data_dir"]).touch()
+    assert "keeps running and serves reads" in cluster.get_error("up", "--timeout", 8)
+    assert "read-only" in cluster.run_command("status", check=False).stdout
+    assert_table_equals(cluster.cluster_file, rows)

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "client/api/row_calls.h"
+#include "client/row_ids.h"
 
 namespace batchstore {
 namespace {
@@ -18,6 +19,17 @@ Status validate_handles(const Client::State& client, std::span<const Request> re
             fmt::format("table '{}' was opened by another client", request.table.get_info().name)};
   }
   return {};
+}
+
+// The caller of a queued write does not wait for its result, so it learns of a bad id here. Inside
+// on_complete, the queue refuses the write anyway.
+Status check_id_range(const TableWrite& write) {
+  const Table::State& table = write.table.get_state();
+  if (table.client->thread->is_current_thread() ||
+      !client::requires_larger_table(*table.binding->get_spec(), write.ids))
+    return {};
+  if (Status status = write.table.refresh_info(); !status.ok()) return status;
+  return client::validate_row_arguments(*table.binding->get_spec(), 0, write.ids, 0, 0);
 }
 
 struct WriteCopy {
@@ -61,6 +73,7 @@ Result<Operation> Client::enqueue_writes(std::span<const TableWrite> writes, Cal
   client::CallParts parts;
   for (TableWrite write : writes) {
     if (Status status = client::validate_write(write); !status.ok()) return status;
+    if (Status status = check_id_range(write); !status.ok()) return status;
     if (!write.versions.empty())
       return Status{ErrorCode::kInvalidArgument, "a queued write returns no versions"};
     const WriteCopy& copy = copies->emplace_back(

@@ -86,6 +86,7 @@ TEST_F(Discovery, ATableCreatedAfterTheCopyIsNotFound) {
   ASSERT_EQ(table_->spec.id, lost_table.spec.id);
   write_row(WriteKind::kPut, kRow);
   table_ = &lost_table;
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, {kRow}, 1)), ErrorCode::kNotFound);
   EXPECT_EQ(wait_for_call(start_read({kRow}, 1)), ErrorCode::kNotFound);
 }
 
