@@ -73,7 +73,7 @@ absl::Status run_status(const StatusOptions& options) {
   // A view change pauses writes for a moment, which clients see only as latency.
   const Clock::time_point deadline = Clock::now() + kWritePauseTimeout;
   const auto is_paused = [](const GroupStatus& group) {
-    return group.leader_status.accepts_reads && !group.leader_status.accepts_writes;
+    return group.leader_status.accepts_reads && !group.is_serving();
   };
   while (!options.prints_json && std::ranges::any_of(status.groups, is_paused) && Clock::now() < deadline) {
     std::this_thread::sleep_for(kWritePauseTimeout / 10);

@@ -38,7 +38,8 @@ struct GroupStatus {
 
   // The rows that an unreachable member holds accept no writes.
   bool is_serving() const {
-    return leader_status.accepts_reads && leader_status.accepts_writes &&
+    return leader_status.accepts_reads && leader_status.accepts_writes && !leader_status.has_closed_rows &&
+           !leader_status.awaits_silent_holders &&
            leader_status.view.get_positions(MemberState::kUnreachable).empty();
   }
   bool accepts_all_writes() const { return is_serving() && leader_status.full_disks.empty(); }

@@ -343,6 +343,10 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.slow = slow_members_;
   status.full_disks = full_disks_;
   status.has_closed_rows = group_.recovery.has_closed_rows();
+  const PositionSet silent = group_.view.get_positions(MemberState::kInSync) - group_.responsive;
+  status.awaits_silent_holders = std::ranges::any_of(
+      group_.classes.get_holders(),
+      [&](const PositionSet& holders) { return (holders & silent).size() > group_.skip_limit; });
   status.unstable_commits = group_.commits.get_unstable_count();
   status.backlog_rounds = plans_.list_backlogs();
 }

@@ -60,7 +60,8 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks)
+                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
+                           awaits_silent_holders)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

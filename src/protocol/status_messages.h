@@ -96,6 +96,7 @@ struct CoordinatorStatus {
   std::string metadata_error;      // Set while etcd's content keeps this standby from leading.
   EtcdHealth etcd;
   uint64_t topology_hash = 0;
+  bool awaits_silent_holders = false;  // Some rows have more of them than a commit may skip.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 
