@@ -48,7 +48,9 @@ a delta of a higher epoch on the silent holders would win the next recovery. So 
 **Confirmation.** A read quorum that every takeover intersects, with no clock, needs f + 1 = 25 replies per round: 125,000 messages
 a second at the reference budget. Five witnesses need at most 10,000, and the lease covers only a successor that cannot reach them. If
 the *leader* cannot reach them and etcd is down, it cannot replace them, so a majority of all positions confirms too.
-The leader holds the request, and clients know nothing of witnesses. That adds one round trip, which the wait for the next round hides in part.
+Clients know nothing of witnesses. At first the leader held each request until it was confirmed, which gave a lookup three round trips.
+It now sends the plan at once and the confirmation later, at the cost of a second 10-byte message. Unconfirmed rows may even enter the
+cache, since an entry claims only to be as new as a position in that leader's own log.
 Commits need no confirmation: a quorum that answered before the successor's fence is found by its recovery.
 
 **Caches across a takeover.** A standby could copy the change list. That is unnecessary: the successor inherits every commit above the

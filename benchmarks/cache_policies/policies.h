@@ -1,6 +1,8 @@
 // The client's cache and its alternatives. access_row returns whether the access was a hit.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <list>
 

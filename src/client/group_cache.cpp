@@ -17,10 +17,6 @@ cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
           cache::get_last_stamp(cache::get_generation(stamp))};
 }
 
-MutableBytes get_row_output(const ReadPart& part, const ReadTarget& target) {
-  return {part.sink->get_output_address(target), part.options->table->row_bytes};
-}
-
 }  // namespace
 
 GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, MissHandler on_miss)
@@ -51,14 +47,13 @@ Duration GroupCache::get_claim_duration(const ReadBatch& batch) const {
 
 bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
   cached.version = cache_->rows.read_row(part.get_row_key(*cached.target), cached.stamps,
-                                         get_row_output(part, *cached.target));
+                                         part.get_row_output(*cached.target));
   return cached.version.has_value();
 }
 
 void GroupCache::deliver_row(ReadPart& part, const CachedTarget& cached) {
   ++context_.statistics.cache_hits;
-  part.complete_target({.target = cached.target, .trailer = {.version = *cached.version}},
-                       get_row_output(part, *cached.target));
+  part.complete_in_place(*cached.target, *cached.version);
 }
 
 cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& request) {
@@ -102,7 +97,7 @@ cache::Stamp GroupCache::apply_reply(const cache::ChangeView& request_view, cons
                            : cache_->changes.apply_reply(request_view, reply, context_.config.group_count);
 }
 
-bool GroupCache::resolve_cached_targets(ReadBatch& batch, const PlanReply& reply) {
+bool GroupCache::apply_changed_items(ReadBatch& batch, const PlanReply& reply) {
   std::vector<CachedTarget>& targets = batch.get_cached_targets();
   const std::vector<ChangedItem>& changes = reply.changed_items;
   if (std::ranges::adjacent_find(changes, std::greater_equal{}, &ChangedItem::item) != changes.end() ||
@@ -111,34 +106,32 @@ bool GroupCache::resolve_cached_targets(ReadBatch& batch, const PlanReply& reply
       })) {
     return false;
   }
-  auto change = changes.begin();
-  for (uint32_t index = 0; index < targets.size(); ++index) {
-    CachedTarget& cached = targets[index];
-    if (change != changes.end() && change->item == index) {
-      resolve_changed_target(batch, *cached.target, reply, *change++);
-    } else if (cached.version) {
-      deliver_row(batch.get_part(), cached);
+  for (CachedTarget& cached : targets) {
+    // If the cache followed no log at the request, only a read that is as new as the reply is current.
+    if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan_stamp, 0);
+  }
+  for (const ChangedItem& change : changes) {
+    ReadTarget& target = *targets[change.item].target;
+    const cache::StampRange stamps = get_stamps_since(batch.plan_stamp, reply.cache_cursor - change.cursor);
+    const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
+    if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
+      BATCHSTORE_PROBE("client.shared_changed_row");
+      targets[change.item] = {&target, stamps, claim, std::nullopt,
+                              context_.runtime.get_time() + get_claim_duration(batch)};
     } else {
-      // If the cache followed no log at the request, only a read that is as new as the reply is current.
-      if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan_stamp, 0);
-      add_waiter(batch.get_part(), {cached});
+      target.claim = claim;
+      batch.add_attempt(target);
     }
   }
-  targets.clear();
+  std::erase_if(targets, [](const CachedTarget& cached) { return cached.target->attempt_count != 0; });
   return true;
 }
 
-void GroupCache::resolve_changed_target(ReadBatch& batch, ReadTarget& target, const PlanReply& reply,
-                                        const ChangedItem& change) {
-  const cache::StampRange stamps = get_stamps_since(batch.plan_stamp, reply.cache_cursor - change.cursor);
-  const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
-  if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
-    BATCHSTORE_PROBE("client.shared_changed_row");
-    return add_waiter(batch.get_part(),
-                      {{&target, stamps, claim}, context_.runtime.get_time() + get_claim_duration(batch)});
+void GroupCache::deliver_cached_targets(ReadBatch& batch) {
+  for (const CachedTarget& cached : batch.get_cached_targets()) {
+    cached.version ? deliver_row(batch.get_part(), cached) : add_waiter(batch.get_part(), cached);
   }
-  target.claim = claim;
-  batch.add_attempt(target);
+  batch.get_cached_targets().clear();
 }
 
 void GroupCache::renew_claims(ReadBatch& batch) {
@@ -162,8 +155,8 @@ void GroupCache::release_claim(ReadTarget& target) {
   if (target.claim != 0) cache_->claims.release_claim(std::exchange(target.claim, 0));
 }
 
-void GroupCache::add_waiter(ReadPart& part, const Waiter& waiter) {
-  waiter.cached.target->has_waited = true;
+void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
+  waiter.target->has_waited = true;
   PartWaiters& entry = waiters_[part.options->call];
   entry.part = &part;
   entry.waiters.push_back(waiter);
@@ -175,18 +168,17 @@ void GroupCache::poll_waiters() {
   int64_t waiter_count = 0;
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     ReadPart& part = *entry->second.part;
-    std::vector<Waiter>& waiters = entry->second.waiters;
+    std::vector<CachedTarget>& waiters = entry->second.waiters;
     std::vector<ReadTarget*> missed_targets;
-    std::erase_if(waiters, [&](Waiter& waiter) {
+    std::erase_if(waiters, [&](CachedTarget& waiter) {
       // In this order, because the reader stores the row before it releases the claim.
-      const bool is_expected =
-          now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.cached.claim, now);
-      if (try_read_row(part, waiter.cached)) {
+      const bool is_expected = now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.claim, now);
+      if (try_read_row(part, waiter)) {
         BATCHSTORE_PROBE("client.shared_read");
-        deliver_row(part, waiter.cached);
+        deliver_row(part, waiter);
         return true;
       }
-      if (!is_expected) missed_targets.push_back(waiter.cached.target);
+      if (!is_expected) missed_targets.push_back(waiter.target);
       return !is_expected;
     });
     if (!missed_targets.empty()) {

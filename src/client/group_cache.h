@@ -26,9 +26,11 @@ class GroupCache {
   // Requires every kOk and kBusy reply, in order: a skipped one may empty the cache. Returns the reply's
   // stamp.
   cache::Stamp apply_reply(const cache::ChangeView& request_view, const PlanReply& reply);
-  // Delivers each cached target, makes it wait, or makes it an attempt again. Requires ReadBatch::plan_stamp.
-  // Returns false, with no effect, if reply.changed_items is malformed.
-  bool resolve_cached_targets(ReadBatch& batch, const PlanReply& reply);
+  // Makes each changed target an attempt again, or lets it await another lookup's read. Requires
+  // ReadBatch::plan_stamp. Returns false, with no effect, if reply.changed_items is malformed.
+  bool apply_changed_items(ReadBatch& batch, const PlanReply& reply);
+  // Delivers each cached target, now or once its row is stored. Requires a confirmed reply.
+  void deliver_cached_targets(ReadBatch& batch);
   // Extends the claims of `batch` until its reads are late.
   void renew_claims(ReadBatch& batch);
   void store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content);
@@ -36,14 +38,10 @@ class GroupCache {
   void release_claim(ReadTarget& target);
 
  private:
-  // A target that another lookup is reading.
-  struct Waiter {
-    CachedTarget cached;
-    Duration min_wait_time{};  // Until then it waits even without a claim.
-  };
+  // The targets that other lookups are reading.
   struct PartWaiters {
     ReadPart* part = nullptr;
-    std::vector<Waiter> waiters;
+    std::vector<CachedTarget> waiters;
   };
 
   // Returns for how long a read is awaited after its plan request, and again after its round.
@@ -51,9 +49,7 @@ class GroupCache {
   // Copies the row to the caller's buffer and sets cached.version, or returns false.
   bool try_read_row(const ReadPart& part, CachedTarget& cached);
   void deliver_row(ReadPart& part, const CachedTarget& cached);
-  void add_waiter(ReadPart& part, const Waiter& waiter);
-  void resolve_changed_target(ReadBatch& batch, ReadTarget& target, const PlanReply& reply,
-                              const ChangedItem& change);
+  void add_waiter(ReadPart& part, const CachedTarget& waiter);
   void poll_waiters();
 
   ClientContext& context_;

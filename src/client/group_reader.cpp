@@ -43,9 +43,7 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       hedging_(context.config, context.layout->get_parameters()),
       suspects_(context.layout->get_parameters()),
       cache_(context, group, hedging_,
-             [this](ReadPart& part, std::span<ReadTarget* const> targets) {
-               queue_missed_targets(part, targets);
-             }),
+             [this](ReadPart& part, std::span<ReadTarget* const> targets) { queue_targets(part, targets); }),
       batches_(window_, context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
       retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
@@ -126,7 +124,7 @@ void GroupReader::release_if_complete(ReadBatch& batch) {
   schedule_admission();
 }
 
-void GroupReader::queue_missed_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
+void GroupReader::queue_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
   const size_t plan_rows = window_.get_plan_rows(part.options->reply_bytes);
   for (size_t first = 0; first < targets.size(); first += plan_rows) {
     ReadBatch& batch = batches_.create_batch(part);
@@ -219,15 +217,17 @@ bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
   const size_t row_count = batch.get_attempts().size() + batch.get_cached_targets().size();
   switch (plan.code) {
     case ReplyCode::kOk:
-      if (!cache_.resolve_cached_targets(batch, plan)) return false;
+      if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
       leader_.record_commit_index(plan.snapshot);
       window_.record_plan(plan, row_count);
       context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
       start_reads(batch, plan);
+      if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       break;
     case ReplyCode::kBusy:
-      if (!cache_.resolve_cached_targets(batch, plan)) return false;
+      if (!cache_.apply_changed_items(batch, plan)) return false;
+      if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       ++context_.statistics.busy_replies;
       leader_.record_commit_index(plan.snapshot);
       window_.record_busy();
@@ -250,6 +250,31 @@ bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
   return true;
 }
 
+bool GroupReader::handle_confirmation_frame(BatchId batch_id, Bytes frame) {
+  PlanConfirmation confirmation{.code = ReplyCode::kRetry};  // If the leader was lost.
+  if (!frame.empty() && !decode_message(frame, confirmation)) return false;
+  ReadBatch* const batch = batches_.find_batch(batch_id);
+  if (batch == nullptr) return true;
+  if (confirmation.code != ReplyCode::kOk) {
+    revoke_plan(*batch);
+  } else {
+    batch->confirm_plan();
+    cache_.deliver_cached_targets(*batch);
+  }
+  release_if_complete(*batch);
+  return true;
+}
+
+void GroupReader::revoke_plan(ReadBatch& batch) {
+  BATCHSTORE_PROBE("client.plan_revoked");
+  ReadPart& part = batch.get_part();
+  // An attempt that lost against an unconfirmed row must not decode in the caller's buffer beside a new one.
+  for (const BatchId id : part.batches) batches_.find_batch(id)->close_obsolete_attempts();
+  const std::vector<ReadTarget*> targets = batch.revoke_plan();
+  for (ReadTarget* const target : targets) cache_.release_claim(*target);
+  queue_targets(part, targets);
+}
+
 void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   if (plan.roster_epoch > leader_.get_view().roster_epoch) {
     BATCHSTORE_PROBE("client.plan_has_newer_roster");
@@ -258,6 +283,11 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   }
   const Duration now = context_.runtime.get_time();
   batch.begin_reading(plan, leader_.get_view(), now, round_duration_);
+  if (plan.is_unconfirmed) {
+    leader_.await_second_reply(plan.request_id, [this, id = batch.get_id()](Bytes frame) {
+      return handle_confirmation_frame(id, frame);
+    });
+  }
   cache_.renew_claims(batch);
   batch.close_obsolete_attempts();
   for (ReadAttempt& attempt : batch.get_attempts()) {
@@ -326,12 +356,12 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
                                   batch.get_reads()[read_index].source);
   }
   batch.close_attempt(attempt);
-  if (batch.is_complete() && !batch.is_hedge()) {
+  if (!batch.has_open_attempts() && !batch.is_hedge()) {
     hedging_.record_batch(batch.get_reads().size(),
                           context_.runtime.get_time() - batch.get_last_round_time());
   }
   cache_.store_row(batch, attempt, content);
-  part.complete_target(attempt, content);
+  batch.complete_target(attempt, content);
 }
 
 void GroupReader::on_server_failure(const PeerLink& server) {

@@ -42,15 +42,17 @@ class GroupReader {
   void run_admission();
   void queue_batch(ReadBatch& batch);
   void release_if_complete(ReadBatch& batch);
-  void queue_missed_targets(ReadPart& part, std::span<ReadTarget* const> targets);
+  void queue_targets(ReadPart& part, std::span<ReadTarget* const> targets);
   void on_batch_timer(ReadBatch& batch);
 
   // Fills the exclusions of `request`, and returns whether they include a suspect member.
   bool fill_exclusions(const ReadBatch& batch, Duration now, PlanRequest& request);
   void request_plan(ReadBatch& batch);
-  // Both return false if the reply is malformed.
+  // These return false if the reply is malformed.
   bool handle_plan_frame(BatchId batch_id, Bytes frame);
   bool handle_plan(ReadBatch& batch, const PlanReply& plan);
+  bool handle_confirmation_frame(BatchId batch_id, Bytes frame);
+  void revoke_plan(ReadBatch& batch);
   void start_reads(ReadBatch& batch, const PlanReply& plan);
   void finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content);
 

@@ -32,6 +32,11 @@ class LeaderLink final : private PeerLink::Observer {
     leader_->peer.send(request);
   }
 
+  // Inside the handler of the request's reply, makes `on_reply` receive a second reply in the same way.
+  void await_second_reply(uint64_t request_id, ReplyHandler on_reply) {
+    requests_.emplace(request_id, std::move(on_reply));
+  }
+
   void refresh_view();
   // Until the first ViewReply, the roster of the configuration with every member in sync.
   const GroupView& get_view() const { return view_; }

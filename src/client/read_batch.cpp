@@ -28,6 +28,8 @@ void ReadBatch::clear() {
   reads_.clear();
   successors.clear();
   cached_targets_.clear();
+  unconfirmed_rows_.clear();
+  is_unconfirmed_ = false;
   scratch_ = Buffer();
 }
 
@@ -85,9 +87,38 @@ void ReadBatch::begin_planning(bool excludes_suspects) {
   set_phase(Phase::kPlanning);
 }
 
+void ReadBatch::complete_target(const ReadAttempt& attempt, Bytes content) {
+  if (!is_unconfirmed_) return part_->complete_target(attempt, content);
+  const MutableBytes output = part_->get_row_output(*attempt.target);
+  if (output.data() != content.data()) std::ranges::copy(content, output.begin());
+  attempt.target->is_done = true;
+  unconfirmed_rows_.push_back({attempt.target, attempt.trailer.version});
+}
+
+void ReadBatch::confirm_plan() {
+  is_unconfirmed_ = false;
+  for (const UnconfirmedRow& row : unconfirmed_rows_) part_->complete_in_place(*row.target, row.version);
+  unconfirmed_rows_.clear();
+}
+
+std::vector<ReadTarget*> ReadBatch::revoke_plan() {
+  std::vector<ReadTarget*> targets;
+  for (ReadAttempt& attempt : attempts_) {
+    if (!attempt.is_open) continue;
+    close_attempt(attempt);
+    if (!attempt.target->is_done && attempt.target->attempt_count == 0) targets.push_back(attempt.target);
+  }
+  for (const UnconfirmedRow& row : std::exchange(unconfirmed_rows_, {})) {
+    BATCHSTORE_CHECK(row.target->attempt_count == 0);
+    targets.emplace_back(row.target)->is_done = false;
+  }
+  for (const CachedTarget& cached : std::exchange(cached_targets_, {})) targets.push_back(cached.target);
+  return targets;
+}
+
 bool ReadBatch::is_plan_valid(const PlanReply& plan, size_t position_count) const {
   const std::vector<uint16_t>& sizes = plan.set_sizes;
-  return sizes.size() == attempts_.size() &&
+  return sizes.size() == attempts_.size() && !(plan.is_unconfirmed && get_options().is_background) &&
          std::ranges::all_of(sizes, [&](size_t size) { return size <= position_count; }) &&
          std::accumulate(sizes.begin(), sizes.end(), size_t{0}) == plan.grants.size() &&
          std::ranges::all_of(plan.grants, [&](Grant grant) { return grant.position < position_count; }) &&
@@ -102,6 +133,7 @@ void ReadBatch::begin_reading(const PlanReply& plan, const GroupView& view, Dura
                               Duration round_duration) {
   BATCHSTORE_CHECK(phase_ == Phase::kPlanning);
   set_phase(Phase::kReading);
+  is_unconfirmed_ = plan.is_unconfirmed;
   const size_t scratch_bytes = part_->sink->get_scratch_bytes(is_hedge_);
   scratch_.resize(scratch_bytes * attempts_.size());
   std::span<const Grant> grants = plan.grants;

@@ -23,6 +23,14 @@ struct CachedTarget {
   cache::StampRange stamps;        // Of the entries that it accepts.
   cache::ClaimKey claim = 0;       // Of the read that would store such an entry.
   std::optional<Version> version;  // Set once the row is in the caller's buffer.
+  Duration min_wait_time{};        // Until then it waits for another lookup's read even without a claim.
+};
+
+// A target whose row is in the caller's buffer, and is delivered once its plan is confirmed. It counts as
+// done.
+struct UnconfirmedRow {
+  ReadTarget* target = nullptr;
+  Version version{};
 };
 
 // A tag is (batch id, index of the read). A batch id modulo the number of groups is its group.
@@ -64,6 +72,12 @@ class ReadBatch {
   // Requires a valid plan. An attempt for which it has no source gets a set_size of 0.
   void begin_reading(const PlanReply& plan, const GroupView& view, Duration now, Duration round_duration);
   void set_timer(Duration deadline);
+  // Delivers the target of a closed and verified attempt, or keeps its row while the plan is unconfirmed.
+  void complete_target(const ReadAttempt& attempt, Bytes content);
+  // Delivers the unconfirmed rows.
+  void confirm_plan();
+  // Makes the batch complete, and returns the targets that are left without a row or an attempt.
+  std::vector<ReadTarget*> revoke_plan();
 
   BatchId get_id() const { return id_; }
   ReadPart& get_part() const { return *part_; }
@@ -72,7 +86,10 @@ class ReadBatch {
   const RetryState& get_retry_state() const { return retry_; }
   bool is_hedge() const { return is_hedge_; }
   bool excludes_suspects() const { return excludes_suspects_; }
-  bool is_complete() const { return open_count_ == 0 && cached_targets_.empty(); }
+  bool has_open_attempts() const { return open_count_ != 0; }
+  bool is_complete() const {
+    return open_count_ == 0 && cached_targets_.empty() && unconfirmed_rows_.empty();
+  }
   std::span<ReadAttempt> get_attempts() { return attempts_; }
   std::span<SymbolRead> get_reads() { return reads_; }
   ReadAttempt& get_attempt(const SymbolRead& read) { return attempts_[read.attempt]; }
@@ -102,12 +119,14 @@ class ReadBatch {
   Phase phase_ = Phase::kDelayed;
   bool is_hedge_ = false;
   bool excludes_suspects_ = false;
+  bool is_unconfirmed_ = false;
   RetryState retry_;
   size_t row_cost_ = 0;
   size_t open_count_ = 0;
   std::vector<ReadAttempt> attempts_;
   std::vector<SymbolRead> reads_;
   std::vector<CachedTarget> cached_targets_;
+  std::vector<UnconfirmedRow> unconfirmed_rows_;
   Buffer scratch_;
   Duration plan_time_{};
   Duration round_duration_{};

@@ -82,6 +82,13 @@ struct ReadPart {
     attempt.target->is_done = true;
     if (++done_count == targets.size()) sink->complete_part({});
   }
+  // Both are for lookups only.
+  MutableBytes get_row_output(const ReadTarget& target) const {
+    return {sink->get_output_address(target), options->table->row_bytes};
+  }
+  void complete_in_place(ReadTarget& target, Version version) {
+    complete_target({.target = &target, .trailer = {.version = version}}, get_row_output(target));
+  }
 
   const ReadOptions* options = nullptr;
   ReadSink* sink = nullptr;

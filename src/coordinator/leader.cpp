@@ -276,6 +276,14 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
 }
 
 void Leader::handle_plan_request(ConnectionId connection, Bytes frame) {
+  if (auto plan = is_leading() ? plans_.try_plan_early(connection, frame) : nullptr) {
+    return confirmer_.confirm_term(0, [this, connection, plan = std::move(plan)](bool is_confirmed) {
+      const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;
+      plan->confirmation = is_confirmed ? ReplyCode::kOk : refusal;
+      if (plan->was_sent_unconfirmed)
+        context_.send(connection, PlanConfirmation{plan->request_id, *plan->confirmation});
+    });
+  }
   confirmer_.confirm_term(
       frame.size(), [this, connection, copy = Buffer(frame.begin(), frame.end())](bool is_confirmed) {
         const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;

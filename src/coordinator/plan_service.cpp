@@ -17,26 +17,47 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
       scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{}}),
       timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
 
-bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
+std::optional<ReplyCode> PlanService::prepare_request(ConnectionId connection, Bytes frame) {
   if (requests_.size() == waiting_count_) requests_.emplace_back();
   Request& request = requests_[waiting_count_];
-  if (!decode_message(frame, request.message)) return false;
+  if (!decode_message(frame, request.message)) return std::nullopt;
   request.connection = connection;
-  ++context_.status.plan_requests;
+  request.early_plan.reset();
   changes_.validate_cached_items(request.message, request.changed_items);
-  const ReplyCode code = build_job(request) ? check_table(request.message.table, request.message.creation_id)
-                                            : ReplyCode::kInvalidArgument;
-  const bool needs_round = !request.message.items.empty();
-  if (code != ReplyCode::kOk) {
-    send_refusal(request, code);
-  } else if (!needs_round) {
-    send_plan(request, get_round(context_.get_time()));
-  } else if (waiting_count_ == kMaxWaitingRequests) {
-    send_refusal(request, ReplyCode::kRetry);
-  } else if (++waiting_count_ == 1) {
+  if (!build_job(request)) return ReplyCode::kInvalidArgument;
+  if (waiting_count_ == kMaxWaitingRequests && !request.message.items.empty()) return ReplyCode::kRetry;
+  return check_table(request.message.table, request.message.creation_id);
+}
+
+void PlanService::enqueue_request() {
+  if (++waiting_count_ == 1) {
     timer_->set_deadline(round_duration_ * static_cast<int64_t>(get_round(context_.get_time()) + 1));
   }
+}
+
+bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
+  const std::optional<ReplyCode> code = prepare_request(connection, frame);
+  if (!code) return false;
+  ++context_.status.plan_requests;
+  Request& request = requests_[waiting_count_];
+  if (code != ReplyCode::kOk) {
+    send_refusal(request, *code);
+  } else if (request.message.items.empty()) {
+    send_plan(request, get_round(context_.get_time()));
+  } else {
+    enqueue_request();
+  }
   return true;
+}
+
+std::shared_ptr<EarlyPlan> PlanService::try_plan_early(ConnectionId connection, Bytes frame) {
+  if (prepare_request(connection, frame) != ReplyCode::kOk) return nullptr;
+  Request& request = requests_[waiting_count_];
+  if (request.message.items.empty() || request.message.is_background) return nullptr;
+  ++context_.status.plan_requests;
+  request.early_plan = std::make_shared<EarlyPlan>(EarlyPlan{request.message.request_id});
+  enqueue_request();
+  return request.early_plan;
 }
 
 ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
@@ -146,6 +167,12 @@ void PlanService::send_plan(Request& request, Round round) {
   PlanJob& job = request.job;
   const CommitLog& commits = group_.commits;
   const bool is_busy = job.retry_after_rounds != 0;
+  EarlyPlan* const early = request.early_plan.get();
+  if (early != nullptr && early->confirmation.value_or(ReplyCode::kOk) != ReplyCode::kOk) {
+    return send_refusal(request, *early->confirmation);
+  }
+  reply_.is_unconfirmed = early != nullptr && !early->confirmation;
+  if (reply_.is_unconfirmed && !is_busy) early->was_sent_unconfirmed = true;
   reply_.request_id = message.request_id;
   reply_.code = is_busy ? ReplyCode::kBusy : ReplyCode::kOk;
   reply_.retry_after_rounds = job.retry_after_rounds;

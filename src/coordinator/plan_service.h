@@ -8,12 +8,22 @@
 
 namespace batchstore {
 
+// A request that is planned while its term is being confirmed. Either may finish first.
+struct EarlyPlan {
+  uint64_t request_id = 0;
+  std::optional<ReplyCode> confirmation;
+  bool was_sent_unconfirmed = false;
+};
+
 class PlanService {
  public:
   PlanService(const CoordinatorContext& context, const GroupState& group);
 
   // The term must have been confirmed since the frame arrived. Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
+  // Like handle_frame before the confirmation, for a lookup with rows to read. For any other frame it returns
+  // null, and handle_frame must follow.
+  std::shared_ptr<EarlyPlan> try_plan_early(ConnectionId connection, Bytes frame);
   // Answers the requests that are still waiting for their round with `code`.
   void refuse_waiting_requests(ReplyCode code);
 
@@ -32,11 +42,15 @@ class PlanService {
  private:
   struct Request {
     ConnectionId connection = 0;
+    std::shared_ptr<EarlyPlan> early_plan;  // Null if the term was confirmed first.
     PlanRequest message;
     std::vector<ChangedItem> changed_items;
     PlanJob job;
   };
 
+  // Fills requests_[waiting_count_]. Returns nullopt if the frame is malformed.
+  std::optional<ReplyCode> prepare_request(ConnectionId connection, Bytes frame);
+  void enqueue_request();
   ReplyCode check_table(TableId table, uint64_t creation_id);
   bool build_job(Request& request) const;
   void plan_waiting_requests();

@@ -28,6 +28,7 @@ enum class MessageType : uint8_t {
   kImportPartReply,
   kRetryNotification,
   kLeaderAnnouncement,
+  kPlanConfirmation,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

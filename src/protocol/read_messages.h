@@ -108,6 +108,9 @@ struct PlanReply {
   // are valid with kOk and kBusy, and the rest with kOk.
   ReplyCode code = ReplyCode::kOk;
   uint32_t retry_after_rounds = 0;
+  // The term has not been confirmed since the request arrived, so no row or cache hit may be delivered yet.
+  // With kOk, a PlanConfirmation follows.
+  bool is_unconfirmed = false;
   Epoch term = 0;
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
   CommitIndex snapshot = 0;
@@ -127,9 +130,16 @@ struct PlanReply {
   std::vector<Grant> grants;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
-  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, term, roster_epoch, snapshot, change_log_id,
-                    continues_change_log, cache_cursor, changed_items, changes, round, set_sizes, grants,
-                    pins, copy_grants)
+  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, is_unconfirmed, term, roster_epoch, snapshot,
+                    change_log_id, continues_change_log, cache_cursor, changed_items, changes, round,
+                    set_sizes, grants, pins, copy_grants)
+};
+
+struct PlanConfirmation {
+  static constexpr MessageType kType = MessageType::kPlanConfirmation;
+  uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kOk;  // With kRetry or kNotLeader, the plan's rows may be stale.
+  BATCHSTORE_FIELDS(request_id, code)
 };
 
 struct ReadItem {

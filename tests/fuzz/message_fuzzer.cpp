@@ -40,6 +40,7 @@ void check_input(Bytes input) {
   switch (get_message_type(input)) {
     BATCHSTORE_MESSAGE_CASE(PlanRequest)
     BATCHSTORE_MESSAGE_CASE(PlanReply)
+    BATCHSTORE_MESSAGE_CASE(PlanConfirmation)
     BATCHSTORE_MESSAGE_CASE(ReadRequest)
     BATCHSTORE_MESSAGE_CASE(SymbolReply)
     BATCHSTORE_MESSAGE_CASE(WriteRequest)

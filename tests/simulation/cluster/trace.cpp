@@ -90,6 +90,7 @@ void trace_frame(const FrameInfo& info) {
   if (trace_if_type<Message>(info, #Message)) return
   TRACE_TYPE(PlanRequest);
   TRACE_TYPE(PlanReply);
+  TRACE_TYPE(PlanConfirmation);
   TRACE_TYPE(ReadRequest);
   TRACE_TYPE(SymbolReply);
   TRACE_TYPE(WriteRequest);

@@ -38,6 +38,18 @@ TEST_F(Confirmation, ALeaderWhoseClockStoppedAnswersNoLookup) {
   EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kOk);
 }
 
+// The servers still serve the plan's reads, so only the missing confirmation holds the lookup.
+TEST_F(Confirmation, AnUncachedLookupIsReadButNotDeliveredWithoutIt) {
+  for (const ServerNode& server : cluster_->servers) separate_hosts(server.get_name(), leader_->get_name());
+  const ClientStatistics& statistics = cluster_->clients[1].get_core().get_statistics();
+  const PendingCall call = start_read({kRow}, 1);
+  run_for(20ms);
+  EXPECT_GT(statistics.symbols_read, 0);
+  EXPECT_FALSE(call->has_value());
+  EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("client.plan_revoked"), 0);
+}
+
 TEST_F(Confirmation, ASuccessorWithoutTheWitnessesWaitsForTheLease) {
   separate_hosts(get_standby().get_name(), cluster_->clients[0].get_name());
   for (const Position witness : witnesses_)
