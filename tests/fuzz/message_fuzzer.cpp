@@ -24,8 +24,9 @@ void check_round_trip(Bytes frame) {
   const Buffer encoded = wire::encode(Message::kType, message);
   Message decoded;
   BATCHSTORE_CHECK(decode_message(encoded, decoded) && wire::encode(Message::kType, decoded) == encoded);
-  if constexpr (!wire::Protobuf<Message> && !std::is_same_v<Message, Fence>) {
-    BATCHSTORE_CHECK(std::ranges::equal(encoded, frame));
+  if constexpr (!wire::Protobuf<Message>) {
+    // Trailing bytes are the fields of a later release.
+    BATCHSTORE_CHECK(std::ranges::mismatch(encoded, frame).in1 == encoded.end());
   }
 }
 
