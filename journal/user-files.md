@@ -47,7 +47,7 @@ values. A text file's size is checked before it is read.
 
 ## IPv6
 
-Three causes, each hidden by the one before:
+There were three causes:
 
 1. Debian builds civetweb, the HTTP server of prometheus-cpp, without IPv6 (`mg_check_feature(8)` is 0), so every node failed
    at its metrics port. libmicrohttpd replaces it, and takes a socket from the same code as the other listeners.

@@ -77,7 +77,10 @@ def test_install_from_a_git_url_in_a_conda_environment(tmp_path):
 
 def test_build_failure_message_names_every_library():
     libraries = [
-        name for name in (REPOSITORY / "packages/build.txt").read_text().split() if name.endswith("-dev")
+        name
+        for path in REPOSITORY.glob("packages/build*.txt")
+        for name in path.read_text().split()
+        if name.endswith("-dev")
     ]
     message = (REPOSITORY / "pyproject.toml").read_text().partition("messages.after-failure")[2]
     assert [name for name in libraries if name not in message] == []
