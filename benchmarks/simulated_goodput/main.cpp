@@ -5,6 +5,8 @@
 
 #include "bench/goodput_search.h"
 #include "bench/server_samples.h"
+#include "protocol/row_record.h"
+#include "server/delta_chain.h"
 #include "simulated_bench.h"
 
 namespace batchstore::simulation {
@@ -27,6 +29,7 @@ const std::map<std::string, Workload> kWorkloads = {
     {"zipf0.99-batch8", {.zipf_exponent = 0.99, .batch_size = 8}},
     {"zipf0.99-batch1", {.zipf_exponent = 0.99, .batch_size = 1}},
     {"zipf1.1", {}},
+    {"zipf1.1-batch512", {.batch_size = 512}},
     {"zipf1.1-batch8", {.batch_size = 8}},
     {"zipf1.1-batch1", {.batch_size = 1}},
     {"zipf1.3", {.zipf_exponent = 1.3}},
@@ -122,6 +125,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::IsMember(kWorkloads));
   app.add_option("--code", arguments.cluster.code, "Layout");
   app.add_option("--cache-bytes", arguments.bench.client.cache_bytes, "Limit of each cache");
+  app.add_option("--hot-copy-bytes", arguments.cluster.limits.hot_copy_bytes,
+                 "Per server; 0 turns copies off");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
   for (CLI::Option* option :
        {app.add_option("--servers", arguments.cluster.layout_server_count, "Server count, spares included"),
@@ -150,6 +155,10 @@ int run_benchmark(int argc, char** argv) {
   options.spares_per_group =
       options.layout_server_count % position_count / (options.layout_server_count / position_count);
   options.timing.replacement_delay = std::chrono::hours(1);
+  // The rows are small, but a server must retain no more of their deltas than of 4 KiB rows.
+  const auto get_delta_bytes = [](size_t row_bytes) { return sizeof(Delta) + get_record_bytes(row_bytes); };
+  options.limits.retained_delta_bytes = options.limits.retained_delta_bytes / get_delta_bytes(4096) *
+                                        get_delta_bytes(arguments.bench.row_bytes);
   SimulatedCluster cluster(arguments.bench.seed, options);
   NetworkOptions& network = cluster.world.links.get_options();
   network.datagram_capacity = 8944;

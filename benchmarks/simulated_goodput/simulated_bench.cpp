@@ -9,7 +9,9 @@ namespace batchstore::simulation {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(30);
+// A trial is aborted once this fraction of its lookups is late.
 constexpr double kMaxLateFraction = 0.01;
+constexpr double kMaxLateFractionOfOneTrial = 0.3;
 
 }  // namespace
 
@@ -58,8 +60,8 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
 
   TrialReport report;
   const Duration duration = trial_.end_time - trial_.measurement_time;
-  const double max_late_batches =
-      kMaxLateFraction * load.rate / load.batch_size * convert_to_seconds(duration);
+  const double max_late_batches = (load.finds_goodput ? kMaxLateFraction : kMaxLateFractionOfOneTrial) *
+                                  load.rate / load.batch_size * convert_to_seconds(duration);
   ServerSamples samples(cluster_.config, load);
   add_counters(-1 / convert_to_rounds(duration), report);
   while (events_.get_time() < trial_.end_time) {
@@ -70,7 +72,7 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
       }
       samples.add_sample(events_.get_time() - now, servers);
     }
-    if (load.finds_goodput && static_cast<double>(trial_.late_batches) > max_late_batches)
+    if (load.burst_seconds == 0 && static_cast<double>(trial_.late_batches) > max_late_batches)
       trial_.has_failed = true;
     events_.run_for(cluster_.config.get_round_duration());
   }
@@ -159,6 +161,9 @@ void SimulatedBench::add_counters(double factor, TrialReport& report) const {
   for (const CoordinatorNode& coordinator : cluster_.coordinators) {
     const CoordinatorStatus status = coordinator.get_status();
     add_count(report.coded_read_rate, status.coded_reads);
+    add_count(report.copy_read_rate, status.copy_reads);
+    add_count(report.copy_load_rate, status.copy_loads);
+    add_count(report.lent_round_rate, status.lent_rounds);
     add_count(report.busy_rate, status.busy_replies);
     add_count(report.plan_rate, status.plan_requests / cluster_.config.group_count);
   }

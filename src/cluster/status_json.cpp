@@ -51,6 +51,8 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"current_t", group.current_batch_size},
                {"direct_reads", leader.direct_reads},
                {"coded_reads", leader.coded_reads},
+               {"copy_reads", leader.copy_reads},
+               {"hot_copies", leader.hot_copies},
                {"busy_replies", leader.busy_replies},
                {"commits", leader.commits},
                {"view_changes", leader.view_changes},

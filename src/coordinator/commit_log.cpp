@@ -35,6 +35,7 @@ CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& hold
   pin->version = std::max(pin->version, commit.version);
   pin->index = commit_index_;
   append_change(commit.row);
+  if (observer_) observer_(commit);
   return commit_index_;
 }
 

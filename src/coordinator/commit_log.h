@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <functional>
 
 #include "node/table_directory.h"
 #include "protocol/replication_messages.h"
@@ -34,6 +35,10 @@ class CommitLog {
   // holders has become active.
   void start_epoch(const GroupView& view, const TableDirectory& tables);
   CommitIndex append_commit(CommitEntry commit, const PositionSet& holders, const PositionSet& copies = {});
+  // `observer` runs inside each append_commit.
+  void set_commit_observer(std::function<void(const CommitEntry&)> observer) {
+    observer_ = std::move(observer);
+  }
   // Drops the commits and pins up to `index`. Those with an unreachable holder become blocked.
   void advance_stable_index(CommitIndex index);
 
@@ -71,6 +76,7 @@ class CommitLog {
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
   PositionSet unreachable_;
+  std::function<void(const CommitEntry&)> observer_;
   std::deque<Entry> entries_;
   std::vector<Entry> blocked_entries_;  // Their rows take no writes, which bounds them.
   absl::flat_hash_map<PinKey, absl::InlinedVector<RowPin, 1>> pins_;

@@ -26,6 +26,10 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
       slice_time_(context.get_time()) {
   spdlog::info("leading group {} in term {}", context.get_group(), first_view.view.term);
   group_.previous_leader_id = first_view.previous_leader_id;
+  if (CopyService* copies = plans_.get_copy_service()) {
+    group_.commits.set_commit_observer(
+        [copies](const CommitEntry& commit) { copies->record_commit(commit); });
+  }
   install_view(first_view);
   send_heartbeats(group_.active | group_.unreachable);
   slice_timer_->set_deadline(slice_time_);
@@ -237,6 +241,10 @@ void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
 }
 
 bool Leader::handle_server_frame(ServerId server, Bytes frame) {
+  if (get_message_type(frame) == MessageType::kCopyReport) {
+    return plans_.get_copy_service() == nullptr ||
+           plans_.get_copy_service()->handle_server_frame(server, frame);
+  }
   const std::optional<Position> position = find_session(server);
   if (!position) return true;
   switch (get_message_type(frame)) {
@@ -327,6 +335,8 @@ bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kPlanRequest:
       handle_plan_request(connection, frame);
       return true;
+    case MessageType::kGroupLoad:
+      return plans_.get_copy_service() == nullptr || plans_.get_copy_service()->handle_leader_frame(frame);
     case MessageType::kViewRequest:
       return dispatch_message<ViewRequest>(frame,
                                            [&](auto& request) { handle_view_request(connection, request); });

@@ -14,8 +14,13 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
     : context_(context),
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
-      scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{}}),
-      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
+      scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{},
+                                              .seed = context.environment.runtime.generate_random()}),
+      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {
+  if (round_duration_ == Duration{} || context.environment.config.limits.hot_copy_bytes == 0) return;
+  copies_ =
+      std::make_unique<CopyService>(context.environment, context.links, group, scheduler_, context.status);
+}
 
 std::optional<ReplyCode> PlanService::prepare_request(ConnectionId connection, Bytes frame) {
   if (requests_.size() == waiting_count_) requests_.emplace_back();
@@ -76,10 +81,11 @@ bool PlanService::build_job(Request& request) const {
   PlanJob& job = request.job;
   if (message.items.size() > (round_duration_ == Duration{} ? kMaxPlanItems : kMaxBudgetedPlanItems))
     return false;
+  if (message.excluded_servers.size() > kMaxExcludedServers) return false;
   job.requests.clear();
-  job.set_sizes.clear();
-  job.grants.clear();
-  job.retry_after_rounds = 0;
+  job.rows.clear();
+  job.excluded_hosts.clear();
+  job.clear_result();
   job.is_background = message.is_background;
   job.refusal_count = message.refusal_count;
   job.remaining_rounds = message.remaining_rounds;
@@ -100,6 +106,11 @@ void PlanService::refuse_waiting_requests(ReplyCode code) {
   for (const Request& request : std::span(requests_).first(std::exchange(waiting_count_, 0))) {
     send_refusal(request, code);
   }
+}
+
+void PlanService::observe_group() {
+  lags_.observe_group(group_.readable, list_backlogs());
+  if (copies_) copies_->observe_servers(get_round(context_.get_time()), lags_.get_round_trip());
 }
 
 std::vector<uint32_t> PlanService::list_backlogs() const {
@@ -139,7 +150,12 @@ void PlanService::plan_waiting_requests() {
   const std::span<Request> waiting = std::span(requests_).first(std::exchange(waiting_count_, 0));
   jobs_.clear();
   for (Request& request : waiting) jobs_.push_back(&request.job);
+  if (copies_) {
+    for (Request& request : waiting) copies_->add_rows(request.message, request.job);
+    copies_->count_requests(get_round(start_time), jobs_);
+  }
   scheduler_.plan_round(get_round(start_time), jobs_);
+  if (copies_) copies_->send_loads(jobs_);
   context_.status.planning_time.add_sample(context_.get_time() - start_time);
   for (Request& request : waiting) {
     if (group_.recovery.has_closed_rows()) remove_closed_rows(request);
@@ -157,6 +173,7 @@ void PlanService::remove_closed_rows(Request& request) const {
         group_.recovery.is_closed({item.stripe, request.message.table, item.slot}, row_class)) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
+      std::erase_if(job.copy_reads, [&](const CopyRead& read) { return read.request == index; });
     }
     grant += job.set_sizes[index];
   }
@@ -184,14 +201,21 @@ void PlanService::send_plan(Request& request, Round round) {
   reply_.round = round;
   reply_.set_sizes.swap(job.set_sizes);
   reply_.grants.swap(job.grants);
+  reply_.copy_grants.clear();
+  if (copies_) copies_->list_grants(job, reply_.copy_grants);
   reply_.pins.clear();
   if (!is_busy) commits.list_pins(message.table, message.items, reply_.pins);
   context_.send(request.connection, reply_);
   if (round_duration_ != Duration{}) lags_.record_grants(round, reply_.grants);
+  for (const CopyRead& read : job.copy_reads) {
+    const Grant grant{static_cast<Position>(read.host), static_cast<uint16_t>(read.round_offset)};
+    if (is_member_host(read.host)) lags_.record_grants(round, {&grant, 1});
+  }
 
   CoordinatorStatus& status = context_.status;
   status.busy_replies += is_busy ? 1 : 0;
-  status.granted_tokens += reply_.grants.size();
+  status.granted_tokens += reply_.grants.size() + reply_.copy_grants.size();
+  status.copy_reads += reply_.copy_grants.size();
   for (const uint16_t size : reply_.set_sizes) {
     status.direct_reads += size == 1 ? 1 : 0;
     status.coded_reads += size > 1 ? 1 : 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/change_service.h"
+#include "coordinator/copy_service.h"
 #include "coordinator/group_state.h"
 #include "scheduler/round_scheduler.h"
 
@@ -31,9 +32,11 @@ class PlanService {
   void compensate_lag(Position position, const HeartbeatReply& reply);
   MaintenanceRounds grant_maintenance_rounds(Position position, Duration now, const RoundUsage& usage);
   // Call once per heartbeat interval.
-  void observe_group() { lags_.observe_group(group_.readable, list_backlogs()); }
+  void observe_group();
   std::vector<uint32_t> list_backlogs() const;
 
+  // Null if hot copies are off, or there is no read budget.
+  CopyService* get_copy_service() { return copies_.get(); }
   RoundScheduler& get_scheduler() { return scheduler_; }
   Round get_round(Duration time) const {
     return round_duration_ == Duration{} ? 0 : static_cast<Round>(time / round_duration_);
@@ -62,6 +65,7 @@ class PlanService {
   const GroupState& group_;
   const Duration round_duration_;
   RoundScheduler scheduler_;
+  std::unique_ptr<CopyService> copies_;
   LagTracker lags_{context_.get_parameters().position_count};
   std::unique_ptr<Timer> timer_;
   std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.

@@ -109,6 +109,11 @@ MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig
                     status.disk_capacity_bytes);
   builder.add_gauge("server_disk_writable_bytes", "Space that is left until the server refuses writes.",
                     status.disk_writable_bytes);
+  builder.add_gauge("server_hot_copy_bytes", "Memory of hot copies.", status.hot_copy_bytes);
+  builder.add_counter("server_failed_copy_loads", "Hot copies that could not be loaded.",
+                      status.failed_copy_loads);
+  builder.add_counter("server_failed_copy_reads", "Reads of a hot copy that was missing.",
+                      status.failed_copy_reads);
   builder.add_gauge("server_pending_repairs", "Symbols that wait to be rebuilt.", status.pending_repairs);
   builder.add_gauge("server_unscanned_buckets", "Buckets that the catch-up has yet to compare with peers.",
                     status.unscanned_buckets);
@@ -126,6 +131,11 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
   builder.add_counter("coordinator_plan_requests", "Plan requests received.", status.plan_requests);
   builder.add_counter("coordinator_direct_reads", "Reads planned on one server.", status.direct_reads);
   builder.add_counter("coordinator_coded_reads", "Reads planned on several servers.", status.coded_reads);
+  builder.add_counter("coordinator_copy_reads", "Reads planned on a hot copy.", status.copy_reads);
+  builder.add_counter("coordinator_copy_loads", "Loads of hot copies planned.", status.copy_loads);
+  builder.add_gauge("coordinator_hot_copies", "Hot copies of this group's rows.",
+                    status.is_leader ? status.hot_copies : 0);
+  builder.add_counter("coordinator_lent_rounds", "Tokens lent to other groups.", status.lent_rounds);
   builder.add_counter("coordinator_granted_tokens", "Tokens granted to planned reads.",
                       status.granted_tokens);
   builder.add_counter("coordinator_busy_replies", "Plan requests refused with BUSY.", status.busy_replies);

@@ -52,6 +52,9 @@ enum class MessageType : uint8_t {
   kTermProbe,
   kDeltaRequest,
   kDeltaReply,
+  kCopyLoad,
+  kCopyReport,
+  kGroupLoad,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

@@ -55,13 +55,14 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
                            symbol_count, disk_capacity_bytes, disk_writable_bytes, disk_state,
                            corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
-                           unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget)
+                           unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget,
+                           hot_copy_bytes, failed_copy_loads, failed_copy_reads)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
                            planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
-                           awaits_silent_holders)
+                           awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 

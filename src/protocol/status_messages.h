@@ -53,6 +53,9 @@ struct ServerStatus {
   LatencyHistogram read_latency;   // From arrival to reply.
   LatencyHistogram write_latency;
   uint32_t read_budget = 0;  // That of its leader.
+  uint64_t hot_copy_bytes = 0;
+  uint64_t failed_copy_loads = 0;
+  uint64_t failed_copy_reads = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(ServerStatus);
 
@@ -97,6 +100,10 @@ struct CoordinatorStatus {
   EtcdHealth etcd;
   uint64_t topology_hash = 0;
   bool awaits_silent_holders = false;  // Some rows have more of them than a commit may skip.
+  uint64_t hot_copies = 0;
+  uint64_t copy_reads = 0;
+  uint64_t copy_loads = 0;
+  uint64_t lent_rounds = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 

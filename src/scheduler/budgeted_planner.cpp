@@ -11,40 +11,76 @@ constexpr uint32_t kMinRetryRounds = 4;
 // In a round with many jobs, an outdated least price would send every request through the search of all its
 // sets.
 constexpr uint64_t kJobsPerMinPrice = 8;
+// A hot row gets copies only after a read with this delay. A coded read counts as a longer one.
+constexpr uint32_t kMinDelayRounds = 2;
+constexpr uint32_t kCodedReadDelayRounds = 8;
+// As far ahead as any lookup, since an overloaded row needs its loads most.
+constexpr uint32_t kMaxLoadOffset = kExtendedHorizonRounds + kMaxAgingRounds;
+// A new copy is ready later than its source is free. If the earlier one always won, each version of an often
+// written row would fill its sources' rounds first, and their backlog would grow.
+constexpr uint32_t kWrittenRowCopyBiasRounds = 3;
+
+uint32_t find_last_offset(const Calendar& calendar, std::span<const Position> set) {
+  uint16_t offset = 0;
+  for (const Position position : set) offset = std::max(offset, calendar.get_backlogs()[position]);
+  return offset;
+}
 
 }  // namespace
 
-BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout)
+BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout, uint64_t seed)
     : layout_(std::move(layout)),
       selector_(layout_),
       prices_(layout_->get_parameters().position_count),
       admission_(layout_->get_parameters().position_count),
-      retry_pacer_(layout_->get_parameters().position_count) {}
+      retry_pacer_(layout_->get_parameters().position_count),
+      copies_(layout_->get_parameters(), seed) {}
 
 void BudgetedPlanner::set_down_positions(const PositionSet& down, const PositionSet& slow) {
   down_ = down;
   slow_ = slow;
   prices_.set_slow_positions(slow);
+  copies_.set_down_positions(down, slow);
 }
 
 void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs) {
+  loads_.clear();
   if (jobs.empty()) return;
   const uint32_t max_backlog = find_max_backlog(calendar);
   const BatchGuarantee guarantee = find_guarantee(calendar, jobs, max_backlog);
   admission_.start_round(calendar.get_round(), max_backlog);
   if (max_backlog == 0) retry_pacer_.clear_queue();  // The queued lookups were abandoned.
   // A short queue is full before its backlog makes a larger recovery set the cheaper one.
-  prices_.start_round(calendar, down_, std::min(guarantee.deadline, jobs.front()->queue_capacity - 1));
-  // Every usable position has the same price, so the solver's smallest sets are also the cheapest.
+  const uint32_t deadline = std::min(guarantee.deadline, jobs.front()->queue_capacity - 1);
+  size_t request_count = 0;
+  for (const PlanJob* job : jobs) request_count += job->requests.size();
+  prices_.start_round(calendar, down_, deadline, request_count);
+  if (guarantee.deadline == Calendar::kMaxOffset) {
+    plan_by_price(calendar, jobs, /*plans_loads=*/true);
+    return;
+  }
   if (guarantee.is_tight) {
+    // Every usable position has the same price, so the solver's smallest sets are also the cheapest.
     for (PlanJob* job : jobs) job->clear_result();
     replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
     for (const PlanJob* job : jobs) admission_.record_admission(*job, 0);
-    return;
+  } else if (plan_by_price(calendar, jobs, /*plans_loads=*/false) > guarantee.deadline) {
+    replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
   }
+  // Loads get only the rounds that the guaranteed requests have left, so they delay no later batch either.
+  for (const PlanJob* job : jobs) list_delayed_rows(*job);
+  plan_loads(calendar, std::min(deadline, kMaxLoadOffset));
+}
 
+uint32_t BudgetedPlanner::plan_by_price(Calendar& calendar, std::span<PlanJob* const> jobs,
+                                        bool plans_loads) {
   uint32_t last_offset = 0;
-  const auto plan = [&](PlanJob* job) { last_offset = std::max(last_offset, plan_job(calendar, *job)); };
+  const auto plan = [&](PlanJob* job) {
+    last_offset = std::max(last_offset, plan_job(calendar, *job));
+    if (!plans_loads) return;
+    list_delayed_rows(*job);
+    plan_loads(calendar, std::min(job->queue_capacity - 1, kMaxLoadOffset));
+  };
   // The first job is the likeliest to be admitted, so the order starts at a pseudorandom index.
   const auto visit_jobs = [&, start = mix_bits(calendar.get_round()) % jobs.size()](auto visitor) {
     std::ranges::for_each(jobs.subspan(start), visitor);
@@ -63,8 +99,7 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   }
   std::ranges::for_each(lookup_jobs_, plan);
   std::ranges::for_each(deferred_jobs_, plan);
-
-  if (last_offset > guarantee.deadline) replan_with_disjoint_sets(calendar, jobs, guarantee.avoided);
+  return last_offset;
 }
 
 uint32_t BudgetedPlanner::find_max_backlog(const Calendar& calendar) const {
@@ -121,26 +156,96 @@ uint32_t BudgetedPlanner::plan_job(Calendar& calendar, PlanJob& job) {
 }
 
 uint32_t BudgetedPlanner::grant_cheapest_sets(Calendar& calendar, PlanJob& job, uint32_t offset_limit) {
-  const std::span<const uint16_t> backlogs = calendar.get_backlogs();
   uint32_t last_offset = 0;
-  for (const SymbolRequest request : job.requests) {
-    const std::span<const Position> set =
-        selector_.select_set(request, prices_.get_prices(), prices_.get_min_price(), job_count_);
-    job.set_sizes.push_back(static_cast<uint16_t>(set.size()));
-    for (const Position position : set) {
-      last_offset = std::max<uint32_t>(last_offset, backlogs[position]);
-      if (last_offset > offset_limit) return last_offset;
-      job.grants.push_back({position, calendar.take_next_round(position)});
-      prices_.update_price(position, backlogs[position]);
+  for (uint32_t index = 0; index < job.requests.size(); ++index) {
+    HotRow* const row = job.hot_rows.empty() ? nullptr : job.hot_rows[index];
+    Source source = row != nullptr ? select_hot_source(calendar, *row, job)
+                                   : Source{selector_.select_set(job.requests[index], prices_.get_prices(),
+                                                                 prices_.get_min_price(), job_count_)};
+    last_offset = std::max(last_offset,
+                           source.copy ? source.copy->round_offset : find_last_offset(calendar, source.set));
+    if (last_offset > offset_limit) {
+      if (row != nullptr) delayed_rows_.emplace_back(row, last_offset);
+      return last_offset;
     }
+    job.set_sizes.push_back(static_cast<uint16_t>(source.set.size()));
+    take_set(calendar, source.set, job.grants);
+    if (!source.copy) continue;
+    source.copy->request = index;
+    take_copy_round(calendar, job.copy_reads.emplace_back(*source.copy));
   }
   return last_offset;
+}
+
+BudgetedPlanner::Source BudgetedPlanner::select_hot_source(const Calendar& calendar, const HotRow& row,
+                                                           const PlanJob& job) {
+  const std::span<const float> prices = prices_.get_prices();
+  const std::optional<CopyRead> copy = copies_.find_earliest_copy(calendar, row, job);
+  const std::span<const Position> set =
+      selector_.select_set(row.request, prices, prices_.get_min_price(), job_count_);
+  float set_price = set.empty() ? kUnavailablePrice : 0;
+  for (const Position position : set) set_price += prices[position];
+  if (!copy) return {set};
+  const uint32_t bias = std::min(copy->round_offset, row.commit_count > 1 ? kWrittenRowCopyBiasRounds : 0);
+  return prices_.get_price(copy->round_offset - bias) <= set_price ? Source{.copy = copy} : Source{set};
+}
+
+void BudgetedPlanner::take_set(Calendar& calendar, std::span<const Position> set,
+                               std::vector<Grant>& grants) {
+  for (const Position position : set) {
+    grants.push_back({position, calendar.take_next_round(position)});
+    prices_.update_price(position, calendar.get_backlogs()[position]);
+  }
+}
+
+void BudgetedPlanner::take_copy_round(Calendar& calendar, const CopyRead& read) {
+  copies_.take_round(calendar, read);
+  update_host_price(calendar, read.host);
+}
+
+void BudgetedPlanner::update_host_price(const Calendar& calendar, CopyHost host) {
+  if (is_member_host(host)) prices_.update_price(static_cast<Position>(host), calendar.get_backlogs()[host]);
+}
+
+void BudgetedPlanner::list_delayed_rows(const PlanJob& job) {
+  if (job.hot_rows.empty()) return;
+  size_t first_grant = 0;
+  for (size_t index = 0; index < job.set_sizes.size(); first_grant += job.set_sizes[index++]) {
+    if (job.hot_rows[index] == nullptr || job.set_sizes[index] == 0) continue;
+    const uint32_t offset =
+        job.grants[first_grant].round_offset + (job.set_sizes[index] > 1 ? kCodedReadDelayRounds : 0);
+    if (offset >= kMinDelayRounds) delayed_rows_.emplace_back(job.hot_rows[index], offset);
+  }
+  for (const CopyRead& read : job.copy_reads) {
+    if (read.round_offset >= kMinDelayRounds)
+      delayed_rows_.emplace_back(job.hot_rows[read.request], read.round_offset);
+  }
+}
+
+void BudgetedPlanner::plan_loads(Calendar& calendar, uint32_t offset_limit) {
+  const PlanJob without_exclusions;
+  for (const auto& [row, read_offset] : delayed_rows_) {
+    const std::optional<CopyHost> host = copies_.choose_new_host(calendar, *row, read_offset);
+    if (!host) continue;
+    ++job_count_;  // Prices may have fallen since the last job.
+    const Source source = select_hot_source(calendar, *row, without_exclusions);
+    const uint32_t offset = source.copy ? source.copy->round_offset : find_last_offset(calendar, source.set);
+    if (offset > offset_limit || (source.set.empty() && !source.copy)) continue;
+    take_set(calendar, source.set, loads_.emplace_back(PlannedLoad{row, *host, {}, source.copy}).grants);
+    if (source.copy) take_copy_round(calendar, *source.copy);
+    copies_.add_copy(*row, *host, calendar.get_round() + offset);
+  }
+  delayed_rows_.clear();
 }
 
 void BudgetedPlanner::release_grants(Calendar& calendar, PlanJob& job) {
   for (const Grant grant : job.grants) {
     calendar.release_round(grant.position, grant.round_offset);
     prices_.update_price(grant.position, calendar.get_backlogs()[grant.position]);
+  }
+  for (const CopyRead& read : job.copy_reads) {
+    copies_.release_round(calendar, read);
+    update_host_price(calendar, read.host);
   }
   job.clear_result();
 }
@@ -161,9 +266,7 @@ void BudgetedPlanner::replan_with_disjoint_sets(Calendar& calendar, std::span<Pl
     if (job->retry_after_rounds != 0) continue;
     for (size_t i = 0; i < job->requests.size(); ++i, ++set) {
       const size_t first_grant = job->grants.size();
-      set->visit_members([&](Position position) {
-        job->grants.push_back({position, calendar.take_next_round(position)});
-      });
+      set->visit_members([&](Position position) { take_set(calendar, {&position, 1}, job->grants); });
       job->set_sizes.push_back(static_cast<uint16_t>(job->grants.size() - first_grant));
     }
   }

@@ -32,6 +32,7 @@ void LagTracker::record_grants(Round round, std::span<const Grant> grants) {
 LagEstimate LagTracker::record_report(Position position, Round round, const LagReport& report) {
   Record& record = records_[position];
   const bool has_new_reads = std::exchange(record.newest_round, report.newest_round) < report.newest_round;
+  record.round_trip_rounds = report.round_trip_rounds;
   // The plan, the read and the report each take half a round trip, and longer with distant or busy clients.
   record.transit_rounds = std::max(report.round_trip_rounds * 3 / 2,
                                    has_new_reads ? round - std::min(round, report.newest_round) : 0);
@@ -67,6 +68,7 @@ void LagTracker::observe_group(const PositionSet& readable, std::span<const uint
   const Round transit_rounds =
       find_median([&](Position position) { return records_[position].transit_rounds; });
   max_transit_rounds_ = transit_rounds * 5 / 4 + kTransitMarginRounds;
+  round_trip_rounds_ = find_median([&](Position position) { return records_[position].round_trip_rounds; });
   has_spare_tokens_ = find_median([&](Position position) { return backlogs[position]; }) <= kMaxSpareBacklog;
 }
 

@@ -31,6 +31,8 @@ class LagTracker {
   LagEstimate record_report(Position position, Round round, const LagReport& report);
   // Call once per heartbeat interval. `backlogs` are by position.
   void observe_group(const PositionSet& readable, std::span<const uint32_t> backlogs);
+  // The median over the readable positions.
+  Round get_round_trip() const { return round_trip_rounds_; }
 
  private:
   struct Record {
@@ -38,10 +40,12 @@ class LagTracker {
     Round newest_round = 0;
     Round report_round = 0;
     Round transit_rounds = 0;  // From a grant's round to the first report that could include it.
+    Round round_trip_rounds = 0;
     double withheld_share = 0;
   };
 
   std::vector<Record> records_;
+  Round round_trip_rounds_ = 0;
   bool has_spare_tokens_ = false;
   Round max_transit_rounds_ = 0;  // An older grant that is unreceived counts as waiting in a socket buffer.
 };

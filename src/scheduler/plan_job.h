@@ -8,6 +8,20 @@
 
 namespace batchstore {
 
+struct HotRow;
+
+// Where a hot copy is: a position, or else a spare or another group's server.
+using CopyHost = uint32_t;
+constexpr bool is_member_host(CopyHost host) { return host < kMaxPositions; }
+constexpr CopyHost make_auxiliary_host(ServerId server) { return kMaxPositions + server; }
+constexpr ServerId get_auxiliary_server(CopyHost host) { return host - kMaxPositions; }
+
+struct CopyRead {
+  uint32_t request = 0;
+  CopyHost host = 0;
+  uint32_t round_offset = 0;  // From RoundScheduler::get_round.
+};
+
 // One PlanRequest and its result. The vectors are cleared and refilled, so callers can reuse them.
 struct PlanJob {
   std::vector<SymbolRequest> requests;  // Patterns and positions must be valid for the layout.
@@ -16,16 +30,22 @@ struct PlanJob {
   uint32_t refusal_count = 0;  // Each refusal moves it forward in its round, and extends its horizon.
   uint32_t remaining_rounds = UINT32_MAX;  // Until its lookup times out.
   uint32_t queue_capacity = UINT32_MAX;    // The servers refuse reads beyond this many waiting ones.
+  // Both are per request, or empty for a job that reads no copies. CopyDirectory sets `hot_rows`.
+  std::vector<RowKey> rows;
+  std::vector<HotRow*> hot_rows;  // Null for a cold row.
+  std::vector<CopyHost> excluded_hosts;
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;
-  std::vector<uint16_t> set_sizes;  // Per request; 0 if its symbol is not decodable.
+  std::vector<uint16_t> set_sizes;  // Per request; 0 if it is in copy_reads or not decodable.
   std::vector<Grant> grants;        // The recovery sets, concatenated. Offsets count from `round`.
+  std::vector<CopyRead> copy_reads;
 
   void clear_result() {
     retry_after_rounds = 0;
     set_sizes.clear();
     grants.clear();
+    copy_reads.clear();
   }
 };
 

@@ -19,12 +19,14 @@ class PriceTable {
   void set_slow_positions(const PositionSet& slow);
 
   // Reprices every position. Positions with a backlog above `deadline` become a last resort.
-  void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline);
+  void start_round(const Calendar& calendar, const PositionSet& down, uint32_t deadline,
+                   size_t request_count);
 
+  float get_price(uint32_t backlog) const {
+    return backlog > deadline_ ? kLastResortPrice : (this->*curve_)[std::min(backlog, kMaxPricedBacklog)];
+  }
   void update_price(Position position, uint32_t backlog) {
-    const PriceCurve& curve = is_burst_ ? burst_curve_ : sustained_curve_;
-    backlog += penalties_[position];
-    prices_[position] = backlog > deadline_ ? kLastResortPrice : curve[std::min(backlog, kMaxPricedBacklog)];
+    prices_[position] = get_price(backlog + penalties_[position]);
   }
   void exclude_position(Position position);
 
@@ -41,8 +43,11 @@ class PriceTable {
 
   PriceCurve sustained_curve_{};
   PriceCurve burst_curve_{};
+  PriceCurve idle_curve_{};
+  PriceCurve PriceTable::*curve_ = &PriceTable::idle_curve_;
+  double utilization_ = 0;  // Recent requests per token.
+  Round round_ = 0;
   Round burst_end_ = 0;
-  bool is_burst_ = false;
   std::vector<float> prices_;
   std::vector<uint8_t> penalties_;  // In rounds.
   float min_price_ = 0;

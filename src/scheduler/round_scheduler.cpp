@@ -12,7 +12,7 @@ constexpr uint32_t kMaxReservationInterval = Calendar::kMaxOffset / 2;
 
 std::variant<BudgetedPlanner, UnbudgetedPlanner> make_planner(std::shared_ptr<const Layout> layout,
                                                               const SchedulerOptions& options) {
-  if (options.has_budget) return BudgetedPlanner(std::move(layout));
+  if (options.has_budget) return BudgetedPlanner(std::move(layout), options.seed);
   return UnbudgetedPlanner(layout);
 }
 
@@ -37,7 +37,7 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
     for (PlanJob* job : jobs) planner->plan_job(*job);
     return;
   }
-  calendar_.advance_to(round);
+  get_copies(round);
   std::get<BudgetedPlanner>(planner_).plan_jobs(calendar_, jobs);
   // A maintenance call may already have advanced the calendar past `round`.
   const auto lag = static_cast<uint16_t>(calendar_.get_round() - round);
@@ -45,6 +45,27 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
   for (PlanJob* job : jobs) {
     for (Grant& grant : job->grants) grant.round_offset += lag;
   }
+}
+
+CopyPlanner& RoundScheduler::get_copies(Round round) {
+  CopyPlanner& copies = std::get<BudgetedPlanner>(planner_).get_copies();
+  calendar_.advance_to(round);
+  copies.get_auxiliary_calendar().advance_to(calendar_.get_round());
+  return copies;
+}
+
+uint64_t RoundScheduler::lend_rounds(Position position, Round round, uint32_t count, uint32_t interval) {
+  calendar_.advance_to(round);
+  const uint64_t phase = mix_bits(mix_bits(round) + position) % interval;
+  uint64_t offsets = 0;
+  for (uint64_t i = 0; i < count; ++i) {
+    const Round lent =
+        calendar_.find_free_round(position, calendar_.get_round() + 1 + (i * interval + phase) / count);
+    if (lent > round + kHorizonRounds) break;
+    calendar_.try_take_round(position, lent);
+    offsets |= uint64_t{1} << (lent - round);
+  }
+  return offsets;
 }
 
 void RoundScheduler::claim_idle_rounds(Position position, Round round, uint32_t count,

@@ -19,6 +19,7 @@ struct SchedulerOptions {
   // False when servers have no read budget: there is no calendar, every round offset is 0, nothing is
   // refused, and each request gets a smallest recovery set unless its position is far hotter than the others.
   bool has_budget = true;
+  uint64_t seed = 0;  // See CopyDirectory.
 };
 
 class RoundScheduler {
@@ -31,6 +32,16 @@ class RoundScheduler {
   // Plans together the jobs that arrived during one round. No grant is earlier than `round`, which never
   // decreases from call to call.
   void plan_round(Round round, std::span<PlanJob* const> jobs);
+
+  // The next three require a read budget. This one makes `round` the current round, unless it is earlier.
+  CopyPlanner& get_copies(Round round);
+  // Those of the last plan_round.
+  std::span<const PlannedLoad> get_planned_loads() const {
+    return std::get<BudgetedPlanner>(planner_).get_loads();
+  }
+  // Takes up to `count` rounds of `position`, spread over about the next `interval` rounds, for
+  // another group. Returns their offsets from `round` as a bit mask.
+  uint64_t lend_rounds(Position position, Round round, uint32_t count, uint32_t interval);
 
   // Appends to `rounds` up to `count` recent rounds before `round` that `position` was not granted. The
   // server spends them on maintenance when it has spare tokens, so they cost readers nothing.
@@ -47,6 +58,7 @@ class RoundScheduler {
 
   // Returns how many rounds a new request for `position` would wait.
   uint32_t get_backlog(Position position, Round round) const;
+  Round get_round() const { return calendar_.get_round(); }
 
  private:
   struct WithheldRounds {

@@ -24,8 +24,14 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
                       MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog()});
       });
     case MessageType::kLeaderProbe:
-      return dispatch_message<LeaderProbe>(frame,
-                                           [&](auto& probe) { monitor_.handle_probe(connection, probe); });
+      return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {
+        // A spare gets no heartbeats, but needs the round clock for its hot copies.
+        if (probe.term != 0) gate_.observe_heartbeat(probe.term, probe.send_time);
+        monitor_.handle_probe(connection, probe);
+      });
+    case MessageType::kCopyLoad:
+      return dispatch_message<CopyLoad>(
+          frame, [&](auto& load) { return copies_.handle_load(connection, std::move(load)); });
     case MessageType::kFence:
       return dispatch_message<Fence>(frame, [&](auto& fence) { return handle_fence(connection, fence); });
     case MessageType::kHeartbeat:
@@ -162,8 +168,9 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
   }
   monitor_.record_leader_message(connection, heartbeat.health);
   lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
-  gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.send_time);
-  gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
+  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.send_time)) {
+    gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
+  }
   if (heartbeat.log.commit_index != 0) follow_log(heartbeat);
   if (heartbeat.should_probe_peers) prober_.probe_all_peers();
 

@@ -43,7 +43,8 @@ class Follower {
   ServerContext context_;
   PeerLinks links_;
   Repairer repairer_{context_};
-  ReadService reads_{context_, repairer_};
+  CopyStore copies_{context_.environment, context_.state.get_ledger(), status_};
+  ReadService reads_{context_, repairer_, copies_};
   DeltaReceiver receiver_{context_, repairer_};
   DeltaFetcher fetcher_{context_, links_, repairer_};
   Replicator replicator_{context_, links_, receiver_};

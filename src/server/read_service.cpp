@@ -17,16 +17,20 @@ ReplyHead encode_reply_head(uint64_t tag, ReplyCode code, size_t symbol_bytes) {
 }  // namespace
 
 bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
-  if (!decode_message(frame, request_) || request_.items.size() > kMaxPlanItems) return false;
+  if (!decode_message(frame, request_) || request_.items.size() + request_.copy_items.size() > kMaxPlanItems)
+    return false;
+  const Duration now = context_.get_time();
+  start_copy_reads(connection, now);
+  if (request_.items.empty()) return request_.pins.empty();
   const ReplyCode access = check_access(request_.table, request_.position);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
-  const Duration now = context_.get_time();
   if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
   auto pin = request_.pins.begin();
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
-    Read read{connection, item.tag,          {request_.table, item.stripe}, request_.snapshot,
-              now,        request_.position, request_.with_versions,        request_.is_datagram};
+    Read read{connection,   item.tag,          {request_.table, item.stripe}, request_.snapshot,
+              now,          request_.position, request_.with_versions,        request_.is_datagram,
+              request_.term};
     const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, item.stripe);
     for (; pin != request_.pins.end() && pin->item <= index; ++pin) {
       if (pin->item != index || pin->slot >= kMaxSlots) return false;
@@ -41,6 +45,36 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
     }
   }
   return pin == request_.pins.end();
+}
+
+// A read passes the gate only once its copy is here, so that its token is spent when its reply leaves.
+void ReadService::start_copy_reads(ConnectionId connection, Duration arrival_time) {
+  for (const CopyReadItem& item : request_.copy_items) {
+    Read read{.connection = connection,
+              .tag = item.tag,
+              .arrival_time = arrival_time,
+              .is_datagram = request_.is_datagram,
+              .term = request_.term,
+              .copy = item.copy,
+              .min_version = item.min_version};
+    copies_.wait_for_copy(
+        item.copy, item.min_version,
+        [this, read = std::move(read), round = item.round](std::optional<StripeKey> stripe) mutable {
+          if (!stripe) return send_copy(read, {});
+          read.stripe = *stripe;
+          admit_read(std::move(read), round);
+        });
+  }
+}
+
+void ReadService::send_copy(const Read& read, Bytes record) {
+  if (record.empty()) {
+    BATCHSTORE_PROBE("copy.read_refused");
+    ++context_.status.failed_copy_reads;
+    return send_error(read, ReplyCode::kUnavailable);
+  }
+  send_reply(read, ReplyCode::kOk, record);
+  context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
 }
 
 // Answers the whole request from the symbol cache's memory, or else does nothing and returns false.
@@ -89,7 +123,7 @@ void ReadService::admit_read(Read read, Round round) {
     return send_error(read, ReplyCode::kBusy);
   }
   const StripeKey stripe = read.stripe;
-  switch (context_.gate.admit_read(request_.term, round, stripe)) {
+  switch (context_.gate.admit_read(read.term, round, stripe)) {
     case RoundGate::Admission::kPassed:
       return load_and_reply(std::move(read));
     case RoundGate::Admission::kMustQueue:
@@ -105,6 +139,7 @@ void ReadService::admit_read(Read read, Round round) {
 }
 
 void ReadService::load_and_reply(Read read) {
+  if (read.copy != 0) return send_copy(read, copies_.find_record(read.copy, read.min_version));
   ++device_read_count_;
   const StripeKey stripe = read.stripe;
   load_symbol(

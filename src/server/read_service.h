@@ -3,13 +3,15 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "server/copy_store.h"
 #include "server/repairer.h"
 
 namespace batchstore {
 
 class ReadService {
  public:
-  ReadService(const ServerContext& context, Repairer& repairer) : context_(context), repairer_(repairer) {}
+  ReadService(const ServerContext& context, Repairer& repairer, CopyStore& copies)
+      : context_(context), repairer_(repairer), copies_(copies) {}
 
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
@@ -24,11 +26,16 @@ class ReadService {
     Position position = 0;
     bool with_versions = false;
     bool is_datagram = false;
+    Epoch term = 0;
+    CopyId copy = 0;  // 0 for a symbol.
+    Version min_version = 0;
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
   };
 
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
   ReplyCode check_access(TableId table_id, Position position) const;
+  void start_copy_reads(ConnectionId connection, Duration arrival_time);
+  void send_copy(const Read& read, Bytes record);
   void admit_read(Read read, Round round);
   void load_and_reply(Read read);
   void send_symbol(const Read& read, const TableEntry& table, Bytes stored);
@@ -37,6 +44,7 @@ class ReadService {
 
   const ServerContext& context_;
   Repairer& repairer_;
+  CopyStore& copies_;
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
   Buffer symbol_;
   size_t device_read_count_ = 0;

@@ -26,7 +26,8 @@ RoundGate::RoundGate(const ServerEnvironment& environment, ServerStatus& status)
       bucket_full_time_(environment.runtime.get_time() +
                         round_duration_ * environment.config.limits.token_burst) {}
 
-void RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
+bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
+  if (term < term_) return false;
   const bool is_new_term = std::exchange(term_, term) != term;
   if (is_new_term) {
     round_duration_ = environment_.config.get_round_duration();
@@ -45,6 +46,7 @@ void RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
   clock_offset_samples_.push_back(leader_time - environment_.runtime.get_time());
   clock_offset_ = *std::max_element(clock_offset_samples_.begin(), clock_offset_samples_.end());
+  return true;
 }
 
 bool RoundGate::claim_round(Round round) {

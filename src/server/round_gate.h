@@ -20,8 +20,8 @@ class RoundGate {
 
   RoundGate(const ServerEnvironment& environment, ServerStatus& status);
 
-  // Follows the leader's clock. A new term fails all queued reads.
-  void observe_heartbeat(Epoch term, Duration leader_time);
+  // Follows the leader's clock. A new term fails all queued reads. Returns false for an earlier term.
+  bool observe_heartbeat(Epoch term, Duration leader_time);
 
   // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read.
   Admission admit_read(Epoch term, Round round, StripeKey stripe);

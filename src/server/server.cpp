@@ -51,7 +51,7 @@ class ServerProcess final : public Server, private NetworkHandler {
       return dispatch_message<Topology>(
           frame, [&](const Topology& topology) { return topology_.handle_topology(connection, topology); });
     }
-    topology_.adopt_read_budget(connection, get_message_type(frame));
+    topology_.adopt_read_budget(connection, frame);
     return follower_->dispatch_frame(connection, frame);
   }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/leader_messages.h"
+
 namespace batchstore {
 
 ServerEnvironment ServerTopology::rebind_environment(ServerEnvironment environment) const {
@@ -20,8 +22,9 @@ bool ServerTopology::handle_topology(ConnectionId connection, const Topology& to
   return status.ok();
 }
 
-void ServerTopology::adopt_read_budget(ConnectionId connection, MessageType type) {
-  if (!requires_node_role(type) || type == MessageType::kLeaderProbe) return;  // Standbys send probes too.
+void ServerTopology::adopt_read_budget(ConnectionId connection, Bytes frame) {
+  if (!requires_node_role(get_message_type(frame))) return;
+  if (LeaderProbe probe; decode_message(frame, probe) && probe.term == 0) return;  // From a standby.
   if (const auto entry = read_budgets_.find(connection); entry != read_budgets_.end())
     tracker_.set_read_budget(entry->second);
 }

@@ -20,7 +20,7 @@ class ServerTopology {
   // Returns false for a coordinator whose file has another layout, which therefore never leads.
   bool handle_topology(ConnectionId connection, const Topology& topology);
   // Must precede the handling of a frame, since the rounds in it are those of its sender's read budget.
-  void adopt_read_budget(ConnectionId connection, MessageType type);
+  void adopt_read_budget(ConnectionId connection, Bytes frame);
   void handle_disconnect(ConnectionId connection) { read_budgets_.erase(connection); }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "protocol/copy_messages.h"
 #include "protocol/digest_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
@@ -82,6 +83,9 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(TermProbe)
     BATCHSTORE_MESSAGE_CASE(DeltaRequest)
     BATCHSTORE_MESSAGE_CASE(DeltaReply)
+    BATCHSTORE_MESSAGE_CASE(CopyLoad)
+    BATCHSTORE_MESSAGE_CASE(CopyReport)
+    BATCHSTORE_MESSAGE_CASE(GroupLoad)
   }
 }
 

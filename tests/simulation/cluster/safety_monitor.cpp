@@ -29,6 +29,11 @@ void SafetyMonitor::check_frame(const FrameInfo& info) {
   PlanReply plan;
   if (config_.read_budget == 0 || !decode_message(info.frame, plan) || plan.code != ReplyCode::kOk) return;
   const GroupId group = std::ranges::find(config_.coordinators, info.source, &NodeConfig::name)->group;
+  for (const CopyGrant& grant : plan.copy_grants) {
+    if (granted_copy_rounds_.emplace(grant.server, grant.term, grant.round).second) continue;
+    report_violation(fmt::format("round {} of server{} was granted for two copies in term {}", grant.round,
+                                 grant.server, grant.term));
+  }
   for (const Grant& grant : plan.grants) {
     const Round round = plan.round + grant.round_offset;
     if (granted_rounds_.emplace(group, plan.term, grant.position, round).second) continue;

@@ -29,6 +29,7 @@ class SafetyMonitor {
   std::optional<std::string> violation_;
   absl::flat_hash_set<std::tuple<ServerId, Epoch, Round>> spent_rounds_;
   absl::flat_hash_set<std::tuple<GroupId, Epoch, Position, Round>> granted_rounds_;
+  absl::flat_hash_set<std::tuple<ServerId, Epoch, Round>> granted_copy_rounds_;  // By all leaders.
   std::vector<Duration> bucket_full_times_;
 };
 

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/bit_set.h"
+#include "protocol/copy_messages.h"
 #include "protocol/digest_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
@@ -117,6 +118,9 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(TermProbe);
   TRACE_TYPE(DeltaRequest);
   TRACE_TYPE(DeltaReply);
+  TRACE_TYPE(CopyLoad);
+  TRACE_TYPE(CopyReport);
+  TRACE_TYPE(GroupLoad);
   TRACE_TYPE(DigestRequest);
   TRACE_TYPE(DigestReply);
   TRACE_TYPE(HistoryRequest);

@@ -37,6 +37,7 @@ Limits draw_limits(Random& random) {
   reduce_limit(limits.retained_delta_bytes, {4096, 65536});
   reduce_limit(limits.deduplication_capacity, {1, 8, 64});
   reduce_limit(limits.unstable_commits, {2, 32});
+  reduce_limit(limits.hot_copy_bytes, {0, 300, 2048});
   reduce_limit(limits.remembered_changes, {1, 16});
   limits.skipped_holder_percent = random.draw_element({50, 100, 100});
   if (random.draw_boolean(0.7)) limits.checkpoint_log_bytes = random.draw_element({4096, 32768, 262144});

@@ -26,6 +26,12 @@ Workload::Workload(SimulatedCluster& cluster)
     }
   }
   if (random_.draw_boolean(0.5)) workers_.push_back({&cluster.clients.front(), true, 0, 1s});
+  if (cluster.config.read_budget != 0 && random_.draw_boolean(0.3)) {
+    const Duration think_time = cluster.config.read_budget > 1000 ? 100ms : 40ms;
+    workers_.push_back({.client = &cluster.add_client({.cache_bytes = 0}),
+                        .max_think_time = think_time,
+                        .reads_hot_rows = true});
+  }
 }
 
 void Workload::add_target(const TableSpec& spec) {
@@ -79,9 +85,10 @@ std::vector<int64_t> Workload::draw_ids(const Target& target, size_t count) {
 void Workload::start_read(Worker& worker, Target& target, Duration timeout) {
   // A burst overloads a small group, so that its leader answers BUSY.
   const bool is_burst = cluster_.config.read_budget != 0 && random_.draw_boolean(0.0005);
-  const size_t lookup_count = is_burst ? 24 : 1;
-  const size_t count =
-      is_burst || random_.draw_boolean(0.03) ? random_.draw_integer(9, 100) : random_.draw_integer(1, 4);
+  const size_t lookup_count = is_burst || worker.reads_hot_rows ? 24 : 1;
+  const size_t count = is_burst || (!worker.reads_hot_rows && random_.draw_boolean(0.03))
+                           ? random_.draw_integer(9, 100)
+                           : random_.draw_integer(1, 4);
   const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
   const auto on_complete = [this, &worker, &target, is_dropped,
                             open_count = std::make_shared<size_t>(lookup_count)](const Status& status) {

@@ -40,6 +40,7 @@ class Workload {
     Duration max_think_time{};
     bool is_active = false;
     CallId call = 0;
+    bool reads_hot_rows = false;  // Often enough that they get hot copies.
   };
   struct Target {
     RecordedTable* table = nullptr;

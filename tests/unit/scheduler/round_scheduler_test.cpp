@@ -55,11 +55,24 @@ TEST(RoundSchedulerTest, FewReservedPositionsDoNotDelayABatch) {
 
 TEST(RoundSchedulerTest, UnderLoadAShortWaitBeatsTwoTokensButALongOneDoesNot) {
   CheckedScheduler scheduler(kDefaultSpec);
+  for (Round round = 0; round < 100; ++round) {
+    std::vector<PlanJob> load(1);
+    for (Position position = 0; position < 225; ++position) load[0].requests.push_back({0, position});
+    scheduler.plan_round(round, load);
+  }
   std::vector jobs = {make_repeats(65)};
-  scheduler.plan_round(0, jobs);
+  scheduler.plan_round(100, jobs);
   EXPECT_THAT(std::span(jobs[0].set_sizes).first(4), Each(1));
   EXPECT_EQ(jobs[0].set_sizes.back(), 2);
   EXPECT_LT(get_last_offset(jobs), 25);
+}
+
+TEST(RoundSchedulerTest, AnIdleGroupSpendsTokensToEndABurstEarly) {
+  CheckedScheduler scheduler(kDefaultSpec);
+  std::vector jobs(300, make_repeats(1));
+  scheduler.plan_round(0, jobs);
+  EXPECT_TRUE(std::ranges::all_of(jobs, is_admitted));
+  EXPECT_LT(get_last_offset(jobs), 8);
 }
 
 TEST(RoundSchedulerTest, UndecodableRequestGetsAnEmptySet) {

@@ -1,0 +1,144 @@
+#include "coordinator/copy_service.h"
+
+#include "common/check.h"
+
+namespace batchstore {
+
+CopyService::CopyService(const CoordinatorEnvironment& environment, const ServerLinks& links,
+                         const GroupState& group, RoundScheduler& scheduler, CoordinatorStatus& status)
+    : environment_(environment),
+      links_(links),
+      group_(group),
+      scheduler_(scheduler),
+      status_(status),
+      foreign_links_(environment.network, environment.config.servers,
+                     {[this](ServerId server, Bytes frame) { return handle_server_frame(server, frame); },
+                      [this](ServerId server) { directory_.remove_host(make_auxiliary_host(server)); }}) {}
+
+CopyHost CopyService::get_host(ServerId server) const {
+  const std::vector<Member>& members = group_.view.members;
+  const auto member = std::ranges::find(members, server, &Member::server);
+  return member == members.end() ? make_auxiliary_host(server)
+                                 : static_cast<CopyHost>(member - members.begin());
+}
+
+void CopyService::observe_servers(Round round, Round round_trip_rounds) {
+  const Duration now = environment_.runtime.get_time();
+  std::vector<ServerId> spares;
+  for (const ServerId server : links_.get_servers()) {
+    const ServerLink& link = links_.get_link(server);
+    // A new connection may lead to a new process, or have lost reports.
+    const ConnectionId previous = std::exchange(connections_[server], link.connection);
+    if (previous != 0 && previous != link.connection) directory_.remove_host(get_host(server));
+    // A probe of this term has given the server the round clock.
+    const bool is_usable = link.has_replied && link.probe_reply.is_ready &&
+                           link.probe_reply.request_time >= group_.start_time &&
+                           link.get_silence(now) < environment_.config.timing.lag_timeout;
+    if (is_usable && !is_member_host(get_host(server)) &&
+        std::ranges::count(group_.view.drained, server) == 0) {
+      spares.push_back(server);
+    }
+  }
+  scheduler_.get_copies(round).get_auxiliary_calendar().set_spares(spares, group_.view.term);
+  planner_.set_round_trip(
+      static_cast<uint32_t>(std::min<Round>(round_trip_rounds, Calendar::kMaxOffset / 4)));
+  status_.hot_copies = directory_.count_copies();
+}
+
+bool CopyService::handle_server_frame(ServerId server, Bytes frame) {
+  return dispatch_message<CopyReport>(frame, [&](const CopyReport& report) {
+    directory_.record_report(get_host(server), report.key, report.copy, report.is_loaded);
+  });
+}
+
+bool CopyService::handle_leader_frame(Bytes frame) {
+  return dispatch_message<GroupLoad>(frame,
+                                     [&](const GroupLoad& report) { return lending_.handle_report(report); });
+}
+
+void CopyService::add_rows(const PlanRequest& request, PlanJob& job) const {
+  if (!request.allows_copies) return;
+  for (const PlanItem& item : request.items) job.rows.push_back({item.stripe, request.table, item.slot});
+  for (const ServerId server : request.excluded_servers) job.excluded_hosts.push_back(get_host(server));
+}
+
+// A copy serves all clients, so its sources follow from the placement and not from one client's request.
+std::optional<HotRow> CopyService::describe_row(const RowKey& key) const {
+  const PositionSet holders = group_.tables.get_holders(key);
+  if (holders.empty()) return std::nullopt;
+  const TableEntry& table = *group_.tables.find_visible_table(key.table);
+  const Layout& layout = *environment_.layout;
+  const Pattern pattern = table.placement.get_pattern(key.stripe);
+  const auto slot = static_cast<Slot>(key.slot);
+  if (!table.placement.find_row(key.stripe, slot) ||
+      table.record_bytes > environment_.config.limits.hot_copy_bytes ||
+      group_.recovery.is_closed(key, pattern * layout.get_parameters().slot_count + slot)) {
+    return std::nullopt;
+  }
+  return HotRow{.key = key,
+                .request = {pattern, layout.get_plain_position(pattern, slot)},
+                .holders = holders,
+                .version = has_imported_rows(table.spec.state) ? kImportedVersion : 0};
+}
+
+void CopyService::count_requests(Round round, std::span<PlanJob* const> jobs) {
+  // A catalog change can drop or replace rows without a commit.
+  const uint64_t generation = group_.tables.get_catalog().generation;
+  if (std::exchange(catalog_generation_, generation) != generation) directory_.clear_rows();
+  directory_.count_requests(round, jobs, [this](const RowKey& key) { return describe_row(key); });
+}
+
+CopySource CopyService::get_source(CopyHost host, uint32_t offset, bool is_copy) const {
+  if (!is_member_host(host))
+    return planner_.get_auxiliary_calendar().get_source(get_auxiliary_server(host), offset);
+  return {group_.view.members[host].server, group_.view.term, scheduler_.get_round() + offset, is_copy,
+          static_cast<Position>(host)};
+}
+
+void CopyService::send_loads(std::span<PlanJob* const> jobs) {
+  for (const PlannedLoad& load : scheduler_.get_planned_loads()) send_load(load);
+  size_t request_count = 0;
+  for (const PlanJob* job : jobs) request_count += job->is_background ? 0 : job->set_sizes.size();
+  lending_.record_admitted_requests(request_count);
+}
+
+void CopyService::send_load(const PlannedLoad& load) {
+  const HotRow& row = *load.row;
+  const TableEntry& table = *group_.tables.find_visible_table(row.key.table);
+  CopyLoad message{.copy = row.id,
+                   .key = row.key,
+                   .row = table.placement.find_row(row.key.stripe, static_cast<Slot>(row.key.slot)).value(),
+                   .record_bytes = static_cast<uint32_t>(table.record_bytes),
+                   .is_holder = row.is_holder(load.host),
+                   .min_version = row.version,
+                   .snapshot = group_.commits.get_commit_index()};
+  const PlanItem item{.stripe = row.key.stripe};
+  group_.commits.list_pins(row.key.table, {&item, 1}, message.pins);
+  for (const Grant grant : load.grants)
+    message.sources.push_back(get_source(grant.position, grant.round_offset, /*is_copy=*/false));
+  if (load.copy_read)
+    message.sources.push_back(
+        get_source(load.copy_read->host, load.copy_read->round_offset, /*is_copy=*/true));
+  ++status_.copy_loads;
+  status_.granted_tokens += message.sources.size();
+
+  const ServerId server =
+      is_member_host(load.host) ? group_.view.members[load.host].server : get_auxiliary_server(load.host);
+  if (!links_.contains(server)) {
+    BATCHSTORE_PROBE("copy.loaded_in_other_group");
+    return foreign_links_.send(server, message);
+  }
+  if (!is_member_host(load.host)) BATCHSTORE_PROBE("copy.loaded_on_spare");
+  send_message(environment_.network, links_.get_link(server).connection, message);
+}
+
+void CopyService::list_grants(const PlanJob& job, std::vector<CopyGrant>& grants) const {
+  for (const CopyRead& read : job.copy_reads) {
+    const CopySource source = get_source(read.host, read.round_offset, /*is_copy=*/true);
+    const HotRow& row = *job.hot_rows[read.request];
+    grants.push_back(
+        {read.request, source.server, source.term, read.round_offset, source.round, row.id, row.version});
+  }
+}
+
+}  // namespace batchstore

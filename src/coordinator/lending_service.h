@@ -1,0 +1,52 @@
+// Exchanges load reports with the other groups' leaders, and lends rounds to those that are busier.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "coordinator/group_state.h"
+#include "node/outgoing_links.h"
+#include "scheduler/loan_policy.h"
+#include "scheduler/round_scheduler.h"
+
+namespace batchstore {
+
+// Requires a read budget. Sends nothing while no group is busy.
+class LendingService {
+ public:
+  LendingService(const CoordinatorEnvironment& environment, const GroupState& group,
+                 RoundScheduler& scheduler, CoordinatorStatus& status);
+
+  void record_admitted_requests(size_t count);
+  // Returns false if the message is malformed.
+  bool handle_report(const GroupLoad& report);
+
+ private:
+  struct Peer {
+    uint32_t coordinator = 0;
+    Epoch term = 0;
+    GroupDemand load;
+    Duration expiry_time = Duration::min();  // Of the fields above.
+    Duration search_time = Duration::min();  // When all its coordinators may be contacted next.
+  };
+
+  Round get_round() const { return static_cast<Round>(environment_.runtime.get_time() / round_duration_); }
+  void schedule_exchange();
+  GroupDemand measure_demand();
+  void exchange_reports();
+  std::vector<LentRounds> lend_rounds(GroupId borrower, Round round, double tokens_per_round);
+
+  const CoordinatorEnvironment& environment_;
+  const GroupState& group_;
+  RoundScheduler& scheduler_;
+  CoordinatorStatus& status_;
+  const GroupId own_group_;
+  const Duration round_duration_;
+  OutgoingLinks links_;
+  std::unique_ptr<Timer> timer_;
+  std::vector<Peer> peers_;  // By group.
+  Round measurement_round_ = 0;
+  size_t request_count_ = 0;  // Since measurement_round_.
+  double request_rate_ = 0;
+  double backlog_ = 0;
+};
+
+}  // namespace batchstore

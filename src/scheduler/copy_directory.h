@@ -1,0 +1,83 @@
+// A leader's record of its hot rows: how often each is requested, its newest version, and where its copies
+// are. Pure. See docs/hot-copies.md.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "scheduler/plan_job.h"
+#include "scheduler/request_sketch.h"
+
+namespace batchstore {
+
+// Counts halve at this interval, so one request per round gives a count of 64 to 128.
+inline constexpr Round kHalfLifeRounds = 64;
+// A row gets one source of one token per this count.
+inline constexpr uint32_t kCountPerCopy = 8;
+
+struct HotCopy {
+  CopyHost host = 0;
+  bool is_confirmed = false;  // Its server has reported the load.
+  Round ready_round = 0;      // When the load is expected to have ended.
+};
+
+struct HotRow {
+  RowKey key;
+  SymbolRequest request;
+  PositionSet holders;
+  // Every load under `id` is planned after this entry's creation, and `version` covers all later commits. So
+  // a copy with this id and at least this version is fresh.
+  CopyId id = 0;
+  Version version = 0;
+  uint32_t count = 0;      // From the sketch, at the last request.
+  float commit_count = 0;  // Decays more slowly than `count`, but is on the same scale.
+  Round next_load_round = 0;
+  std::vector<HotCopy> copies;  // Oldest first.
+
+  bool is_holder(CopyHost host) const { return is_member_host(host) && holders.contains(host); }
+};
+
+class CopyDirectory {
+ public:
+  // Returns an entry with the fields up to `version` set, except `id`, or nullopt if the row gets no copies.
+  using RowDescriber = absl::FunctionRef<std::optional<HotRow>(const RowKey&)>;
+
+  // `seed` must differ between all leaders, since copy ids derive from it.
+  explicit CopyDirectory(uint64_t seed) : next_id_(seed) {}
+
+  // Counts the `rows` of all jobs of `round`, and then sets their `hot_rows`. These stay valid until the next
+  // call or clear_rows.
+  void count_requests(Round round, std::span<PlanJob* const> jobs, RowDescriber describe_row);
+  // Must be called for every commit, before the next plan.
+  void record_commit(const RowKey& key, Version version);
+  void clear_rows() { rows_.clear(); }
+
+  void add_copy(HotRow& row, CopyHost host, Round ready_round);
+  void record_report(CopyHost host, const RowKey& key, CopyId id, bool is_loaded);
+  void remove_host(CopyHost host);
+
+  // Returns how many copies `host` has, or nullopt if its recent loads have failed or are unanswered.
+  std::optional<uint32_t> get_copy_count(CopyHost host) const;
+  size_t count_copies() const;
+
+ private:
+  struct Host {
+    uint32_t copy_count = 0;  // Recounted at each halving.
+    uint32_t unanswered_load_count = 0;
+    Round next_load_round = 0;
+  };
+
+  Host& get_host(CopyHost host);
+  HotRow* find_hot_row(const RowKey& key, RowDescriber describe_row);
+  void decay_counts(Round round);
+
+  RequestSketch sketch_;
+  absl::node_hash_map<RowKey, HotRow> rows_;
+  std::vector<Host> hosts_;
+  uint64_t next_id_;
+  Round round_ = 0;
+};
+
+}  // namespace batchstore

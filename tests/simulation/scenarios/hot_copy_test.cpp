@@ -1,0 +1,145 @@
+// Hot copies: where they are placed, and that they stay fresh through commits, takeovers and partitions.
+#include <set>
+
+#include "placement/placement.h"
+#include "protocol/copy_messages.h"
+#include "protocol/replication_messages.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class HotCopies : public Scenario {
+ protected:
+  void start_with_row(ClusterOptions options) {
+    options.read_budget = 500;
+    start_cluster(options);
+    write_row(WriteKind::kPut, kRow);
+    cluster_->set_frame_hook([this](const FrameInfo& info) {
+      if (PlanReply plan; decode_message(info.frame, plan)) {
+        grants_.insert(grants_.end(), plan.copy_grants.begin(), plan.copy_grants.end());
+      }
+      return should_hold_ && should_hold_(info) ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+  }
+
+  // Reads kRow `rate` times per round, and returns the rounds until the last read has succeeded.
+  int64_t read_at_rate(int rate, int round_count) {
+    const Duration start_time = cluster_->world.events.get_time();
+    std::vector<PendingCall> calls;
+    for (int round = 0; round < round_count; ++round) {
+      std::generate_n(std::back_inserter(calls), rate, [&] { return start_read({kRow}); });
+      run_for(cluster_->config.get_round_duration());
+    }
+    for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+    return (cluster_->world.events.get_time() - start_time) / cluster_->config.get_round_duration();
+  }
+
+  std::set<ServerId> take_copy_servers() {
+    std::set<ServerId> servers;
+    for (const CopyGrant& grant : std::exchange(grants_, {})) servers.insert(grant.server);
+    return servers;
+  }
+
+  GroupId get_row_group() const {
+    return Placement(table_->spec, cluster_->layout->get_parameters()).locate_row(kRow).group;
+  }
+
+  std::vector<CopyGrant> grants_;
+  std::function<bool(const FrameInfo&)> should_hold_;
+};
+
+// The code alone serves 4 reads of one row per round, and its group with copies 8.
+TEST_F(HotCopies, OneRowUsesTheSparesAndTheOtherGroup) {
+  start_with_row({.layout_server_count = 14, .spares_per_group = 1});
+  EXPECT_LT(read_at_rate(11, 600), 650);
+  EXPECT_GE(take_copy_servers().size(), 14);
+  EXPECT_EQ(get_probe_count("gate.grant_refused"), 0);
+  EXPECT_EQ(get_probe_count("copy.read_refused"), 0);
+}
+
+TEST_F(HotCopies, AreOffWithoutMemory) {
+  start_with_row({.limits = {.hot_copy_bytes = 0}});
+  EXPECT_GE(read_at_rate(6, 100), 150);
+  EXPECT_TRUE(grants_.empty());
+}
+
+TEST_F(HotCopies, ReleaseTheirMemoryWhenTheRowCools) {
+  start_with_row({.code = "replica3", .layout_server_count = 9});
+  const auto count_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const ServerNode& server : cluster_->servers) bytes += server.get_status().hot_copy_bytes;
+    return bytes;
+  };
+  EXPECT_LT(read_at_rate(8, 100), 120);
+  EXPECT_GT(count_bytes(), 0);
+  run_for(10s);
+  EXPECT_EQ(count_bytes(), 0);
+}
+
+TEST_F(HotCopies, FollowEveryCommit) {
+  start_with_row({.spares_per_group = 1});
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LT(read_at_rate(7, 30), 45);
+    write_row(WriteKind::kPut, kRow, 1);
+  }
+  EXPECT_GT(get_probe_count("copy.delta_applied"), 0);
+  EXPECT_GT(get_probe_count("copy.invalidated_by_commit"), 0);
+  EXPECT_EQ(get_probe_count("copy.read_refused"), 0);
+}
+
+TEST_F(HotCopies, OfAnEarlierLeaderAreNotRead) {
+  start_with_row({});
+  read_at_rate(6, 50);
+  cluster_->find_leader(0)->crash();
+  write_row(WriteKind::kPut, kRow, 1);
+  // The new leader has not tracked that commit, and its plans overtake its loads.
+  should_hold_ = [](const FrameInfo& info) { return get_message_type(info.frame) == MessageType::kCopyLoad; };
+  cluster_->world.events.schedule_after(60ms, [this] {
+    should_hold_ = nullptr;
+    cluster_->world.links.retry_held_frames();
+  });
+  grants_.clear();
+  read_at_rate(6, 50);
+  EXPECT_FALSE(grants_.empty());
+}
+
+TEST_F(HotCopies, CostOnlyTimeWhenTheOtherGroupIsCutOff) {
+  start_with_row({.layout_server_count = 14});
+  read_at_rate(10, 200);
+  ASSERT_GT(get_probe_count("copy.loaded_in_other_group"), 0);
+  // The loans continue, but the lender's servers get no more loads, so their copies become stale.
+  for (const NodeConfig& server : cluster_->config.servers) {
+    if (server.group == get_row_group()) continue;
+    cluster_->world.links.block_link(cluster_->find_leader(get_row_group())->get_name(), server.name);
+  }
+  write_row(WriteKind::kPut, kRow, 1);
+  read_at_rate(8, 200);
+  run_for(1s);
+  EXPECT_GT(get_probe_count("copy.read_refused"), 0);
+}
+
+TEST_F(HotCopies, KeepNoPendingVersionThatAClientNames) {
+  start_with_row({});
+  read_at_rate(6, 50);
+  Version pending_version = 0;
+  should_hold_ = [&](const FrameInfo& info) {
+    CommitRequest request;
+    if (!decode_message(info.frame, request)) return false;
+    pending_version = request.units.front().entries.front().version;
+    return true;
+  };
+  const PendingCall write = start_write(WriteKind::kPut, {kRow}, 1);
+  wait_until([&] { return pending_version != 0; });
+  const ReadRequest request{.copy_items = {{.copy = grants_.back().copy, .min_version = pending_version}}};
+  for (const NodeConfig& server : cluster_->config.servers)
+    cluster_->message_client.send(server.address, request);
+  read_at_rate(6, 10);
+  EXPECT_GT(get_probe_count("copy.delta_applied"), 0);
+  EXPECT_LT(table_->get_row(kRow).newest_read_version, pending_version);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
