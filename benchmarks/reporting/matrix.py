@@ -7,8 +7,13 @@ DEFAULT_CODE = "simplex15,simplex15"
 VALKEY = "valkey"
 SOCKETS = "sockets"
 TLS_SUFFIX = "+tls"  # Of a code or VALKEY.
+WITHOUT_COPIES = " without copies"  # A suffix of a layout.
 DEFAULT_LAYOUTS = {
-    "tokens": (DEFAULT_CODE, "replica3", "replica14"),
+    "tokens": tuple(
+        layout + suffix
+        for suffix in ("", WITHOUT_COPIES)
+        for layout in (DEFAULT_CODE, "replica3", "replica14")
+    ),
     "codes": (
         DEFAULT_CODE,
         "parity4,simplex7,simplex15",

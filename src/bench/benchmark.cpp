@@ -20,6 +20,7 @@ constexpr double kCapacityProbeSeconds = 0.5;
 constexpr double kMinTrialBatches = 20;
 constexpr double kMaxExtendedTrialSeconds = 10;
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(200);
+constexpr double kInitialRooflineFraction = 0.96;
 constexpr double kAbortLateFraction = 0.02;  // Twice what a p99 allows.
 
 // Returns a short closed loop whose throughput is near the goodput.
@@ -146,6 +147,10 @@ class Benchmark {
     if (load.rate == 0) {
       BATCHSTORE_ASSIGN_OR_RETURN(const BenchReport probe, run_phase({make_capacity_probe(load)}));
       load.rate = probe["rows_per_second"];
+      // Small lookups need more than the probe's concurrency to saturate a cluster.
+      if (cluster_->get_config().limits.hot_copy_bytes != 0) {
+        load.rate = std::max(load.rate, kInitialRooflineFraction * probe.value("token_roofline", 0.0));
+      }
     }
     const double seconds =
         std::max(load.seconds, ServerSamples::get_min_seconds(cluster_->get_config(), load));

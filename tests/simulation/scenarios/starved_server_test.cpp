@@ -7,9 +7,9 @@ namespace {
 
 class StarvedServer : public Scenario {
  protected:
-  void SetUp() override {
-    start_cluster({.code = "simplex15", .read_budget = 5000}, {.cache_bytes = 0},
-                  {.row_count = 1000, .dimension = 256});
+  void start_group(uint64_t hot_copy_bytes) {
+    start_cluster({.code = "simplex15", .read_budget = 5000, .limits = {.hot_copy_bytes = hot_copy_bytes}},
+                  {.cache_bytes = 0}, {.row_count = 1000, .dimension = 256});
     starvation_ = std::make_unique<CpuStarvation>(*cluster_, /*seed=*/1);
   }
   void TearDown() override {
@@ -34,6 +34,7 @@ class StarvedServer : public Scenario {
 };
 
 TEST_F(StarvedServer, IsGrantedItsServiceRateUntilItRecovers) {
+  start_group(/*hot_copy_bytes=*/0);
   const uint64_t normal_count = offer_load(250ms);
   ASSERT_GT(normal_count, 900);
   starvation_->limit_frame_rate(get_plain_server(kRow), 1500);
@@ -47,7 +48,16 @@ TEST_F(StarvedServer, IsGrantedItsServiceRateUntilItRecovers) {
   EXPECT_NEAR(offer_load(250ms), normal_count, 30);
 }
 
+TEST_F(StarvedServer, BuildsNoQueueOfCopyReads) {
+  start_group(Limits{}.hot_copy_bytes);
+  for (ServerId id = 0; id < 5; ++id) starvation_->limit_frame_rate(id, 100);
+  offer_load(3s);
+  EXPECT_LT(calls_.size(), 200);
+  EXPECT_GT(cluster_->find_leader(0)->get_status().copy_reads, 5000);
+}
+
 TEST_F(StarvedServer, KeepsAShortQueueWhilePausedMostOfTheTime) {
+  start_group(/*hot_copy_bytes=*/0);
   const ServerId server = get_plain_server(kRow);
   // No member is slower than the others, so heartbeat round trips do not show which one is overloaded.
   for (ServerId id = 0; id < cluster_->servers.size(); ++id) starvation_->start_pauses(id, 0.8, 30ms);

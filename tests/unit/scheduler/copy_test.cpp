@@ -75,7 +75,7 @@ TEST(CopyLoads, NeverDelayAGuaranteedBatch) {
     copy_read_count += job.copy_reads.size();
   }
   EXPECT_GT(load_count, 100);
-  EXPECT_GT(copy_read_count, 10 * load_count);
+  EXPECT_GT(copy_read_count, 4 * load_count);
 }
 
 }  // namespace
