@@ -7,11 +7,12 @@ DEFAULT_CODE = "simplex15,simplex15"
 VALKEY = "valkey"
 SOCKETS = "sockets"
 TLS_SUFFIX = "+tls"  # Of a code or VALKEY.
-WITHOUT_COPIES = " without copies"  # A suffix of a layout.
+NO_COPIES_SUFFIX = "+nocopies"  # Of a code: turns hot copies off.
+WORKERS_PER_HOST = 8
 DEFAULT_LAYOUTS = {
     "tokens": tuple(
         layout + suffix
-        for suffix in ("", WITHOUT_COPIES)
+        for suffix in ("", NO_COPIES_SUFFIX)
         for layout in (DEFAULT_CODE, "replica3", "replica14")
     ),
     "codes": (

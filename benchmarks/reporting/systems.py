@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from reporting.matrix import SOCKETS, TLS_SUFFIX, VALKEY, Point, Scale
+from reporting.matrix import NO_COPIES_SUFFIX, SOCKETS, TLS_SUFFIX, VALKEY, WORKERS_PER_HOST, Point, Scale
 from reporting.processes import (
     BenchmarkError,
     Result,
@@ -60,6 +60,7 @@ def list_bench_options(points: list[Point], scale: Scale) -> list[object]:
     loads = [format_load_options(point, scale, is_cache_cold=point is first_skewed) for point in points]
     return [
         *("--rows", scale.rows, "--cache-bytes", scale.cache_bytes if points[0].has_cache else 0),
+        *(("--workers-per-host", WORKERS_PER_HOST) if points[0].has_cache else ()),
         *points[0].workload.client_options.split(),
         *loads[0].split(),
         *(f"--then={load}" for load in loads[1:]),
@@ -81,11 +82,12 @@ def kill_servers(nodes: list[Result], down_count: int) -> None:
 def start_batchstore(environment: Environment, first: Point, directory: Path) -> Iterator[Measure]:
     executable, scale = environment.build_directory / "batchstore", environment.scale
     server_count = scale.servers * first.server_factor
-    spec = first.layout.removesuffix(TLS_SUFFIX)
+    spec = first.layout.removesuffix(TLS_SUFFIX).removesuffix(NO_COPIES_SUFFIX)
     code = run_json_command([executable, "code", "info", spec, "--servers", server_count, "--json"])
     code.pop("generator_columns", None)
     file_system = run_command(["df", "--output=fstype", directory]).split()[-1]
     options = ["--servers", server_count, "--code", spec, "--read-budget", first.read_budget]
+    options += ["--set=limits.hot_copy_bytes=0"] if NO_COPIES_SUFFIX in first.layout else []
     options += ["--encrypt"] if first.layout.endswith(TLS_SUFFIX) else []
     # Spares must not replace the servers that a workload has killed.
     options += [f"--set={setting}" for setting in ("timing.replacement_delay_ms=3600000", *first.settings)]

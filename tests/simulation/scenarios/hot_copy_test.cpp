@@ -58,6 +58,21 @@ TEST_F(HotCopies, OneRowUsesTheSparesAndTheOtherGroup) {
   EXPECT_EQ(get_probe_count("copy.read_refused"), 0);
 }
 
+TEST_F(HotCopies, ALenderGrantsNoneOfItsLentRounds) {
+  start_with_row({.layout_server_count = 14});
+  const Placement placement(table_->spec, cluster_->layout->get_parameters());
+  std::vector<PendingCall> lender_reads;
+  for (int64_t id = 0; id < 1000; ++id) {
+    if (placement.locate_row(id).group == get_row_group()) continue;
+    cluster_->world.events.schedule_after(id * 400us,
+                                          [&, id] { lender_reads.push_back(start_read({id}, 1)); });
+  }
+  read_at_rate(10, 300);
+  for (const PendingCall& read : lender_reads) EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+  EXPECT_GT(get_probe_count("copy.loaded_in_other_group"), 0);
+  EXPECT_EQ(get_probe_count("gate.grant_refused"), 0);
+}
+
 TEST_F(HotCopies, AreOffWithoutMemory) {
   start_with_row({.limits = {.hot_copy_bytes = 0}});
   EXPECT_GE(read_at_rate(6, 100), 150);
