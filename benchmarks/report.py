@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
         "--layout",
         action="append",
         default=[],
-        help="'sockets', or a code or 'valkey' with an optional '+tls'",
+        help="'sockets', or a code or 'valkey' with an optional '+nocopies' or '+tls'",
     )
     parser.add_argument("--workload", action="append", help="a row label of the tables; default: all")
     parser.add_argument("--cache", choices=["on", "off"], help="default: both")

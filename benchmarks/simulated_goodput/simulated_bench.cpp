@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kTimeout = std::chrono::seconds(30);
 // A trial is aborted once this fraction of its lookups is late.
 constexpr double kMaxLateFraction = 0.01;
-constexpr double kMaxLateFractionOfOneTrial = 0.3;
+constexpr int kLateRoundsOutsideSearch = 1000;
 
 }  // namespace
 
@@ -51,6 +51,7 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
   const Phase phase{load, trial_count_++};
   const Duration now = events_.get_time();
   trial_ = {now, now + phase.get_duration() / 3, now + phase.get_duration()};
+  trial_.late_rounds = load.finds_goodput ? kLatencyBoundRounds : kLateRoundsOutsideSearch;
   for (uint32_t worker = 0; worker < options_.worker_count; ++worker) {
     for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite, RequestKind::kBurst}) {
       schedule_request(make_request_source(options_, phase, worker, kind), cluster_.clients[worker], kind);
@@ -60,8 +61,8 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
 
   TrialReport report;
   const Duration duration = trial_.end_time - trial_.measurement_time;
-  const double max_late_batches = (load.finds_goodput ? kMaxLateFraction : kMaxLateFractionOfOneTrial) *
-                                  load.rate / load.batch_size * convert_to_seconds(duration);
+  const double max_late_batches =
+      kMaxLateFraction * load.rate / load.batch_size * convert_to_seconds(duration);
   ServerSamples samples(cluster_.config, load);
   add_counters(-1 / convert_to_rounds(duration), report);
   while (events_.get_time() < trial_.end_time) {
@@ -147,7 +148,7 @@ void SimulatedBench::record_lookup(RequestKind kind, Duration start_time, size_t
   if (now >= trial_.measurement_time && now < trial_.end_time) trial_.verified_rows += row_count;
   if (start_time < trial_.measurement_time) return;
   trial_.latency.add_sample(now - start_time);
-  if (convert_to_rounds(now - start_time) > kLatencyBoundRounds) ++trial_.late_batches;
+  if (convert_to_rounds(now - start_time) > trial_.late_rounds) ++trial_.late_batches;
   if (kind == RequestKind::kBurst) trial_.burst_latencies[start_time] = now - start_time;
 }
 

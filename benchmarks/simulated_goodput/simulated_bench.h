@@ -45,6 +45,7 @@ class SimulatedBench {
     SharedHistogram latency;
     std::map<Duration, Duration> burst_latencies;  // By start time.
     uint64_t verified_rows = 0;
+    int late_rounds = 0;
     uint64_t late_batches = 0;
     bool has_failed = false;  // No further call starts.
   };
