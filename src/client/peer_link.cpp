@@ -93,8 +93,7 @@ void PeerLink::send_datagram(ReadRequest& request, Urgency urgency) {
 }
 
 void PeerLink::report_datagram_loss() {
-  context_.network.suspend_datagrams(connection_);
-  unanswered_read_count_ = 0;
+  context_.network.suspend_datagrams(connection_, std::exchange(unanswered_read_count_, 0));
 }
 
 void PeerLink::report_silence() {

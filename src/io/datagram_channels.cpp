@@ -69,9 +69,11 @@ bool DatagramChannels::try_send_datagram(ConnectionId id, std::span<const SplitF
   return channel != nullptr && channel->is_confirmed && send_frames(*channel, frames, urgency);
 }
 
-void DatagramChannels::suspend_datagrams(ConnectionId id) {
+void DatagramChannels::suspend_datagrams(ConnectionId id, size_t awaited_frame_count) {
   Channel* channel = find_channel(id);
-  if (channel != nullptr && std::exchange(channel->is_confirmed, false)) postpone_probe(*channel);
+  if (channel == nullptr || !std::exchange(channel->is_confirmed, false)) return;
+  channel->awaited_frame_count = awaited_frame_count;
+  postpone_probe(*channel);
 }
 
 // The interval doubles with each probe and suspension, until the channel has had none for a while.
@@ -202,6 +204,10 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
   Bytes frame;
   for (Bytes input = body;
        wire::consume_value(input, frame) && !frame.empty() && find_channel(endpoint.id);) {
+    if (last_channel_->awaited_frame_count != 0 && --last_channel_->awaited_frame_count == 0) {
+      last_channel_->is_confirmed = true;
+      last_channel_->probe_interval = std::max(last_channel_->probe_interval / 2, kMinProbeInterval);
+    }
     endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
   }
 }

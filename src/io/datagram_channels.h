@@ -34,7 +34,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   // These have the contracts of the Network functions with the same names.
   size_t get_datagram_capacity(ConnectionId id);
   bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency);
-  void suspend_datagrams(ConnectionId id);
+  void suspend_datagrams(ConnectionId id, size_t awaited_frame_count);
 
  private:
   static constexpr Duration kMinProbeInterval = std::chrono::seconds(1);
@@ -50,7 +50,8 @@ class DatagramChannels final : private DatagramSocket::Receiver {
     IpAddress peer{};
     uint32_t capacity = 0;
     uint32_t max_segment_bytes = 0;
-    bool is_confirmed = false;  // A probe has arrived since the last suspension.
+    bool is_confirmed = false;       // A probe has arrived, and the channel is not suspended.
+    size_t awaited_frame_count = 0;  // Their arrival ends a suspension.
     Duration next_probe_time{};
     Duration probe_interval = kMinProbeInterval;
     SegmentAssembler assembler;

@@ -91,8 +91,9 @@ class Network {
                                  Urgency /*urgency*/) {
     return false;
   }
-  // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay.
-  virtual void suspend_datagrams(ConnectionId /*connection*/) {}
+  // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay, or until
+  // datagrams have brought `awaited_frame_count` more frames, which shows that they were only late.
+  virtual void suspend_datagrams(ConnectionId /*connection*/, size_t /*awaited_frame_count*/) {}
 };
 
 }  // namespace batchstore

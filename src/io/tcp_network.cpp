@@ -85,8 +85,8 @@ class TcpNetwork final : public Network {
     return connections_.get_datagram_channels().try_send_datagram(id, frames, urgency);
   }
 
-  void suspend_datagrams(ConnectionId id) override {
-    connections_.get_datagram_channels().suspend_datagrams(id);
+  void suspend_datagrams(ConnectionId id, size_t awaited_frame_count) override {
+    connections_.get_datagram_channels().suspend_datagrams(id, awaited_frame_count);
   }
 
  private:

@@ -59,7 +59,7 @@ bool SimulatedNetwork::try_send_datagram(ConnectionId connection, std::span<cons
   return true;
 }
 
-void SimulatedNetwork::suspend_datagrams(ConnectionId connection) {
+void SimulatedNetwork::suspend_datagrams(ConnectionId connection, size_t /*awaited_frame_count*/) {
   const auto socket = sockets_.find(connection);
   if (socket == sockets_.end()) return;
   socket->second.datagram_resume_time = links_.get_events().get_time() + std::chrono::seconds(1);

@@ -29,7 +29,7 @@ class SimulatedNetwork final : public Network {
   size_t get_datagram_capacity(ConnectionId connection) override;
   bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
                          Urgency urgency) override;
-  void suspend_datagrams(ConnectionId connection) override;
+  void suspend_datagrams(ConnectionId connection, size_t /*awaited_frame_count*/) override;
 
   // Ends all connections after a crash of the runtime. Each peer receives a random prefix of the frames in
   // transit and then a reset; with `is_silent`, it gets the reset only in response to a later frame.

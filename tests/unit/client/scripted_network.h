@@ -41,7 +41,9 @@ class ScriptedNetwork final : public Network {
     send_frames(connection, frames);
     return true;
   }
-  void suspend_datagrams(ConnectionId /*connection*/) override { datagram_capacity = 0; }
+  void suspend_datagrams(ConnectionId /*connection*/, size_t /*awaited_frame_count*/) override {
+    datagram_capacity = 0;
+  }
 
   // Removes and returns the frames of one type, in the order sent.
   template <typename Message>

@@ -86,10 +86,20 @@ TEST_P(DatagramTest, HasNoCapacityIfTheProbeIsNotAnswered) {
 TEST_P(DatagramTest, ResumesAfterASuspension) {
   open_channel();
   const Duration suspension_time = loop_->get_time();
-  client_->suspend_datagrams(outgoing_);
+  client_->suspend_datagrams(outgoing_, 1);
   EXPECT_FALSE(try_send_texts(*client_, outgoing_, {"text"}));
   ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(outgoing_) != 0; }));
   EXPECT_GE(loop_->get_time() - suspension_time, std::chrono::seconds(1));
+}
+
+TEST_P(DatagramTest, ResumesOnceAllLateFramesHaveArrived) {
+  open_channel();
+  client_->suspend_datagrams(outgoing_, 2);
+  for (const size_t frame_count : {1, 2}) {
+    ASSERT_TRUE(try_send_texts(*node_, accepted_, {"late"}));
+    ASSERT_TRUE(run_until([&] { return client_handler_.frames.size() == frame_count; }));
+    EXPECT_EQ(try_send_texts(*client_, outgoing_, {"text"}), frame_count == 2);
+  }
 }
 
 TEST_P(DatagramTest, DeliversNoFrameAfterTheConnectionIsClosed) {
