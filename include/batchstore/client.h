@@ -107,6 +107,15 @@ class Table {
   Status compare_and_set(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                          CallOptions options = {}) const;
 
+  // Returns a read-only table `name` with this one's rows and optimizer states at one instant during the
+  // call, after this client's queued writes. It takes disk space only for the rows that change later.
+  // Client::drop_table frees it.
+  Result<Table> create_snapshot(const std::string& name) const;
+  // Returns all rows, their versions and the optimizer states to those of the table's newest snapshot,
+  // `name`. After kOutcomeUnknown, all or none of the rows are restored, and the call must be repeated.
+  Status restore_snapshot(const std::string& name) const;
+  bool is_snapshot() const;
+
   // Returns the state that all trainers of this table share for `optimizer`, and creates it if it is missing.
   // It is a hidden table with one row per row of this one, accepts get and put, and is dropped with this
   // table.

@@ -90,6 +90,18 @@ class Table:
         self._get_native_table().refresh_info()
         return self.info
 
+    @property
+    def is_snapshot(self) -> bool:
+        return self._get_native_table().is_snapshot()
+
+    def create_snapshot(self, name: str) -> "Table":
+        """Returns a read-only table with the current rows and optimizer states. drop_table frees it."""
+        return Table(self.client, self._get_native_table().create_snapshot(check_text("name", name)))
+
+    def restore_snapshot(self, name: str) -> None:
+        """Returns all rows and optimizer states to those of this table's newest snapshot, `name`."""
+        self._get_native_table().restore_snapshot(check_text("name", name))
+
     def resize(self, row_count: int) -> None:
         """Adds unwritten rows, which every open handle can use at once. A table cannot shrink."""
         self._get_native_table().resize(convert_unsigned("row_count", row_count))

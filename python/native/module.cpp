@@ -116,6 +116,14 @@ void rename_table(const Client& client, const std::string& name, const std::stri
       run_interruptibly([=](const CancelFlag&) { return client.rename_table(name, new_name, if_exists); }));
 }
 
+Table create_snapshot(const Table& table, const std::string& name) {
+  return get_value(run_interruptibly([=](const CancelFlag&) { return table.create_snapshot(name); }));
+}
+
+void restore_snapshot(const Table& table, const std::string& name) {
+  check_status(run_interruptibly([=](const CancelFlag&) { return table.restore_snapshot(name); }));
+}
+
 void resize_table(const Table& table, uint64_t row_count) {
   check_status(run_interruptibly([=](const CancelFlag&) { return table.resize(row_count); }));
 }
@@ -202,6 +210,9 @@ void bind_classes(nb::module_& module) {
   nb::class_<Table>(module, "Table")
       .def("get_info", [](const Table& table) { return convert_info(table.get_info()); })
       .def("refresh_info", &refresh_info)
+      .def("create_snapshot", &create_snapshot)
+      .def("restore_snapshot", &restore_snapshot)
+      .def("is_snapshot", &Table::is_snapshot)
       .def("resize", &resize_table)
       .def("get_creation_id", &Table::get_creation_id)
       .def("open_optimizer_state", &open_optimizer_state)

@@ -16,6 +16,7 @@ struct TableArguments {
   ConnectionArguments connection;
   std::string name;
   std::string new_name;
+  std::string snapshot_name;
   bool replaces_existing = false;
   TableOptions options;
   std::string data_type = "float32";
@@ -57,7 +58,8 @@ void run_list(TableArguments& arguments) {
 
 void run_describe(TableArguments& arguments) {
   const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
-  const nlohmann::ordered_json description = describe_table(table.get_info());
+  nlohmann::ordered_json description = describe_table(table.get_info());
+  if (table.is_snapshot()) description["is_snapshot"] = true;
   if (arguments.prints_json) return fmt::print("{}\n", description.dump());
   for (const auto& [key, value] : description.items()) {
     fmt::print("{:<15} {}\n", key, value.is_string() ? value.get<std::string>() : value.dump());
@@ -77,6 +79,18 @@ void run_create(TableArguments& arguments) {
 void run_drop(TableArguments& arguments) {
   exit_on_error(connect_or_exit(arguments.connection).drop_table(arguments.name));
   fmt::print("Dropped {}\n", arguments.name);
+}
+
+void run_snapshot(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  get_value_or_exit(table.create_snapshot(arguments.snapshot_name));
+  fmt::print("Created snapshot {} of {}\n", arguments.snapshot_name, arguments.name);
+}
+
+void run_restore(TableArguments& arguments) {
+  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
+  exit_on_error(table.restore_snapshot(arguments.snapshot_name));
+  fmt::print("Restored {} from snapshot {}\n", arguments.name, arguments.snapshot_name);
 }
 
 void run_resize(TableArguments& arguments) {
@@ -114,7 +128,8 @@ void add_create_options(CLI::App& command, TableArguments& arguments) {
 
 void add_table_command(CLI::App& app) {
   auto arguments = std::make_shared<TableArguments>();
-  CLI::App& table = *app.add_subcommand("table", "List, describe, create, resize, rename or drop tables");
+  CLI::App& table = *app.add_subcommand(
+      "table", "List, describe, create, resize, rename, snapshot, restore or drop tables");
   table.require_subcommand(1);
   const auto add_action = [&](const char* name, const char* description, void (*run)(TableArguments&)) {
     CLI::App* command = table.add_subcommand(name, description);
@@ -127,7 +142,10 @@ void add_table_command(CLI::App& app) {
   CLI::App* drop = add_action("drop", "Delete a table and free its space", run_drop);
   CLI::App* resize = add_action("resize", "Add unwritten rows to a table", run_resize);
   CLI::App* rename = add_action("rename", "Give a table another name", run_rename);
-  for (CLI::App* command : {describe, create, drop, resize, rename}) {
+  CLI::App* snapshot =
+      add_action("snapshot", "Create a read-only table with a table's current rows", run_snapshot);
+  CLI::App* restore = add_action("restore", "Return a table to its newest snapshot", run_restore);
+  for (CLI::App* command : {describe, create, drop, resize, rename, snapshot, restore}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }
   for (CLI::App* command : {list, describe})
@@ -136,6 +154,9 @@ void add_table_command(CLI::App& app) {
     command->add_option("--rows", arguments->options.row_count, "Number of rows")
         ->required()
         ->check(make_range_validator(1, kMaxRowCount));
+  }
+  for (CLI::App* command : {snapshot, restore}) {
+    command->add_option("snapshot", arguments->snapshot_name, "The snapshot's name")->required();
   }
   rename->add_option("new_name", arguments->new_name, "Its new name")->required();
   rename->add_flag("--replace", arguments->replaces_existing,

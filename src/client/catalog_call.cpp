@@ -117,7 +117,8 @@ bool CatalogCall::handle_reply(Bytes frame) {
 void CatalogCall::begin_confirmation() {
   const bool is_invisible =
       !is_published(request_.table.state) &&
-      (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop);
+      (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop ||
+       (request_.action == CatalogAction::kSeal && request_.table.is_snapshot()));
   if (request_.action == CatalogAction::kList || is_invisible) return finish({});
   const size_t group_count =
       get_active_group_count(context_.config, context_.layout->get_parameters(), catalog_.group_count);

@@ -7,6 +7,7 @@
 #include "client/import_call.h"
 #include "client/lookup_call.h"
 #include "client/server_router.h"
+#include "client/snapshot_call.h"
 #include "client/table_registry.h"
 #include "client/write_call.h"
 #include "protocol/required_role.h"
@@ -118,6 +119,14 @@ CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, 
                                   absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
   return state_->start_call<client::CatalogCall>(get_required_role(action), deadline, action, table,
                                                  std::move(on_complete));
+}
+
+CallId ClientCore::change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
+                                   Duration deadline,
+                                   absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
+  return state_->start_call<client::SnapshotCall>(
+      get_required_role(action), deadline, action,
+      TableSpec{.id = table.id, .name = name, .creation_id = table.creation_id}, std::move(on_complete));
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,

@@ -48,6 +48,9 @@ class ClientCore final : public PeerReader {
 
   CallId update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
+  // `action` is kCreateSnapshot, which yields the snapshot `name` of `table`, or kBeginRestore.
+  CallId change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
+                         Duration deadline, absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
 
   // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,

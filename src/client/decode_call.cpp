@@ -65,7 +65,7 @@ bool DecodeCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const
   if (attempt.has_conflict || version_sum != trailer.version) return false;
   if (slots.size() != 1) return true;  // Only a plain symbol carries a hash that can be checked.
   const std::optional<uint64_t> row = table.placement.find_row(attempt.target->item.stripe, *slots.begin());
-  return verify_row(table.spec.id, row.value_or(0), content.first(table.row_bytes), trailer);
+  return verify_row(table.spec.get_hash_id(), row.value_or(0), content.first(table.row_bytes), trailer);
 }
 
 void DecodeCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {

@@ -82,7 +82,7 @@ Bytes LookupCall::add_symbol(ReadAttempt& attempt, Position /*position*/, Bytes 
 bool LookupCall::verify_attempt(const ReadAttempt& attempt, Bytes content) const {
   const TableSpec& table = get_table().spec;
   if (attempt.trailer.version == 0 && table.is_imported_row(attempt.target->row)) return false;
-  return verify_row(table.id, attempt.target->row, content, attempt.trailer);
+  return verify_row(table.get_hash_id(), attempt.target->row, content, attempt.trailer);
 }
 
 void LookupCall::deliver_attempt(const ReadAttempt& attempt, Bytes content) {

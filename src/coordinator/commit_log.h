@@ -54,6 +54,11 @@ class CommitLog {
 
   // Invalidates `row` in the caches without a commit.
   void append_change(const RowKey& row);
+  // Invalidates every row in the caches.
+  void discard_changes() {
+    first_change_cursor_ = get_change_cursor() + 1;
+    changes_.clear();
+  }
   uint64_t get_change_log_id() const { return change_log_id_; }
   void set_predecessor(const Predecessor& predecessor) { predecessor_ = predecessor; }
   const Predecessor& get_predecessor() const { return predecessor_; }

@@ -82,9 +82,10 @@ std::optional<HotRow> CopyService::describe_row(const RowKey& key) const {
 }
 
 void CopyService::count_requests(Round round, std::span<PlanJob* const> jobs) {
-  // A catalog change can drop or replace rows without a commit.
+  // A catalog change or a restore can drop or replace rows without a commit.
   const uint64_t generation = group_.tables.get_catalog().generation;
   if (std::exchange(catalog_generation_, generation) != generation) directory_.clear_rows();
+  if (std::exchange(restore_epoch_, group_.restore_epoch) != group_.restore_epoch) directory_.clear_rows();
   directory_.count_requests(round, jobs, [this](const RowKey& key) { return describe_row(key); });
 }
 
@@ -107,6 +108,7 @@ void CopyService::send_load(const PlannedLoad& load) {
   const TableEntry& table = *group_.tables.find_visible_table(row.key.table);
   CopyLoad message{.copy = row.id,
                    .key = row.key,
+                   .hash_id = table.spec.get_hash_id(),
                    .row = table.placement.find_row(row.key.stripe, static_cast<Slot>(row.key.slot)).value(),
                    .record_bytes = static_cast<uint32_t>(table.record_bytes),
                    .is_holder = row.is_holder(load.host),

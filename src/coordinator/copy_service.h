@@ -43,6 +43,7 @@ class CopyService {
   OutgoingLinks foreign_links_;                              // To the servers of other groups.
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
   uint64_t catalog_generation_ = 0;
+  Epoch restore_epoch_ = 0;
 };
 
 }  // namespace batchstore

@@ -19,7 +19,8 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
 PositionSet GroupState::install_view(const GroupView& next, const Catalog& catalog,
                                      std::span<const ConnectionId> connections, Duration now) {
   const bool has_sealed_table = std::ranges::any_of(catalog.tables, [&](const TableSpec& table) {
-    return has_imported_rows(table.state) && tables.find_visible_table(table.id) == nullptr;
+    return has_imported_rows(table.state) && !table.is_snapshot() &&
+           tables.find_visible_table(table.id) == nullptr;
   });
   if (has_sealed_table) seal_epoch = next.epoch;
   view = next;
@@ -30,6 +31,13 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   skip_limit = view.skip_limit;
   quorum.set_views(view, view);
   unsettled_epochs.emplace_back(view.epoch, now);
+  paused_tables = list_paused_tables(catalog, view);
+  restore_epoch = find_restore_epoch(view);
+  if (restore_epoch == view.epoch) commits.discard_changes();
+  if (has_new_cut(view)) {
+    settled_epoch = view.epoch;
+    unsettled_epochs.clear();
+  }
 
   PositionSet new_sessions;
   for (Position position = 0; position < sessions.size(); ++position) {
@@ -95,7 +103,8 @@ PositionSet GroupState::advance_recovery(Duration now) {
   // If all servers have restarted, the cluster may have been restored to a state that is older than the
   // caches.
   if (recovery.get_uncovered_classes().empty() && recovery.has_unrestarted_member()) {
-    commits.set_predecessor({previous_leader_id, recovery.get_reported_index()});
+    commits.set_predecessor(
+        {previous_leader_id, std::max(recovery.get_reported_index(), make_stamp(restore_epoch, 0))});
   }
   return joined;
 }
@@ -133,7 +142,8 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   // The stable index waits for the roll-forwards, so they cannot wait for it.
   const bool is_log_full =
       !unit.is_roll_forward && commits.get_unstable_count() >= config.limits.unstable_commits;
-  if (!is_leading(now) || is_log_full) return CommitDecision::kDeferred;
+  const bool is_paused = !unit.is_roll_forward && paused_tables.contains(unit.entries.front().row.table);
+  if (!is_leading(now) || is_log_full || is_paused) return CommitDecision::kDeferred;
 
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
   const bool has_quorum = ((holders & (active | unreachable)) - unit.copies).size() <= skip_limit;  // I1.
@@ -190,6 +200,17 @@ bool GroupState::accepts_writes() const {
     if (view.members[position].accepts_empty_disk()) return false;
   }
   return !is_throttled();
+}
+
+CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& proposed) const {
+  const bool has_closed_rows = phase != LeaderPhase::kOpen || recovery.has_closed_rows();
+  const bool covers_all_holders = unreachable.empty() &&
+                                  proposed.get_positions(MemberState::kUnreachable).empty() &&
+                                  commits.get_stable_index() >= inherited_index;
+  return {.group = group,
+          .epoch = proposed.epoch,
+          .has_closed_rows = has_closed_rows,
+          .stable_epoch = covers_all_holders ? get_stamp_epoch(commits.get_stable_index()) : 0};
 }
 
 PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const {

@@ -6,6 +6,7 @@
 #include "coordinator/commit_log.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/row_recovery.h"
+#include "coordinator/snapshot_policy.h"
 #include "coordinator/term_quorum.h"
 
 namespace batchstore {
@@ -61,6 +62,7 @@ struct GroupState {
   // Returns whether a member's retained deltas or the unstable commits are at their limit.
   bool is_throttled() const;
   bool accepts_writes() const;
+  CutConditions get_cut_conditions(GroupId group, const GroupView& proposed) const;
   // Returns the positions that do not count as a copy of every row in `candidate`.
   PositionSet get_outdated_positions(const GroupView& candidate) const;
 
@@ -74,6 +76,8 @@ struct GroupState {
   TermQuorum quorum;
   RowRecovery recovery{classes};
   CommitLog commits;
+  absl::flat_hash_set<TableId> paused_tables;  // Their commits wait for a snapshot or a restore.
+  Epoch restore_epoch = 0;                     // In which a table was last switched to a snapshot.
   uint64_t previous_leader_id = 0;
 
   PositionSet active;

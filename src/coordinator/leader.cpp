@@ -79,6 +79,11 @@ void Leader::run_tick() {
       writer_.get_phase() == ViewWriter::Phase::kIdle)
     propose_view();
 
+  for (const TableId snapshot : snapshot_reaper_.list_abandoned_snapshots(context_.catalog.get_catalog(),
+                                                                          group_.view, context_.get_time())) {
+    spdlog::warn("abandoning the unfinished snapshot with table id {}", snapshot);
+    context_.catalog.drop_import(snapshot);
+  }
   const uint64_t tick = slice_index_ / slice_count_;
   if (tick % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
   if ((tick + 1) % kTicksPerViewCheck == 0 || writer_.get_phase() == ViewWriter::Phase::kInDoubt) {
@@ -134,8 +139,10 @@ bool Leader::needs_new_epoch() const {
 void Leader::propose_view() {
   GroupView view = policy_.choose_view(monitor_.make_membership_input());
   full_disks_ = monitor_.find_full_members() & view.get_active_positions();
+  update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);
   const auto tie_choices = [](const GroupView& other) {
-    return std::tie(other.members, other.drained, other.skip_limit, other.witnesses);
+    return std::tie(other.members, other.drained, other.skip_limit, other.witnesses, other.snapshot_cuts,
+                    other.restore_cuts);
   };
   if (tie_choices(view) == tie_choices(group_.view) && !needs_new_epoch()) return;
   for (Position position = 0; position < view.members.size(); ++position) {

@@ -67,6 +67,7 @@ class Leader {
   uint64_t slice_index_ = 0;
   Duration slice_time_{};
   std::optional<Duration> handover_deadline_;
+  SnapshotReaper snapshot_reaper_;
   PositionSet slow_members_;
   PositionSet full_disks_;  // Of active members that no view is about to evict.
   LeaderHealth health_ = LeaderHealth::kHealthy;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "metadata/snapshot_edit.h"
 #include "placement/placement.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -62,6 +63,7 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
                 [&](const TableSpec& other) { return has_name(other) && !is_published(other.state); });
   table.shard_groups = assign_shards(catalog.next_table_id, group_count);
   table.placement_id = table.parent_id = 0;
+  table.source_id = table.restore_source_id = 0;
   table.extents.clear();
   return add_table(catalog, std::move(table));
 }
@@ -75,6 +77,10 @@ CatalogReply create_state_table(Catalog& catalog, const TableSpec& request) {
     return is_state_table_of(table, *parent, request.optimizer);
   };
   if (std::ranges::any_of(catalog.tables, is_requested)) return make_reply(ReplyCode::kOk);
+  if (parent->is_snapshot()) {
+    return make_reply(ReplyCode::kUnknownTable, fmt::format("snapshot \"{}\" has no {} state", parent->name,
+                                                            get_optimizer_name(request.optimizer)));
+  }
   const TableOptions options = get_state_options(parent->options, request.optimizer);
   if (const absl::Status status = validate_table(parent->name, options); !status.ok()) {
     return make_reply(ReplyCode::kInvalidArgument, "optimizer state: " + std::string(status.message()));
@@ -101,6 +107,8 @@ CatalogReply advance_import(Catalog& catalog, TableSpec& table, CatalogAction ac
 }
 
 CatalogReply resize_table(Catalog& catalog, TableSpec& table, uint64_t row_count, uint32_t group_count) {
+  if (table.is_snapshot())
+    return make_reply(ReplyCode::kInvalidArgument, fmt::format("snapshot \"{}\" is read-only", table.name));
   if (row_count < table.options.row_count || row_count > kMaxRowCount) {
     return make_reply(ReplyCode::kInvalidArgument,
                       fmt::format("row_count is {}; table \"{}\" has {} rows and can only grow, up to {}",
@@ -148,7 +156,14 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       if (table == catalog.tables.end()) {
         return make_reply(ReplyCode::kUnknownTable, "the import was dropped or replaced before it finished");
       }
-      return advance_import(catalog, *table, request.action);
+      return table->is_snapshot() ? advance_snapshot(catalog, *table, request.action)
+                                  : advance_import(catalog, *table, request.action);
+    case CatalogAction::kCreateSnapshot:
+      return create_snapshot(catalog, request.table);
+    case CatalogAction::kBeginRestore:
+      return begin_restore(catalog, request.table);
+    case CatalogAction::kFinishRestore:
+      return finish_restore(catalog, request.table);
     case CatalogAction::kAddGroups:
       if (request.group_count > group_count) {
         catalog.group_count = request.group_count;
@@ -196,6 +211,10 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
   }
   const Catalog previous = catalog;
   CatalogReply reply = edit_catalog(catalog, request, group_count);
+  if (CatalogReply refusal = check_snapshot_references(previous, catalog); refusal.code != ReplyCode::kOk) {
+    reply = std::move(refusal);
+    catalog = previous;
+  }
   // A retry that changes nothing is recorded too: its earlier copy could succeed on a later catalog.
   if (catalog.generation == previous.generation && (!request.is_retry || is_idempotent(request.action)))
     return reply;

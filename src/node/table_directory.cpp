@@ -23,7 +23,9 @@ const TableEntry* TableDirectory::find_table(TableId table) const {
 
 const TableEntry* TableDirectory::find_visible_table(TableId table) const {
   const TableEntry* entry = find_table(table);
-  return entry != nullptr && entry->spec.state != TableState::kImporting ? entry : nullptr;
+  return entry != nullptr && (is_published(entry->spec.state) || entry->spec.state == TableState::kSealed)
+             ? entry
+             : nullptr;
 }
 
 ReplyCode TableDirectory::get_missing_table_code(TableId table) const {

@@ -37,7 +37,7 @@ class TableDirectory {
   const absl::btree_map<TableId, TableEntry>& get_entries() const { return entries_; }
 
   const TableEntry* find_table(TableId table) const;
-  // Like find_table, but skips unfinished imports.
+  // Like find_table, but skips unfinished imports and snapshots.
   const TableEntry* find_visible_table(TableId table) const;
   // For a table that is not visible: kUnknownTable if it is gone, kRetry if it may still appear.
   ReplyCode get_missing_table_code(TableId table) const;

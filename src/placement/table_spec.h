@@ -19,6 +19,9 @@ enum class TableState : uint8_t {
   // Between kImporting and kImported: all symbols are sent. Nodes treat it as imported, so it limits
   // evictions, but clients do not see it until every group has confirmed that it is durable.
   kSealed,
+  // A snapshot that is not published yet. Its table takes no writes until every group has a SnapshotCut.
+  kCutting,
+  kCut,  // Follows kCutting. Once every cut is final, the snapshot takes its table's state.
 };
 
 constexpr bool is_published(TableState state) {
@@ -57,9 +60,15 @@ struct TableSpec {
   // In an import or a kRename: a published table of this name is dropped in the step that gives this one the
   // name.
   bool replaces_existing = false;
+  TableId source_id = 0;            // Nonzero for a snapshot of that table.
+  TableId restore_source_id = 0;    // Nonzero until every group has restored this table from that snapshot.
+  uint64_t restore_generation = 0;  // Of the catalog in which the last restore began.
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
+  bool is_snapshot() const { return source_id != 0; }
+  // Returns the table id that the hashes of the rows cover.
+  TableId get_hash_id() const { return is_snapshot() ? source_id : id; }
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }
   // The table's rows are in the groups below this number.
   uint32_t get_group_count() const {

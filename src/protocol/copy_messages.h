@@ -20,6 +20,7 @@ struct CopyLoad {
   static constexpr MessageType kType = MessageType::kCopyLoad;
   CopyId copy = 0;
   RowKey key;
+  TableId hash_id = 0;  // TableSpec::get_hash_id.
   uint64_t row = 0;
   uint32_t record_bytes = 0;
   bool is_holder = false;  // The server receives the row's deltas, and must apply them to the copy.
@@ -27,7 +28,7 @@ struct CopyLoad {
   CommitIndex snapshot = 0;
   std::vector<Pin> pins;
   std::vector<CopySource> sources;
-  BATCHSTORE_FIELDS(copy, key, row, record_bytes, is_holder, min_version, snapshot, pins, sources)
+  BATCHSTORE_FIELDS(copy, key, hash_id, row, record_bytes, is_holder, min_version, snapshot, pins, sources)
 };
 
 // Also sent unrequested, when the server discards a copy.

@@ -7,6 +7,7 @@
 
 #include "common/bit_set.h"
 #include "common/wire.h"
+#include "protocol/snapshot_cuts.h"
 
 namespace batchstore {
 
@@ -68,7 +69,29 @@ struct GroupView {
   std::vector<ServerId> drained;  // Servers that an operator has taken out of service.
   uint32_t skip_limit = 0;        // w: the holders of a row that may lack one of its commits.
   PositionSet witnesses;          // A majority of them can confirm the term.
+  std::vector<SnapshotCut> snapshot_cuts;
+  std::vector<RestoreCut> restore_cuts;  // Per table at most one that is final, and then one that is not.
   std::string unknown_fields;
+
+  const SnapshotCut* find_snapshot_cut(TableId snapshot) const {
+    const auto cut = std::ranges::find(snapshot_cuts, snapshot, &SnapshotCut::snapshot);
+    return cut == snapshot_cuts.end() ? nullptr : &*cut;
+  }
+  bool has_pending_restore(TableId table) const {
+    return std::ranges::any_of(restore_cuts,
+                               [&](const RestoreCut& cut) { return cut.table == table && !cut.is_final; });
+  }
+  // Returns the epoch before which every committed version of `table` is stable or void.
+  Epoch get_final_epoch(TableId table) const {
+    Epoch final_epoch = 0;
+    for (const SnapshotCut& cut : snapshot_cuts) {
+      if (cut.table == table && cut.is_final) final_epoch = std::max(final_epoch, cut.epoch);
+    }
+    for (const RestoreCut& cut : restore_cuts) {
+      if (cut.table == table && cut.is_final) final_epoch = std::max(final_epoch, cut.end_epoch);
+    }
+    return final_epoch;
+  }
 
   PositionSet get_positions(MemberState state) const {
     PositionSet positions;

@@ -61,6 +61,10 @@ enum class CatalogAction : uint8_t {
   kResize,     // Uses id and options.row_count, which must not decrease.
   kRename,     // Uses id, name and replaces_existing.
   kAddGroups,  // Raises Catalog::group_count to CatalogRequest::group_count.
+  // These two use the table's id and the snapshot's name. kSeal and kPublish complete a new snapshot.
+  kCreateSnapshot,
+  kBeginRestore,
+  kFinishRestore,  // Uses restore_generation.
 };
 
 // A late copy of these changes nothing: each only advances one table, which it names by identity, or the
@@ -68,7 +72,7 @@ enum class CatalogAction : uint8_t {
 constexpr bool is_idempotent(CatalogAction action) {
   return action == CatalogAction::kList || action == CatalogAction::kSeal ||
          action == CatalogAction::kPublish || action == CatalogAction::kDrop ||
-         action == CatalogAction::kAddGroups;
+         action == CatalogAction::kAddGroups || action == CatalogAction::kFinishRestore;
 }
 
 // Any group's leader answers. All copies of a request together take effect at most once, however late they

@@ -10,8 +10,12 @@ namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging)
 
+BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
+
+BATCHSTORE_DEFINE_PROTOBUF(RestoreCut, snapshot, table, generation, first_epoch, end_epoch, is_final)
+
 BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
-                           witnesses)
+                           witnesses, snapshot_cuts, restore_cuts)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)
@@ -19,7 +23,8 @@ BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwrit
 BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
-                           parent_id, optimizer, generation, extents, replaces_existing)
+                           parent_id, optimizer, generation, extents, replaces_existing, source_id,
+                           restore_source_id, restore_generation)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count)
 

@@ -60,6 +60,7 @@ void CatchUp::begin_scan() {
   scan.covers_all_tables = state.get_caught_up_epoch() != scan.joined_epoch;
   for (const auto& [id, table] : state.get_tables().get_entries()) {
     if (table.spec.state == TableState::kImporting) continue;
+    if (table.spec.is_snapshot()) continue;  // The repairs of its table show which symbols it lacks.
     if (scan.covers_all_tables || !state.is_table_complete(table)) scan.tables.push_back(id);
   }
   if (!scan.covers_all_tables && scan.tables.empty()) return;

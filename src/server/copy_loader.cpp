@@ -76,7 +76,7 @@ bool CopyLoader::handle_symbol(ServerId server, const SymbolReply& reply) {
   const RowTrailer trailer = read_trailer(record);
   const Bytes content = Bytes(record).first(record.size() - sizeof trailer);
   finish_load(reply.tag, trailer.version >= message.min_version &&
-                             verify_row(message.key.table, message.row, content, trailer));
+                             verify_row(message.hash_id, message.row, content, trailer));
   return true;
 }
 

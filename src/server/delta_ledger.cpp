@@ -224,6 +224,17 @@ bool DeltaLedger::advance_to_snapshot(const TableEntry& table, StripeId stripe, 
          });
 }
 
+bool DeltaLedger::advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch,
+                                       MutableBytes symbol) const {
+  return advance_rows(table, stripe, symbol, [&](Slot, const DeltaChain& chain) {
+    Version target = 0;
+    for (const Delta& delta : chain.deltas) {
+      if (!delta.is_pending() && get_stamp_epoch(delta.version) < epoch) target = delta.version;
+    }
+    return target;
+  });
+}
+
 bool DeltaLedger::advance_to_stable(const TableEntry& table, StripeId stripe, Duration time,
                                     MutableBytes symbol) const {
   return advance_rows(table, stripe, symbol,

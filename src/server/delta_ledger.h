@@ -48,6 +48,8 @@ class DeltaLedger {
   // A row that is already newer stays. Returns false if a delta is not here.
   bool advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
                            std::span<const Pin> pins, MutableBytes symbol) const;
+  // Likewise, to each row's newest committed version from before `epoch`.
+  bool advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch, MutableBytes symbol) const;
   // Likewise, to each row's newest version that has been stable since `time`.
   bool advance_to_stable(const TableEntry& table, StripeId stripe, Duration time, MutableBytes symbol) const;
 

@@ -29,6 +29,7 @@ bool can_answer(const ServerContext& context, const DigestRequest& request) {
   const TableEntry* table = context.state.get_tables().find_visible_table(request.table);
   return context.session.is_serving() && request.position == context.state.get_position() &&
          table != nullptr && context.state.is_table_complete(*table) &&
+         !context.state.has_unfinished_restore(request.table) &&
          context.state.get_applied_index() >= request.snapshot;
 }
 

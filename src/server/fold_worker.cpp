@@ -77,7 +77,7 @@ void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes st
   if (!ledger.has_deltas(stripe)) return;
   copy_symbol(table, stored, symbol_);
   if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
-    context_.replica.install_symbol(table, stripe.stripe, symbol_);
+    context_.replica.install_folded_symbol(table, stripe.stripe, stored, symbol_);
   } else {
     BATCHSTORE_PROBE("server.fold_found_gap");
     repairer_.request_repair(stripe);

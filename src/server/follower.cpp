@@ -106,7 +106,8 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   const Position position = *state.find_own_position(fence.view);
   const Member& member = fence.view.members[position];
   const bool begins_session = fence.new_sessions.contains(position);
-  const bool is_continuous = !begins_session && member.is_active();
+  const bool is_continuous =
+      !begins_session && member.is_active() && fence.view.restore_cuts == state.get_view().restore_cuts;
   if (!begins_session && connection != session_.get_leader_connection()) return false;
   if (member.state != state.get_member().state) {
     spdlog::info("epoch {}: position {} is {}", fence.view.epoch, position, get_state_name(member.state));
@@ -143,6 +144,8 @@ FenceReply Follower::make_report(bool includes_deltas) const {
   if (!includes_deltas) return report;
   state.get_ledger().visit_all_deltas([&](const RowKey& row, const Delta& delta) {
     if (delta.is_stable() || (delta.is_pending() && delta.bytes.empty())) return;
+    if (delta.is_pending() && get_stamp_epoch(delta.version) < state.get_view().get_final_epoch(row.table))
+      return;
     report.deltas.push_back({.row = row,
                              .base_version = delta.base_version,
                              .version = delta.version,
@@ -218,6 +221,7 @@ void Follower::follow_log(const Heartbeat& heartbeat) {
   links_.open_next_links(log.readable);
   primary_.resume_blocked_rows();
   folds_.start_folds();
+  restores_.start_copies();
   repairer_.start_batches();
   catch_up_.advance_scan();
 }

@@ -8,6 +8,7 @@
 #include "server/peer_prober.h"
 #include "server/primary.h"
 #include "server/read_service.h"
+#include "server/restore_worker.h"
 #include "server/scrubber.h"
 
 namespace batchstore {
@@ -51,6 +52,7 @@ class Follower {
   HistoryQuery history_query_{context_, links_};
   Primary primary_{context_, replicator_, repairer_, history_query_};
   FoldWorker folds_{context_, repairer_};
+  RestoreWorker restores_{context_, repairer_};
   Scrubber scrubber_{context_, repairer_};
   ImportReceiver imports_{context_};
   DigestComparison comparison_{context_, links_};

@@ -25,6 +25,7 @@ enum class RecordType : uint8_t {
   kPrepare,
   kProgress,
   kDelta,
+  kRestores,
 };
 
 // The first record of every log and snapshot.
@@ -96,6 +97,13 @@ struct TableCompleteRecord {
   static constexpr RecordType kType = RecordType::kTableComplete;
   TableId table = 0;
   BATCHSTORE_FIELDS(table)
+};
+
+// Replaces the list of final restores whose symbols the server has not copied back yet.
+struct RestoresRecord {
+  static constexpr RecordType kType = RecordType::kRestores;
+  std::vector<RestoreCut> unfinished;
+  BATCHSTORE_FIELDS(unfinished)
 };
 
 struct CaughtUpRecord {

@@ -22,7 +22,11 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   const Duration now = context_.get_time();
   start_copy_reads(connection, now);
   if (request_.items.empty()) return request_.pins.empty();
-  const ReplyCode access = check_access(request_.table, request_.position);
+  // The plan's view may have switched the table to a snapshot.
+  const bool may_be_restored = get_stamp_epoch(request_.snapshot) > context_.get_epoch() &&
+                               context_.state.get_view().has_pending_restore(request_.table);
+  const ReplyCode access =
+      may_be_restored ? ReplyCode::kRetry : check_access(request_.table, request_.position);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
   if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
   auto pin = request_.pins.begin();
@@ -83,6 +87,7 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
   Network& network = context_.environment.network;
   const size_t reply_bytes = request_.items.size() * table.record_bytes;
   if (!context_.gate.admits_all_reads(request_.term) || !request_.pins.empty() || request_.with_versions ||
+      context_.state.has_unfinished_restore(request_.table) ||
       network.get_queued_bytes(connection) + reply_bytes > kMaxQueuedReplyBytes) {
     return false;
   }

@@ -1,5 +1,7 @@
 #include "server/repairer.h"
 
+#include "server/stored_symbol.h"
+
 namespace batchstore {
 namespace {
 
@@ -17,6 +19,9 @@ void Repairer::request_repair(StripeKey stripe) {
 }
 
 void Repairer::start_batches() {
+  for (const StripeKey stripe : std::exchange(context_.replica.get_unreported_losses(), {})) {
+    if (!is_repairing(stripe)) waiting_.insert(stripe);
+  }
   if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
   for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
     if (batches_.size() >= kMaxBatchCount) return;
@@ -59,9 +64,11 @@ void Repairer::start_batch(const TableEntry& table) {
       table.spec, context_.state.get_position(), batch->stripes,
       context_.get_time() + 2 * context_.get_timing().get_settle_timeout(),
       [this, batch](StripeId stripe, Bytes symbol) {
+        const TableEntry& entry = *context_.state.get_tables().find_table(batch->table);
+        // A view that this server has not seen yet may have a cut before such a version.
+        if (has_version_in_epochs(entry, symbol, context_.get_epoch() + 1)) return;
         BATCHSTORE_PROBE("server.symbol_repaired");
-        context_.replica.install_symbol(*context_.state.get_tables().find_table(batch->table), stripe,
-                                        symbol);
+        context_.replica.install_symbol(entry, stripe, symbol);
         batch->remaining.erase(stripe);
         newest_snapshot_ = context_.peer_reader.get_commit_index(context_.get_group());
         ++context_.status.symbols_repaired;

@@ -20,7 +20,9 @@ class Repairer {
   void request_repair(StripeKey stripe);
   // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
   bool is_repairing(StripeKey stripe) const { return active_.contains(stripe); }
-  size_t get_pending_count() const { return waiting_.size() + active_.size(); }
+  size_t get_pending_count() const {
+    return waiting_.size() + active_.size() + context_.replica.get_unreported_losses().size();
+  }
 
   // No symbol that this process has installed contains a later commit.
   CommitIndex get_newest_snapshot() const { return newest_snapshot_; }

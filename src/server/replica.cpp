@@ -73,12 +73,23 @@ void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
 void Replica::reconcile_tables() {
   const TableDirectory& tables = state_->get_tables();
   for (const TableId table : store_->list_tables()) {
-    if (tables.get_missing_table_code(table) == ReplyCode::kUnknownTable) store_->drop_table(table);
+    const bool is_restore_source =
+        std::ranges::count(state_->get_unfinished_restores(), table, &RestoreCut::snapshot) != 0;
+    if (tables.get_missing_table_code(table) == ReplyCode::kUnknownTable && !is_restore_source)
+      store_->drop_table(table);
+  }
+  // A table's symbols cannot be repaired before it is visible.
+  if (std::exchange(reconciled_generation_, tables.get_catalog().generation) !=
+      tables.get_catalog().generation) {
+    for (const auto& [id, table] : tables.get_entries()) {
+      for (const StripeId stripe : store_->list_lost_symbols(id)) unreported_losses_.push_back({id, stripe});
+    }
   }
   for (const auto& [id, table] : tables.get_entries()) {
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
                           table.placement.get_stripe_count(),
-                          table.spec.state != TableState::kCreated && table.spec.extents.empty()});
+                          table.spec.state != TableState::kCreated && table.spec.extents.empty() &&
+                              !table.spec.is_snapshot()});
   }
 }
 
@@ -110,7 +121,52 @@ bool Replica::lacks_durable_table() const {
          });
 }
 
+void Replica::finish_oldest_restore() {
+  const std::vector<RestoreCut>& restores = state_->get_unfinished_restores();
+  log_record(RestoresRecord{{restores.begin() + 1, restores.end()}});
+  reconcile_tables();
+}
+
+bool Replica::is_symbol_lost(StripeKey stripe) const {
+  const uint64_t bucket =
+      stripe.stripe / state_->get_tables().find_table(stripe.table)->placement.get_bucket_stripes();
+  return std::ranges::binary_search(store_->list_lost_tags(stripe.table, bucket), stripe.stripe);
+}
+
+bool Replica::needs_own_symbol(const SnapshotCut& cut, const TableEntry& table, StripeId stripe,
+                               Bytes symbol) const {
+  return cut.table == table.spec.id && has_version_in_epochs(table, symbol, cut.epoch) &&
+         state_->get_tables().find_table(cut.snapshot) != nullptr && !has_symbol({cut.snapshot, stripe});
+}
+
+bool Replica::advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
+                             MutableBytes symbol) const {
+  return !has_version_in_epochs(table, symbol, cut.epoch) &&
+         state_->get_ledger().advance_before_epoch(table, stripe, cut.epoch, symbol);
+}
+
+void Replica::install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol) {
+  // Before its catch-up has ended, a server's stored symbols may lack versions from before a cut.
+  const bool is_current =
+      state_->get_caught_up_epoch() == state_->get_member().joined_epoch && state_->is_table_complete(table);
+  std::vector<std::pair<TableId, Buffer>> copies;  // `stored` is invalid after the first write.
+  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
+    if (!is_current || !needs_own_symbol(cut, table, stripe, symbol)) continue;
+    Buffer copy;
+    copy_symbol(table, stored, copy);
+    if (advance_to_cut(table, stripe, cut, copy)) copies.emplace_back(cut.snapshot, std::move(copy));
+  }
+  for (const auto& [snapshot, copy] : copies)
+    store_->write_symbol(snapshot, stripe, get_symbol_tag(table, copy), copy, {});
+  install_symbol(table, stripe, symbol);
+}
+
 void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
+    if (!needs_own_symbol(cut, table, stripe, symbol)) continue;
+    store_->lose_symbol(cut.snapshot, stripe);
+    unreported_losses_.push_back({cut.snapshot, stripe});
+  }
   AbsorbRecord record{{table.spec.id, stripe}, {}};
   for (size_t slot = 0; slot < environment_.layout->get_parameters().slot_count; ++slot) {
     record.versions.push_back(get_slot_version(table, symbol, slot));

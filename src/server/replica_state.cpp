@@ -81,10 +81,25 @@ void ReplicaState::apply_record(const ViewRecord& record) {
   if (has_rejoined) ledger_.get_history().truncate_through(make_stamp(member_.joined_epoch, 0));
   const auto is_gone = [&](TableId table) { return has_moved || tables_.find_table(table) == nullptr; };
   absl::erase_if(complete_tables_, is_gone);
+  apply_restores(previous, has_rejoined);
+  std::erase_if(unfinished_restores_, [&](const RestoreCut& cut) { return is_gone(cut.table); });
   ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
     // The other holders may have decided and folded these. The catch-up finds those that have committed.
     return is_gone(row.table) || (has_rejoined && (delta.is_pending() || delta.is_missing()));
   });
+}
+
+void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) {
+  for (const RestoreCut& cut : view_.restore_cuts) {
+    if (!cut.is_final || cut.end_epoch <= previous.epoch) continue;
+    unfinished_restores_.push_back(cut);
+    // A server that was out may have missed an earlier restore. Its catch-up finds the versions that are not
+    // void.
+    ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
+      return row.table == cut.table && (has_rejoined || get_stamp_epoch(delta.version) >= cut.first_epoch) &&
+             get_stamp_epoch(delta.version) < cut.end_epoch;
+    });
+  }
 }
 
 void ReplicaState::apply_record(const PrepareRecord& record) {
@@ -125,8 +140,8 @@ bool ReplicaState::replay_record(Bytes record) {
   if (!identity_) return replay_any<IdentityRecord, version1::IdentityRecord>(*this, record);
   if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
-                    CaughtUpRecord, HistoryRecord, version1::ViewRecord, version1::PrepareRecord,
-                    version1::ProgressRecord, version1::DeltaRecord>(*this, record);
+                    CaughtUpRecord, RestoresRecord, HistoryRecord, version1::ViewRecord,
+                    version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord>(*this, record);
 }
 
 void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
@@ -134,6 +149,7 @@ void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
   if (view_.epoch == 0) return;
   emit_record(encode_record(ViewRecord{view_, tables_.get_catalog()}));
   emit_record(encode_record(ProgressRecord{.applied_index = applied_index_, .stable_index = stable_index_}));
+  emit_record(encode_record(RestoresRecord{unfinished_restores_}));
   emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
   for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
   const WriteHistory& history = ledger_.get_history();

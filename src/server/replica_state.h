@@ -24,6 +24,7 @@ class ReplicaState {
   void apply_record(const AbsorbRecord& record) { ledger_.absorb_versions(record.stripe, record.versions); }
   void apply_record(const TableCompleteRecord& record) { complete_tables_.insert(record.table); }
   void apply_record(const CaughtUpRecord& record) { caught_up_epoch_ = record.joined_epoch; }
+  void apply_record(const RestoresRecord& record) { unfinished_restores_ = record.unfinished; }
   void apply_record(const DeltaRecord& record);
   void apply_record(const HistoryRecord& record);
 
@@ -55,20 +56,30 @@ class ReplicaState {
   // False for an imported table that this server has not received or rebuilt in full. A group that was added
   // later has none of its imported rows.
   bool is_table_complete(const TableEntry& table) const {
-    return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.id) ||
+    return table.spec.state == TableState::kCreated || complete_tables_.contains(table.spec.get_hash_id()) ||
            std::ranges::count(table.spec.shard_groups, environment_.config.servers[environment_.id].group) ==
                0;
   }
 
   bool lacks_table() const;
 
+  // Oldest first. Until a restore is finished, its table may have void symbols, and its snapshot's symbols
+  // stay.
+  const std::vector<RestoreCut>& get_unfinished_restores() const { return unfinished_restores_; }
+  bool has_unfinished_restore(TableId table) const {
+    return std::ranges::count(unfinished_restores_, table, &RestoreCut::table) != 0;
+  }
+
  private:
+  void apply_restores(const GroupView& previous, bool has_rejoined);
+
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;
   GroupView view_;
   TableDirectory tables_;
   DeltaLedger ledger_;
   absl::btree_set<TableId> complete_tables_;
+  std::vector<RestoreCut> unfinished_restores_;
   Position position_ = 0;
   Member member_{.state = MemberState::kOut};
   PositionSet in_sync_;

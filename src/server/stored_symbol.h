@@ -18,6 +18,17 @@ inline void set_slot_version(const TableEntry& table, MutableBytes symbol, size_
   std::memcpy(symbol.subspan(table.record_bytes + slot * sizeof version).data(), &version, sizeof version);
 }
 
+// Returns whether `symbol`, which may be absent, has a row at a version of an epoch in [first_epoch,
+// end_epoch).
+inline bool has_version_in_epochs(const TableEntry& table, Bytes symbol, Epoch first_epoch,
+                                  Epoch end_epoch = UINT32_MAX) {
+  for (size_t slot = 0; table.record_bytes + slot * sizeof(Version) < symbol.size(); ++slot) {
+    const Epoch epoch = get_stamp_epoch(get_slot_version(table, symbol, slot));
+    if (epoch >= first_epoch && epoch < end_epoch) return true;
+  }
+  return false;
+}
+
 // The tag is the XOR of the rows' hashes, so the tags of a stripe's symbols form a codeword.
 inline uint64_t get_symbol_tag(const TableEntry& table, Bytes symbol) {
   return read_trailer(symbol.first(table.record_bytes)).hash;

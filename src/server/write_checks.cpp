@@ -32,7 +32,7 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
   if (table == nullptr) return tables.get_missing_table_code(operation.table);
   if (table->spec.creation_id != operation.creation_id) return ReplyCode::kUnknownTable;
   // A state table is written only through its parent's rows, whose queues order its writes.
-  if (table->spec.parent_id != 0 || operation.kind > WriteKind::kUpdate ||
+  if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > WriteKind::kUpdate ||
       (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {
     return ReplyCode::kInvalidArgument;
   }

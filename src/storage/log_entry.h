@@ -54,6 +54,13 @@ struct LoseTagsEntry {
   BATCHSTORE_FIELDS(table, bucket)
 };
 
+// Declares an absent symbol present, with its tag lost.
+struct LoseSymbolEntry {
+  TableId table = 0;
+  StripeId stripe = 0;
+  BATCHSTORE_FIELDS(table, stripe)
+};
+
 // Gives a packed bucket its first or a larger index page.
 struct MovePageEntry {
   TableId table = 0;
@@ -105,8 +112,8 @@ struct BucketEntryV1 {
 };
 
 // The index of an alternative is its type byte on disk.
-using LogEntry =
-    std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1, LoseTagsEntry,
-                 BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry, PackedSizeEntry>;
+using LogEntry = std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1,
+                              LoseTagsEntry, BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry,
+                              PackedSizeEntry, LoseSymbolEntry>;
 
 }  // namespace batchstore::storage

@@ -98,6 +98,10 @@ class FileSymbolStore final : public SymbolStore {
     writer_.write_symbol(table, stripe, tag, symbol, record);
   }
 
+  void lose_symbol(TableId table, StripeId stripe) override {
+    writer_.commit_entry(LoseSymbolEntry{table, stripe});
+  }
+
   void import_symbols(TableId table_id, StripeId first_stripe, std::span<const uint64_t> tags, Bytes symbols,
                       Callback on_written) override {
     TableIndex& table = get_table(table_id);
@@ -122,6 +126,11 @@ class FileSymbolStore final : public SymbolStore {
         stripes.push_back(bucket * table->get_shape().bucket_stripes + index);
     }
     return stripes;
+  }
+
+  std::vector<StripeId> list_lost_symbols(TableId table_id) const override {
+    const TableIndex* table = index_.find_table(table_id);
+    return table == nullptr ? std::vector<StripeId>() : table->list_lost_symbols();
   }
 
   void read_bucket_tags(TableId table, uint64_t bucket, TagsCallback on_tags) override {

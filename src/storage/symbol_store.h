@@ -140,6 +140,9 @@ class SymbolStore {
   // symbol or after reading its bucket's tags, or it may block for one device read.
   virtual void write_symbol(TableId table, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) = 0;
 
+  // Makes an absent symbol kCorrupt, with its tag lost.
+  virtual void lose_symbol(TableId table, StripeId stripe) = 0;
+
   // Stores consecutive symbols of one bucket without logging their content, and calls `on_written`, never
   // inline, when their memory is released. They are durable after a later sync_imports.
   // After a crash before that, each is absent, present or corrupt. The arguments are copied. A symbol that
@@ -155,6 +158,8 @@ class SymbolStore {
   virtual uint64_t get_bucket_digest(TableId table, uint64_t bucket) const = 0;
   // Returns the stripes of a bucket whose tags are lost. Writing their symbols restores them.
   virtual std::vector<StripeId> list_lost_tags(TableId table, uint64_t bucket) const = 0;
+  // Likewise, for a whole table.
+  virtual std::vector<StripeId> list_lost_symbols(TableId table) const = 0;
   // Yields bucket_stripes tags as they are when `on_tags` runs, possibly inline, without reading symbols.
   // Yields an empty span if they are damaged; writing each symbol of the bucket restores them.
   virtual void read_bucket_tags(TableId table, uint64_t bucket,

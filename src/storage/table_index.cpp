@@ -17,6 +17,14 @@ StripeSet TableIndex::get_lost_tags(uint64_t bucket) const {
   return lost == lost_tags_.end() ? StripeSet{} : lost->second;
 }
 
+std::vector<StripeId> TableIndex::list_lost_symbols() const {
+  std::vector<StripeId> stripes;
+  for (const auto& [bucket, lost_tags] : lost_tags_) {
+    for (const size_t index : lost_tags) stripes.push_back(bucket * get_shape().bucket_stripes + index);
+  }
+  return stripes;
+}
+
 bool TableIndex::has_tag(StripeId stripe) const {
   return get_tagged_stripes(get_bucket(stripe)).contains(get_index_in_bucket(stripe));
 }
@@ -144,6 +152,17 @@ bool TableIndex::apply_entry(const LoseTagsEntry& entry) {
   // A packed bucket gets a new page, because buffered runs may still write to the old one.
   summary = {.present = summary.present, .originals = summary.originals, .page_offset = summary.page_offset};
   lost_tags_[entry.bucket] = summary.present;
+  return true;
+}
+
+bool TableIndex::apply_entry(const LoseSymbolEntry& entry) {
+  if (is_present(entry.stripe)) return false;
+  // A new bucket is packed, and gets its page with its first write.
+  BucketSummary& summary =
+      buckets_.try_emplace(get_bucket(entry.stripe), BucketSummary{.page_offset = 0}).first->second;
+  summary.present.insert(get_index_in_bucket(entry.stripe));
+  lost_tags_[get_bucket(entry.stripe)].insert(get_index_in_bucket(entry.stripe));
+  ++symbol_count_;
   return true;
 }
 

@@ -28,6 +28,7 @@ class TableIndex {
   StripeSet get_tagged_stripes(uint64_t bucket) const {
     return get_summary(bucket).present - get_lost_tags(bucket);
   }
+  std::vector<StripeId> list_lost_symbols() const;
   bool has_tag(StripeId stripe) const;
   std::optional<StripeId> find_next_symbol(StripeId stripe) const;
   // Returns the segments that hold symbols.
@@ -57,6 +58,7 @@ class TableIndex {
   // These return false, and change nothing, if `entry` is invalid for this table.
   bool apply_entry(const WriteSymbolEntry& entry);
   bool apply_entry(const LoseTagsEntry& entry);
+  bool apply_entry(const LoseSymbolEntry& entry);
   bool apply_entry(const MovePageEntry& entry);
   bool apply_entry(const BucketEntry& entry);
   bool apply_entry(const PackedSizeEntry& entry);

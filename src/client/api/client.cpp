@@ -48,6 +48,23 @@ Status update_binding(const Table::State& table, CatalogAction action, const Tab
   return tables.ok() ? table.binding->update_entry(*tables) : tables.get_status();
 }
 
+Result<TableSpec> change_snapshot(const Table::State& table, CatalogAction action, const std::string& name) {
+  if (Status status = client::check_writable(*table.binding); !status.ok()) return status;
+  if (Status status = Client(table.client).flush(); !status.ok()) return status;
+  TableSpec result;
+  const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+    return core.change_snapshot(
+        action, *table.binding->get_spec(), name, deadline,
+        [&result, on_complete = std::move(on_complete)](Result<TableSpec> spec) mutable {
+          if (spec.ok()) result = std::move(*spec);
+          on_complete(spec.get_status());
+        });
+  };
+  if (Status status = table.client->thread->run_call(table.client->options.timeout, start_call); !status.ok())
+    return status;
+  return result;
+}
+
 Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables, const TableSpec& parent,
                                    OptimizerKind optimizer) {
   if (!tables.ok()) return tables.get_status();
@@ -125,6 +142,16 @@ Status Client::rename_table(const std::string& name, const std::string& new_name
   table->replaces_existing = if_exists == IfExists::kReplace;
   return update_catalog(*state_, CatalogAction::kRename, *table).get_status();
 }
+
+Result<Table> Table::create_snapshot(const std::string& name) const {
+  return make_table(state_->client, change_snapshot(*state_, CatalogAction::kCreateSnapshot, name));
+}
+
+Status Table::restore_snapshot(const std::string& name) const {
+  return change_snapshot(*state_, CatalogAction::kBeginRestore, name).get_status();
+}
+
+bool Table::is_snapshot() const { return state_->binding->get_spec()->is_snapshot(); }
 
 Status Table::resize(uint64_t row_count) const {
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;

@@ -40,6 +40,7 @@ std::shared_ptr<const TableSpec> get_written_table(const TableBinding& binding) 
 }  // namespace
 
 Status check_writable(const TableBinding& binding) {
+  if (binding.get_spec()->is_snapshot()) return refuse_write(*binding.get_spec(), "a snapshot is read-only");
   return binding.follows_name() ? refuse_write(*binding.get_spec(), "a handle that follows a name only reads")
                                 : Status{};
 }

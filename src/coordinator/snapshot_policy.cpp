@@ -1,0 +1,107 @@
+#include "coordinator/snapshot_policy.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kMaxWritePause = std::chrono::seconds(1);
+
+bool is_in_catalog(const Catalog& catalog, TableId id) {
+  return std::ranges::count(catalog.tables, id, &TableSpec::id) != 0;
+}
+
+bool lacks_restore_cut(const TableSpec& table, const GroupView& view) {
+  return table.restore_source_id != 0 && std::ranges::none_of(view.restore_cuts, [&](const RestoreCut& cut) {
+           return cut.table == table.id && cut.generation == table.restore_generation;
+         });
+}
+
+void update_snapshot_cuts(const Catalog& catalog, const CutConditions& conditions, GroupView& view) {
+  std::erase_if(view.snapshot_cuts,
+                [&](const SnapshotCut& cut) { return !is_in_catalog(catalog, cut.snapshot); });
+  for (SnapshotCut& cut : view.snapshot_cuts) {
+    cut.is_final |= cut.epoch >= view.term && cut.epoch <= conditions.stable_epoch;
+  }
+  for (const TableSpec& table : catalog.tables) {
+    if (!table.is_snapshot() || view.find_snapshot_cut(table.id) != nullptr) continue;
+    // A group without rows of the snapshot needs a cut too, since its table may grow into the group.
+    const bool has_rows = conditions.group < table.get_group_count();
+    if (has_rows && (table.state != TableState::kCutting || conditions.has_closed_rows)) continue;
+    view.snapshot_cuts.push_back(
+        {.snapshot = table.id, .table = table.source_id, .epoch = conditions.epoch, .is_final = !has_rows});
+  }
+}
+
+// The last final cut of a table stays, because it also rules out the deltas that were pending at the restore.
+void update_restore_cuts(const Catalog& catalog, const CutConditions& conditions, GroupView& view) {
+  for (RestoreCut cut : std::exchange(view.restore_cuts, {})) {
+    if (!cut.is_final && !conditions.has_closed_rows &&
+        std::max(cut.end_epoch, view.term) <= conditions.stable_epoch) {
+      cut.is_final = true;
+      cut.end_epoch = conditions.epoch;
+      std::erase_if(view.restore_cuts, [&](const RestoreCut& earlier) { return earlier.table == cut.table; });
+    }
+    if (is_in_catalog(catalog, cut.table)) view.restore_cuts.push_back(std::move(cut));
+  }
+  for (const TableSpec& table : catalog.tables) {
+    if (!lacks_restore_cut(table, view) || view.has_pending_restore(table.id)) continue;
+    const SnapshotCut* source = view.find_snapshot_cut(table.restore_source_id);
+    if (source == nullptr) continue;
+    view.restore_cuts.push_back({.snapshot = source->snapshot,
+                                 .table = table.id,
+                                 .generation = table.restore_generation,
+                                 .first_epoch = source->epoch,
+                                 .end_epoch = conditions.epoch});
+  }
+}
+
+}  // namespace
+
+void update_cuts(const Catalog& catalog, const CutConditions& conditions, GroupView& view) {
+  update_snapshot_cuts(catalog, conditions, view);
+  update_restore_cuts(catalog, conditions, view);
+}
+
+absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const GroupView& view) {
+  absl::flat_hash_set<TableId> tables;
+  for (const TableSpec& table : catalog.tables) {
+    if (table.is_snapshot() &&
+        (table.state == TableState::kCutting || view.find_snapshot_cut(table.id) == nullptr)) {
+      tables.insert(table.source_id);
+    }
+    if (lacks_restore_cut(table, view) || view.has_pending_restore(table.id)) tables.insert(table.id);
+  }
+  return tables;
+}
+
+bool has_new_cut(const GroupView& view) {
+  return std::ranges::count(view.snapshot_cuts, view.epoch, &SnapshotCut::epoch) != 0 ||
+         find_restore_epoch(view) == view.epoch;
+}
+
+Epoch find_restore_epoch(const GroupView& view) {
+  Epoch epoch = 0;
+  for (const RestoreCut& cut : view.restore_cuts) {
+    if (cut.is_final) epoch = std::max(epoch, cut.end_epoch);
+  }
+  return epoch;
+}
+
+std::vector<TableId> SnapshotReaper::list_abandoned_snapshots(const Catalog& catalog, const GroupView& view,
+                                                              Duration now) {
+  const std::map<TableId, Duration> previous = std::exchange(drop_times_, {});
+  std::vector<TableId> snapshots;
+  for (const TableSpec& table : catalog.tables) {
+    if (!table.is_snapshot() || is_published(table.state) || table.parent_id != 0) continue;
+    const SnapshotCut* cut = view.find_snapshot_cut(table.id);
+    const bool is_interrupted = cut != nullptr && !cut->is_final && cut->epoch < view.term;
+    if (!is_interrupted && table.state != TableState::kCutting) continue;
+    Duration& drop_time = drop_times_[table.id] = is_interrupted ? now : now + kMaxWritePause;
+    if (previous.contains(table.id)) drop_time = previous.at(table.id);
+    if (now < drop_time) continue;
+    snapshots.push_back(table.id);
+    drop_time = now + kMaxWritePause;
+  }
+  return snapshots;
+}
+
+}  // namespace batchstore
