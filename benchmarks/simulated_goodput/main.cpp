@@ -155,6 +155,7 @@ int run_benchmark(int argc, char** argv) {
   options.spares_per_group =
       options.layout_server_count % position_count / (options.layout_server_count / position_count);
   options.timing.replacement_delay = std::chrono::hours(1);
+  options.limits.symbol_cache_bytes = 256 << 10;  // A larger cache takes whole huge pages on every server.
   // The rows are small, but a server must retain no more of their deltas than of 4 KiB rows.
   const auto get_delta_bytes = [](size_t row_bytes) { return sizeof(Delta) + get_record_bytes(row_bytes); };
   options.limits.retained_delta_bytes = options.limits.retained_delta_bytes / get_delta_bytes(4096) *

@@ -38,7 +38,7 @@ SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& op
     client.get_core().open_connections(client.get_process()->get_runtime().get_time() + kTimeout,
                                        [](const Status&) {});
   }
-  events_.run_for(std::chrono::seconds(2));
+  events_.run_for(std::chrono::milliseconds(300));
 }
 
 void SimulatedBench::kill_servers(size_t count) {
@@ -81,7 +81,7 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
   if (!events_.run_until([&] { return pending_count_ == 0; }, 2 * kTimeout)) {
     cluster_.monitor.report_violation("a call did not complete after its deadline");
   }
-  events_.run_for(4 * cluster_.config.timing.delta_retention);
+  if (load.finds_goodput) events_.run_for(4 * cluster_.config.timing.delta_retention);
 
   const auto get_quantile = [&](double quantile) {
     return convert_to_rounds(convert_to_duration(trial_.latency.get_quantile_ms(quantile) / 1000));

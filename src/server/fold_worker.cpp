@@ -49,6 +49,7 @@ void FoldWorker::start_folds() {
       due_stripes_.push_back(*stripe);
     }
     if (due_stripes_.empty()) return;
+    due_time_ = context_.get_time();
     std::ranges::sort(due_stripes_, std::greater());
     has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction;
   }
@@ -88,9 +89,16 @@ bool FoldWorker::is_short_of_memory() const { return get_retained_fraction() >= 
 
 size_t FoldWorker::count_overdue_folds() const {
   const DeltaLedger& ledger = context_.state.get_ledger();
-  // Waiting merges more deltas per fold and leaves peaks to readers, so only memory forces a fold.
-  if (!is_short_of_memory()) return 0;
-  return active_count_ + due_stripes_.size() + ledger.count_folds(get_fold_horizon(true));
+  const size_t due_count = active_count_ + due_stripes_.size();
+  if (is_short_of_memory()) return due_count + ledger.count_folds(get_fold_horizon(true));
+  // Waiting merges more deltas per fold and leaves peaks to readers. After that, reserved rounds raise this
+  // server's backlog, so that hot reads move to others. They take at most a third of its tokens, and the
+  // result covers two heartbeat intervals.
+  const Timing& timing = context_.get_timing();
+  if (context_.get_time() - due_time_ < timing.delta_retention / 4) return 0;
+  const int64_t round_count =
+      timing.heartbeat_interval * context_.environment.config.read_budget / std::chrono::seconds(1);
+  return std::min(due_count, static_cast<size_t>(2 * round_count / 3 + 1));
 }
 
 }  // namespace batchstore

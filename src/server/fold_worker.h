@@ -27,6 +27,7 @@ class FoldWorker {
   Repairer& repairer_;
   // Popped from the ledger, in decreasing order. Folds of neighbors share index pages and device writes.
   std::vector<StripeKey> due_stripes_;
+  Duration due_time_{};               // When due_stripes_ was filled.
   bool has_short_retention_ = false;  // For those stripes.
   size_t active_count_ = 0;
   Buffer symbol_;
