@@ -48,3 +48,62 @@ Groups are unequally loaded, since the few hottest rows hash to one or another.
 
 A lent round is taken in the lender's calendar before the message leaves, and the server checks it like any other grant. So
 a lost or late loan wastes tokens and nothing else.
+
+## What each step gained
+
+Rows per round on 480 servers with the default code, a budget of 500, 2 billion rows and seed 1. The first four rows are searches
+with a precision of 2%, and the last is a single passed trial. One seed only: without loans, results depend on the groups that the
+hottest rows hash to.
+
+| copies on | Zipf 1.1 (roofline 596) | Zipf 1.3, batches of 8 (602) |
+|---|---:|---:|
+| nowhere | 367 | |
+| holders | 527 | 490 |
+| any member | 527 | 506 |
+| and spares | 562 | 540 |
+| and other groups | 590 | 601 |
+
+| workload | before | after | `replica14` before | `replica3` before | `replica3` with copies |
+|---|---:|---:|---:|---:|---:|
+| uniform | 432 | 434 | | | |
+| Zipf 0.99 | 364 | 503 | 493 | | |
+| Zipf 1.1 | 367 | 590 | 563 | 188 | 590 |
+| Zipf 1.3 | 435 | 921 | 824 | | |
+| Zipf 1.1, batches of 8 | 252 | 503 | 189 | | |
+| Zipf 1.3, single rows | 148 | 466 | 55 | | |
+| 24 down | 347 | 551 | | | |
+| lock step | no load passed | 572 | | | |
+| moving hot set | 414 | 553 | | | |
+| 0.4 updates per round | 238 | 563 | | | 564 |
+
+In a steady state at Zipf 1.1, the leaders load 0.5 copies and lend 14 tokens per round. With a moving hot set, loans added only 1%
+(558 against 552), since the imbalance changes as fast as they follow it; 12 loads per round are its main cost. With round
+trips of 12 ms at a budget of 5,000, the p99 was 45 ms at half the roofline, with or without copies, and 46 ms at 95% with them.
+
+The thresholds are first guesses from a token-level model, and were not tuned further once the targets were met.
+
+## Folds were invisible to the leader
+
+With 4 updates per round, the first version was sustained only up to 368 rows per round (62%), with 49 tokens per round unused
+and a p99 of 7 rounds. Folds took only idle rounds until memory ran short, so a server with many folds showed no backlog and
+kept getting hot reads. The figure of 238 above has the same cause. It is strict, since the retained deltas would have stopped
+growing after minutes, at half of their limit.
+
+Folds that have been due for a quarter of `delta_retention` now get reserved rounds. The first attempt capped their number at a third of a
+heartbeat interval, and changed almost nothing: the gate subtracts the rounds that it already holds, so it got a sixth.
+
+With the cap doubled, a table of 200,000 rows is sustained at 73% of the roofline, where it had not been. With 2 billion rows at a budget
+of 500, 67% is still not sustained within a trial of 6 s. The retention of 1 s is only 500 rounds there, so fewer deltas merge, and
+folds need up to 146 of the 480 tokens. At a budget of 5,000 they need 107. One trial at that budget, from before this change, was
+sustained at 73%, but with a p99 of 66 rounds. A longer retention while memory allows is the next thing to try.
+
+## Still weak
+
+- **`replica3` with 4 updates per round** passes at 60% of the roofline and fails at 75%. Its copies are not on holders, and the
+  hottest row has a new version every 2.3 rounds, so every version is loaded again. Preferring a copy that is up to 3 rounds later than
+  its source, and letting loads go as far ahead as lookups, did not make 85% pass; we did not isolate their effect below that. Sending
+  deltas to such copies would cost as many tokens, but no waiting.
+- **A cold start near the roofline** leaves a backlog that takes hundreds of rounds to drain. A takeover is such a start. The new leader
+  could adopt its predecessor's counts, though not its copy ids.
+- **Without a read budget** there are no copies. The limit is then CPU time, and choosing copies so that a lookup reads fewer
+  servers was not tried.
