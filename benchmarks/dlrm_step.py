@@ -41,12 +41,8 @@ def run_on_batchstore(cluster: batchstore.LocalCluster, batches: list[dlrm.Batch
     with dlrm.create_tables(cluster.connect()) as tables:
         collection = dlrm.make_collection(tables)
         optimizer = batchstore.torch.Adagrad(collection, asynchronous=is_pipelined, **dlrm.ADAGRAD_OPTIONS)
-        inputs = dlrm.prefetch_batches(collection, batches) if is_pipelined else list_inputs(batches)
+        inputs = dlrm.prefetch_batches(collection, batches) if is_pipelined else dlrm.convert_batches(batches)
         return time_steps(dlrm.Trainer(collection, optimizer), inputs, optimizer.flush)
-
-
-def list_inputs(batches: list[dlrm.Batch]) -> Iterator[tuple]:
-    return ((batch, batch.make_sparse_features()) for batch in batches)
 
 
 def compact_tables(batches: list[dlrm.Batch]) -> tuple[list[torch.Tensor], list[dlrm.Batch]]:
@@ -65,7 +61,7 @@ def run_locally(table_rows: list[torch.Tensor], batches: list[dlrm.Batch]) -> Ru
     for bag, rows in zip(collection.embedding_bags.values(), table_rows, strict=True):
         bag.weight.data, bag.sparse = rows.clone(), True
     optimizer = torch.optim.Adagrad(collection.parameters(), **dlrm.ADAGRAD_OPTIONS)
-    return time_steps(dlrm.Trainer(collection, optimizer), list_inputs(batches))
+    return time_steps(dlrm.Trainer(collection, optimizer), dlrm.convert_batches(batches))
 
 
 class ValkeyCollection(torch.nn.Module):
@@ -138,7 +134,7 @@ def run_on_valkey(executable: str, table_rows: list[torch.Tensor], batches: list
             stack.enter_context(start_valkey(executable, "--replicaof", "127.0.0.1", str(port)))
         time.sleep(2)  # The servers start, and the replicas connect.
         collection = ValkeyCollection(valkey.Valkey("127.0.0.1", port, socket_timeout=None), table_rows)
-        return time_steps(dlrm.Trainer(collection, collection), list_inputs(batches))
+        return time_steps(dlrm.Trainer(collection, collection), dlrm.convert_batches(batches))
 
 
 def main() -> None:

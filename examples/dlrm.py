@@ -94,6 +94,10 @@ class Trainer:
         return loss.item()
 
 
+def convert_batches(batches) -> Iterator[tuple]:
+    return ((batch, batch.make_sparse_features()) for batch in batches)
+
+
 def prefetch_batches(collection: EmbeddingBagCollection, batches) -> Iterator[tuple]:
     """Yields each batch with its sparse features, while the lookup of the next batch is in progress."""
     pending = []
@@ -116,7 +120,7 @@ class Checkpointer:
             changed_ids.update(ids.tolist())
 
     def save_checkpoint(self, step: int) -> None:
-        ids_by_table = [torch.tensor(list(ids)) for ids in self.changed_ids]
+        ids_by_table = [torch.tensor(sorted(ids)) for ids in self.changed_ids]
         rows = [
             [table.get(ids) for table in pair]
             for pair, ids in zip(self.table_pairs, ids_by_table, strict=True)
@@ -142,11 +146,12 @@ class Checkpointer:
 
 def train_model(tables: list[batchstore.Table], arguments: argparse.Namespace) -> None:
     collection = make_collection(tables)
-    trainer = Trainer(collection, Adagrad(collection, asynchronous=True, **ADAGRAD_OPTIONS))
+    trainer = Trainer(collection, Adagrad(collection, asynchronous=arguments.pipeline, **ADAGRAD_OPTIONS))
     checkpointer = arguments.checkpoint and Checkpointer(arguments.checkpoint, trainer, tables)
     first_step = checkpointer.load_checkpoint() if checkpointer and arguments.checkpoint.exists() else 0
-    batches = prefetch_batches(collection, map(generate_batch, range(first_step, arguments.steps)))
-    for step, (batch, sparse_features) in enumerate(batches, first_step + 1):
+    batches = map(generate_batch, range(first_step, arguments.steps))
+    inputs = prefetch_batches(collection, batches) if arguments.pipeline else convert_batches(batches)
+    for step, (batch, sparse_features) in enumerate(inputs, first_step + 1):
         start_time = time.perf_counter()
         loss = trainer.run_step(batch, sparse_features)
         step_milliseconds = (time.perf_counter() - start_time) * 1000
@@ -167,6 +172,9 @@ def main() -> None:
     )
     parser.add_argument("--checkpoint", type=Path, help="file to resume from if it exists, and to save to")
     parser.add_argument("--interval", type=int, default=50, help="steps between reports and checkpoints")
+    # Off because its second reads cost 25% when the servers share the trainer's cores. Try it on a remote
+    # cluster, where the servers can work while the trainer computes. See journal/pytorch-training.md.
+    parser.add_argument("--pipeline", action="store_true", help="prefetch rows and write asynchronously")
     arguments = parser.parse_args()
     if arguments.interval < 1:
         parser.error(f"--interval is {arguments.interval}; expected at least 1")

@@ -38,6 +38,35 @@ torch cannot clip sparse gradients, so `weight.grad` is a subclass that runs nor
 - **CI installs PyTorch from PyPI**: 5.7 GB and 2 minutes beside the builds. conda-forge's CPU build is smaller, but would need a
   second package manager on every machine.
 
+## Speed: the targets are missed
+
+The targets for the DLRM step were 1.5x the local time on replica3, 2.5x on the code, and half of Valkey's time. With 49 servers
+and the trainer on 8 cores (0d9c710, medians of 3): local 40 ms, Valkey 108, replica3 151 (3.8x), simplex7,simplex7 370 (9.2x).
+
+On replica3, a step makes 3,367 rows x 2 (row and state) x 3 holders = 20,000 deltas to log, retain and fold. In a -O1 build on a
+loaded machine the servers spent 600 ms of CPU time, 13,000 write calls and 24 MB of disk writes per step, which is 75 ms on 8
+cores. The profile is flat: no function of the server exceeds 3%. The budget for 1.5x is 20 ms, so the cost per delta must fall
+about fourfold, or the servers need cores of their own.
+
+Prefetching with asynchronous steps was expected to hide the servers' time. It costs 25% instead (189 ms; 434 on the code). Probably
+this is because no core is idle, and the rows that consecutive batches share are read twice. So the example needs `--pipeline` to use it.
+It has not been measured with remote servers.
+
+The first Valkey backend took 944 ms per step: after one `WAITAOF`, it waited for the replicas' report of each second. It now polls.
+
+## Agreement of the losses
+
+Largest difference of the full-size DLRM's losses, with one thread:
+
+| Pair | 50 steps | 100 | 150 | 200 |
+|---|---|---|---|---|
+| batchstore and torch's sparse Adagrad | 3e-7 | 9e-6 | 1.5e-4 | 8e-4 |
+| torch's sparse and dense Adagrad | 2e-7 | 5e-6 | 5e-4 | 1.3e-3 |
+| batchstore, synchronous and pipelined | 0 | 0 | 0 | 0 |
+
+So 1e-4 over 200 steps is below this model's rounding noise. The small DLRM of the tests meets it. As a control, untrained tables
+differ by 0.17 over 200 steps, but by only 9e-5 over 20, so the example's short resume test compares the rows too.
+
 ## What failed
 
 | Attempt | Result |

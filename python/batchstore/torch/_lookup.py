@@ -46,6 +46,8 @@ class TableLookup:
         self.weight = weight
         self.device = weight.device if input.device.type == "cpu" else input.device
         ids, indices = torch.unique(input, return_inverse=True)
+        if self.device.type == "cuda" and not indices.is_cuda:
+            indices = indices.pin_memory()
         self.ids, self.indices = ids.cpu(), indices.to(self.device, non_blocking=True)
         if len(self.ids) and (last_id := self.ids.numpy()[-1]) >= len(weight):  # The table may have grown.
             raise InvalidArgumentError(

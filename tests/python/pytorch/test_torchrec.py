@@ -131,6 +131,10 @@ def test_dlrm_example_resumes_with_the_losses_of_an_uninterrupted_run(
         runpy.run_path(str(REPOSITORY / "examples/dlrm.py"), run_name="__main__")
         return re.findall(r"step (\d+): loss ([\d.]+)", capsys.readouterr().out)
 
-    expected, checkpoint = run_example("--steps=4"), f"--checkpoint={tmp_path / 'checkpoint.pt'}"
+    paths = (tmp_path / "uninterrupted.pt", tmp_path / "resumed.pt")
+    expected, checkpoint = run_example("--steps=4", f"--checkpoint={paths[0]}"), f"--checkpoint={paths[1]}"
     assert len(expected) == 4
-    assert run_example("--steps=2", checkpoint) + run_example("--steps=4", checkpoint) == expected
+    assert (
+        run_example("--steps=2", checkpoint) + run_example("--steps=4", "--pipeline", checkpoint) == expected
+    )
+    assert_close(*(torch.load(path)["rows"] for path in paths), rtol=0, atol=0)
