@@ -118,7 +118,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       });
     }
     if (is_leader()) return leader_->handle_client_frame(connection, frame);
-    return get_message_type(frame) == MessageType::kGroupLoad ||
+    return dispatch_message<GroupLoad>(frame, [](const GroupLoad&) {}) ||
            redirect_request<PlanRequest, PlanReply>(connection, frame) ||
            redirect_request<ViewRequest, ViewReply>(connection, frame) ||
            redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
