@@ -8,7 +8,8 @@ namespace {
 constexpr size_t kPrefetchDistance = 8;
 constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
 constexpr Duration kPollIntervalPerWaiter = std::chrono::nanoseconds(250);  // Bounds the share of CPU time.
-constexpr int kPollsPerHedgeDelay = 16;
+constexpr int kPollBackoffDivisor = 4;
+constexpr Duration kMinClaimDuration = std::chrono::milliseconds(10);  // Outlasts a wait for a CPU.
 
 // Returns the stamps of the generation of `stamp`, from `change_count` changes before it.
 cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
@@ -42,7 +43,7 @@ void GroupCache::remove_part(const ReadPart& part) {
 }
 
 Duration GroupCache::get_claim_duration(const ReadBatch& batch) const {
-  return 2 * hedging_.get_hedge_delay(batch.get_part().targets.size());
+  return std::max(kMinClaimDuration, 2 * hedging_.get_hedge_delay(batch.get_attempts().size()));
 }
 
 bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
@@ -159,6 +160,7 @@ void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
   waiter.target->has_waited = true;
   PartWaiters& entry = waiters_[part.options->call];
   entry.part = &part;
+  last_join_time_ = context_.runtime.get_time();
   entry.waiters.push_back(waiter);
   poll_timer_->set_deadline(Duration{});
 }
@@ -189,8 +191,9 @@ void GroupCache::poll_waiters() {
     entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
   }
   if (waiter_count == 0) return;
-  poll_timer_->set_deadline(now + std::max({kMinPollInterval, waiter_count * kPollIntervalPerWaiter,
-                                            hedging_.get_hedge_delay(1) / kPollsPerHedgeDelay}));
+  poll_timer_->set_deadline(
+      now + std::max({kMinPollInterval, waiter_count * kPollIntervalPerWaiter,
+                      std::min(now - last_join_time_, kMinClaimDuration) / kPollBackoffDivisor}));
 }
 
 }  // namespace batchstore::client

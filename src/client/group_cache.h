@@ -58,6 +58,7 @@ class GroupCache {
   const HedgePolicy& hedging_;
   MissHandler on_miss_;
   absl::btree_map<CallId, PartWaiters> waiters_;
+  Duration last_join_time_{};
   std::unique_ptr<Timer> poll_timer_;
 };
 

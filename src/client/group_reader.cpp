@@ -96,7 +96,8 @@ void GroupReader::schedule_admission() {
 bool GroupReader::is_plan_late() const {
   constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
   return !pending_plans_.empty() &&
-         context_.runtime.get_time() - pending_plans_.front().send_time > round_duration_ + kPromptPlanTime;
+         context_.runtime.get_time() - pending_plans_.front().send_time >
+             round_duration_ + kPromptPlanTime + 2 * base_plan_latency_.value_or(Duration{});
 }
 
 void GroupReader::run_admission() {
@@ -194,6 +195,8 @@ bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
   if (const auto pending = std::ranges::find(pending_plans_, batch_id, &PendingPlan::batch);
       pending != pending_plans_.end()) {
     cache_view = pending->cache_view;
+    const Duration latency = context_.runtime.get_time() - pending->send_time;
+    if (!frame.empty()) base_plan_latency_ = std::min(base_plan_latency_.value_or(latency), latency);
     pending_plans_.erase(pending);
   }
   schedule_admission();
@@ -296,8 +299,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
         batch, attempt,
         batch.excludes_suspects() ? ReadFailure::kUndecodableWithSuspects : ReadFailure::kUndecodable);
   }
-  const size_t read_count = batch.get_reads().size();
-  batch.set_timer(now + hedging_.get_hedge_delay(read_count));
+  retrier_.watch_reads(batch, now);
 
   // With a read budget, a plan has about one row per server. A stream merges the requests of a large lookup's
   // plans into one packet, however many replies they ask for.
@@ -309,7 +311,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
       // stream.
       .allows_datagrams =
           !has_parallel_plans && !batch.is_hedge() && batch.get_retry_state().retry_count == 0,
-      .urgency = hedging_.get_urgency(read_count),
+      .urgency = hedging_.get_urgency(batch.get_reads().size()),
       // The next plan may be in the same packet as this one, and name the same servers.
       .should_hold = !pending_plans_.empty()};
   sender_.send_reads(batch, plan, options, [&](const SymbolRead& read) {
@@ -356,10 +358,7 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
                                   batch.get_reads()[read_index].source);
   }
   batch.close_attempt(attempt);
-  if (!batch.has_open_attempts() && !batch.is_hedge()) {
-    hedging_.record_batch(batch.get_reads().size(),
-                          context_.runtime.get_time() - batch.get_last_round_time());
-  }
+  if (!batch.is_hedge()) retrier_.record_latency(batch, attempt);
   cache_.store_row(batch, attempt, content);
   batch.complete_target(attempt, content);
 }

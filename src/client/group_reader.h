@@ -71,7 +71,8 @@ class GroupReader {
   ReadRetrier retrier_;
   std::unique_ptr<Timer> admission_timer_;
   std::deque<BatchId> queued_batches_;
-  std::deque<PendingPlan> pending_plans_;  // In the order sent.
+  std::deque<PendingPlan> pending_plans_;      // In the order sent.
+  std::optional<Duration> base_plan_latency_;  // The lowest so far.
   // Kept only for the capacity of their vectors.
   PlanRequest plan_request_;
   PlanReply plan_reply_;

@@ -1,70 +1,91 @@
 #include "client/hedge_policy.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace batchstore::client {
 namespace {
 
-constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(5);
-constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(125);
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 constexpr int kMinHedgeRounds = 4;
-constexpr size_t kMaxSmallBatchReads = 256;
-constexpr int kQueueingDelayFactor = 4;
+// Unlike a mean, a quantile ignores the paused servers, as long as they get fewer reads than it leaves out.
+constexpr double kLatencyQuantile = 0.8;
+constexpr double kDelayFactor = 1.5;
+// The relative change of the quantile for a batch of one read.
+constexpr double kQuantileStep = 0.25;
+constexpr Duration kMinQuantile = std::chrono::microseconds(100);
+constexpr Duration kMaxLatencySample = std::chrono::seconds(1);
 // Twice the deferral, so that deferrals alone cannot keep a client above it.
 constexpr Duration kMinDeferrableLatency = 2 * kMaxDatagramDeferral;
-constexpr Duration kMaxLatencySample = std::chrono::seconds(1);
 
-// Hedges add at most a tenth to a sustained load. The refill by time lets a stalled client make progress.
-constexpr double kHedgesPerRead = 0.1;
-constexpr double kHedgesPerSecond = 20;
-constexpr double kInitialHedgeBudget = 64;
-constexpr double kMaxHedgeBudget = 1024;
+// In tokens. The refill by time lets a stalled client make progress.
+constexpr double kAllowancePerToken = 0.125;
+constexpr double kAllowancePerSecond = 20;
+constexpr double kInitialAllowance = 64;
+constexpr double kMaxAllowance = 1024;
+// The delay grows to this multiple as the allowance runs out, which saves it for the longest pauses.
+constexpr double kEmptyAllowanceFactor = 4;
 
-size_t get_size_class(size_t read_count) { return read_count > kMaxSmallBatchReads ? 1 : 0; }
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
 HedgePolicy::HedgePolicy(const ClusterConfig& config, const LayoutParameters& layout)
     : has_budget_(config.read_budget != 0),
       min_delay_(kMinHedgeDelay + kMinHedgeRounds * config.get_round_duration()),
-      max_delay_(std::max(min_delay_, kMaxHedgeDelay)),
       fault_limit_(layout.fault_limit),
-      hedge_budget_(kInitialHedgeBudget) {}
+      allowance_(kInitialAllowance) {}
+
+// Each class spans a factor of 4.
+size_t HedgePolicy::get_size_class(size_t read_count) {
+  return std::min<size_t>(std::bit_width(read_count) / 2, kSizeClassCount - 1);
+}
 
 Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
-  const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
-  // If batches are usually slower than max_delay_, the cause is queueing, which hedges would add to.
-  return std::clamp(2 * estimate.mean + 4 * estimate.deviation, min_delay_,
-                    std::max(max_delay_, kQueueingDelayFactor * estimate.mean));
+  const Duration delay = std::max(
+      scale_duration(estimates_[get_size_class(read_count)].attempt_quantile, kDelayFactor), min_delay_);
+  const double shortage = std::clamp(1 - allowance_ / kInitialAllowance, 0.0, 1.0);
+  return scale_duration(delay, 1 + (kEmptyAllowanceFactor - 1) * shortage);
 }
 
 Urgency HedgePolicy::get_urgency(size_t read_count) const {
   if (has_budget_) return Urgency::kImmediate;  // A deferred read would miss its round.
   const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
-  return std::min(estimate.mean, estimate.last_sample) >= kMinDeferrableLatency ? Urgency::kDeferrable
-                                                                                : Urgency::kImmediate;
+  return std::min(estimate.batch_mean, estimate.last_batch) >= kMinDeferrableLatency ? Urgency::kDeferrable
+                                                                                     : Urgency::kImmediate;
+}
+
+// The steps up and down cancel when kLatencyQuantile of the samples are below the estimate.
+void HedgePolicy::record_attempt(size_t read_count, Duration latency) {
+  const size_t size_class = get_size_class(read_count);
+  Duration& quantile = estimates_[size_class].attempt_quantile;
+  const double direction = latency > quantile ? kLatencyQuantile : kLatencyQuantile - 1;
+  quantile = std::clamp(scale_duration(quantile, 1 + direction * kQuantileStep / (1U << size_class)),
+                        kMinQuantile, kMaxLatencySample);
 }
 
 void HedgePolicy::record_batch(size_t read_count, Duration latency) {
   LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
-  estimate.last_sample =
-      std::clamp(latency, Duration{}, std::min(get_hedge_delay(read_count), kMaxLatencySample));
-  const Duration error = estimate.last_sample - estimate.mean;
-  estimate.mean += error / 8;
-  estimate.deviation += (std::chrono::abs(error) - estimate.deviation) / 4;
-  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead * static_cast<double>(read_count), kMaxHedgeBudget);
+  estimate.last_batch = std::clamp(latency, Duration{}, kMaxLatencySample);
+  estimate.batch_mean += (estimate.last_batch - estimate.batch_mean) / 8;
 }
 
 bool HedgePolicy::is_general_delay(size_t late_server_count, size_t server_count) const {
   return late_server_count > std::max({fault_limit_, server_count / 2, size_t{1}});
 }
 
-bool HedgePolicy::spend_hedge(Duration now) {
-  const double refill = kHedgesPerSecond * std::chrono::duration<double>(now - refill_time_).count();
+void HedgePolicy::earn_tokens(size_t token_count) {
+  allowance_ = std::min(allowance_ + kAllowancePerToken * static_cast<double>(token_count), kMaxAllowance);
+}
+
+bool HedgePolicy::try_start_hedge(Duration now) {
+  const double refill = kAllowancePerSecond * std::chrono::duration<double>(now - refill_time_).count();
   refill_time_ = now;
-  hedge_budget_ = std::max(hedge_budget_, std::min(hedge_budget_ + refill, kInitialHedgeBudget));
-  if (hedge_budget_ < 1) return false;
-  hedge_budget_ -= 1;
+  allowance_ = std::max(allowance_, std::min(allowance_ + refill, kInitialAllowance));
+  if (allowance_ < 1) return false;
+  allowance_ -= 1;
   return true;
 }
 

@@ -129,6 +129,7 @@ void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes f
         absl::InternalError(is_valid ? "protocol error: " + error.cause : "protocol error"));
   }
   silence_timer_.reset();
+  has_late_datagram_ = false;
   if (get_message_type(frame) == MessageType::kSymbolReply && unanswered_read_count_ > 0)
     --unanswered_read_count_;
   if (failure_count_ != 0) {

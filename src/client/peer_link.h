@@ -48,8 +48,12 @@ class PeerLink final : private NetworkHandler {
   void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency,
                  bool should_hold);
   void flush_held_read();
-  // A read that was sent in a datagram is late. Reads use the stream for a while.
+  // Makes reads use the stream for a while.
   void report_datagram_loss();
+  // The server may only be paused, so this counts as a loss only the second time without a frame in between.
+  void report_late_datagram() {
+    if (std::exchange(has_late_datagram_, true)) report_datagram_loss();
+  }
 
   // Like send, but does not copy `body` if the socket accepts it. `body` is the last field of `message`, and
   // is empty afterwards.
@@ -83,6 +87,7 @@ class PeerLink final : private NetworkHandler {
   ConnectionId connection_ = 0;
   uint32_t index_;
   uint32_t failure_count_ = 0;
+  bool has_late_datagram_ = false;
   size_t unanswered_read_count_ = 0;      // Approximate after losses and duplicates.
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   std::string name_;

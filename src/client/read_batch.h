@@ -91,6 +91,7 @@ class ReadBatch {
     return open_count_ == 0 && cached_targets_.empty() && unconfirmed_rows_.empty();
   }
   std::span<ReadAttempt> get_attempts() { return attempts_; }
+  std::span<const ReadAttempt> get_attempts() const { return attempts_; }
   std::span<SymbolRead> get_reads() { return reads_; }
   ReadAttempt& get_attempt(const SymbolRead& read) { return attempts_[read.attempt]; }
   bool is_outstanding(const SymbolRead& read) const {
@@ -102,6 +103,7 @@ class ReadBatch {
     return plan_time_ + read.round_offset * round_duration_;
   }
   Duration get_last_round_time() const { return last_round_time_; }
+  Duration get_backlog() const { return last_round_time_ - plan_time_; }
   Duration get_timer_deadline() const { return timer_deadline_; }
 
   size_t new_target_count = 0;      // The targets whose first plan request LookupQueue awaits.

@@ -71,12 +71,40 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
       draw_retry_time(retry, failure == ReadFailure::kBusy ? kReadBackoff.first_delay : Duration{}));
 }
 
+// A hedge joins the end of the backlog, so it cannot make up for a delay that is much shorter.
+Duration ReadRetrier::get_hedge_delay(ReadBatch& batch) const {
+  return std::max(hedging_.get_hedge_delay(batch.get_reads().size()), batch.get_backlog() / 4);
+}
+
+void ReadRetrier::watch_reads(ReadBatch& batch, Duration now) {
+  const size_t read_count = batch.get_reads().size();
+  if (batch.is_hedge())
+    hedging_.charge_tokens(read_count - std::min(read_count, batch.get_attempts().size()));
+  batch.set_timer(now + get_hedge_delay(batch));
+}
+
+void ReadRetrier::record_latency(ReadBatch& batch, const ReadAttempt& finished_attempt) {
+  const Duration now = context_.runtime.get_time();
+  const std::span<const SymbolRead> reads = batch.get_reads();
+  const auto last_read = std::ranges::max_element(
+      reads.subspan(finished_attempt.first_read, finished_attempt.set_size), {}, &SymbolRead::round_offset);
+  hedging_.earn_tokens(finished_attempt.set_size);
+  hedging_.record_attempt(reads.size(), now - batch.get_round_time(*last_read));
+  if (!batch.has_open_attempts()) hedging_.record_batch(reads.size(), now - batch.get_last_round_time());
+}
+
 void ReadRetrier::check_late_reads(ReadBatch& batch) {
   batch.close_obsolete_attempts();
   const Duration now = context_.runtime.get_time();
-  const Duration delay = hedging_.get_hedge_delay(batch.get_reads().size());
+  const Duration delay = get_hedge_delay(batch);
+  Duration first_round_time = Duration::max();
+  for (const SymbolRead& read : batch.get_reads()) {
+    if (batch.is_outstanding(read)) first_round_time = std::min(first_round_time, batch.get_round_time(read));
+  }
+  if (first_round_time == Duration::max()) return;
+  if (now < first_round_time + delay) return batch.set_timer(first_round_time + delay);
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
-  if (now - batch.get_timer_deadline() < delay) {
+  if (now - batch.get_timer_deadline() < std::max(delay, (now - first_round_time) / 4)) {
     retry_lost_datagrams(batch, now);
     hedge_late_reads(batch, now);
   }
@@ -86,7 +114,7 @@ void ReadRetrier::check_late_reads(ReadBatch& batch) {
 
 // A hedge normally covers a lost datagram sooner, but hedges have a budget and need another recovery set.
 void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
-  const Duration timeout = hedging_.get_hedge_delay(batch.get_reads().size()) + kReadLossTimeout;
+  const Duration timeout = get_hedge_delay(batch) + kReadLossTimeout;
   for (const SymbolRead& read : batch.get_reads()) {
     if (!read.is_datagram || !batch.is_outstanding(read) || now < batch.get_round_time(read) + timeout)
       continue;
@@ -97,7 +125,7 @@ void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
 }
 
 std::vector<ServerId> ReadRetrier::find_late_servers(ReadBatch& batch, Duration now) const {
-  const Duration due_time = now - hedging_.get_hedge_delay(batch.get_reads().size());
+  const Duration due_time = now - get_hedge_delay(batch);
   absl::btree_set<ServerId> due_servers;
   absl::btree_set<ServerId> late_servers;
   Duration first_round_time = due_time;
@@ -133,11 +161,11 @@ void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {
     ReadAttempt& attempt = batch.get_attempt(read);
     if (late_attempts.empty() || late_attempts.back() != &attempt) {
       const bool is_at_limit = attempt.target->attempt_count > max_attempt_count;
-      if ((is_at_limit && !is_replaceable) || !hedging_.spend_hedge(now)) continue;
+      if ((is_at_limit && !is_replaceable) || !hedging_.try_start_hedge(now)) continue;
       late_attempts.push_back(&attempt);
     }
     exclude_source(retry, read.source);
-    if (read.is_datagram) servers_.get_server_link(read.source.server).report_datagram_loss();
+    if (read.is_datagram) servers_.get_server_link(read.source.server).report_late_datagram();
     suspects_.add_suspect(read.source.server, view_, now + SuspectList::kSuspicionDuration);
   }
   if (late_attempts.empty()) return;

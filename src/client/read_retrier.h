@@ -28,11 +28,15 @@ class ReadRetrier {
 
   // Closes `attempt`, and retries its target unless that is done or has another attempt.
   void retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFailure failure, ReadSource source = {});
+  // Sets the timer of a batch that has just entered kReading, and charges a hedge's tokens.
+  void watch_reads(ReadBatch& batch, Duration now);
+  void record_latency(ReadBatch& batch, const ReadAttempt& finished_attempt);
   // Runs at the timer of a batch in kReading, and sets that timer again.
   void check_late_reads(ReadBatch& batch);
 
  private:
   Duration draw_retry_time(const RetryState& retry, Duration min_delay) const;
+  Duration get_hedge_delay(ReadBatch& batch) const;
   void delay_plan(ReadBatch& batch, const RetryState& retry, Duration deadline);
   void retry_lost_datagrams(ReadBatch& batch, Duration now);
   // Returns the sorted servers whose reads should be hedged.

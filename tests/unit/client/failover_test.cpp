@@ -102,6 +102,21 @@ TEST_F(Hedge, StopsOnceEveryBatchIsSlow) {
   EXPECT_EQ(count_hedges(20), 0);
 }
 
+TEST_F(Hedge, StartsWithinMillisecondsEvenAfterSlowLookups) {
+  start_client();
+  for (int index = 0; index < 300; ++index) {
+    start_lookup({kRow});
+    const auto reads = answer_plan(take_message<PlanRequest>());
+    if (index % 20 == 19) run_for(50ms);
+    answer_reads(reads);
+    for (const auto& hedge : network_.take_messages<PlanRequest>()) answer_plan(hedge);
+  }
+  const PendingCall& call = start_lookup({kRow});
+  answer_plan(take_message<PlanRequest>());
+  answer_reads(answer_plan(take_message<PlanRequest>(2ms)));
+  expect_rows(call);
+}
+
 TEST_F(Hedge, IsNotSentBecauseTheClientWasPaused) {
   start_client();
   start_lookup({kRow});
