@@ -204,10 +204,11 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
   Bytes frame;
   for (Bytes input = body;
        wire::consume_value(input, frame) && !frame.empty() && find_channel(endpoint.id);) {
-    if (last_channel_->awaited_frame_count != 0 && --last_channel_->awaited_frame_count == 0) {
+    if (last_channel_->awaited_frame_count == 1) {
       last_channel_->is_confirmed = true;
       last_channel_->probe_interval = std::max(last_channel_->probe_interval / 2, kMinProbeInterval);
     }
+    if (last_channel_->awaited_frame_count != 0) --last_channel_->awaited_frame_count;
     endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
   }
 }
