@@ -22,8 +22,8 @@ The first estimate counted the log and three times the retained deltas as used. 
 have made an empty 64 MiB disk "full". Transient bytes now only pause writes and trigger a compaction; the error is reserved for space
 that will not come back.
 
-Subtracting the retained deltas once was still too much, since most of them change existing symbols. Puts failed with 37 MB
-of symbols on a 64 MiB disk.
+Subtracting the retained deltas once was still too much, since most of them change existing symbols. On 64 MiB disks, puts
+failed after 26,505 rows, against 27,982 now.
 
 A pause that only the leader announces arrives up to two heartbeats late. In the simulator, an unthrottled writer
 overran an 8 MiB disk in that time. Each primary now also bounds its PREPAREs in flight by its own disk's space.
