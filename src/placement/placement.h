@@ -35,6 +35,8 @@ class Placement {
   std::optional<uint64_t> find_row(StripeId stripe, Slot slot) const;
 
   uint64_t get_stripe_count() const;
+  // Returns the stripe count at the table's creation.
+  uint64_t get_base_stripe_count() const { return base_bucket_count_.get_value() * get_bucket_stripes(); }
   uint32_t get_bucket_stripes() const;  // At most kMaxBucketStripes.
   uint64_t get_bucket_count() const;
   GroupId get_group(StripeId stripe) const;

@@ -87,9 +87,8 @@ void Replica::reconcile_tables() {
   }
   for (const auto& [id, table] : tables.get_entries()) {
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
-                          table.placement.get_stripe_count(),
-                          table.spec.state != TableState::kCreated && table.spec.extents.empty() &&
-                              !table.spec.is_snapshot()});
+                          table.placement.get_base_stripe_count(),
+                          table.spec.state != TableState::kCreated && !table.spec.is_snapshot()});
   }
 }
 

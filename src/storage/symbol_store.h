@@ -23,9 +23,9 @@ struct TableShape {
   uint32_t symbol_bytes = 0;
   uint32_t bucket_stripes = 0;  // At most 256.
   uint64_t stripe_count = 0;    // At creation. The table may grow up to kMaxStripeCount.
-  // Whether the store will hold all symbols of a bucket or none. New buckets then get a slot for each stripe,
-  // at a computed offset. Otherwise slots are allocated as symbols are written. It is a hint, and is not
-  // stored.
+  // Whether the store will hold all or no symbols of each bucket below stripe_count. New buckets then get a
+  // slot for each stripe, at a computed offset. Otherwise slots are allocated as symbols are written. It is a
+  // hint, and is not stored.
   bool is_dense = false;
 };
 

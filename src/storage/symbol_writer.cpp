@@ -66,7 +66,8 @@ Bytes SymbolWriter::load_page_or_lose_tags(const TableIndex& table, uint64_t buc
 IndexEntry SymbolWriter::allocate_entry(const TableIndex& table, StripeId stripe) {
   const uint64_t bucket = table.get_bucket(stripe);
   const BucketSummary& summary = table.get_summary(bucket);
-  if (!summary.is_packed() && (!summary.present.empty() || policies_[table.get_shape().id].is_dense)) {
+  const bool is_dense = policies_[table.get_shape().id].is_dense && stripe < table.get_shape().stripe_count;
+  if (!summary.is_packed() && (!summary.present.empty() || is_dense)) {
     return {.page_index = static_cast<uint8_t>(table.get_index_in_bucket(stripe))};
   }
   if (table.get_tagged_stripes(bucket).size() == summary.page_capacity) grow_page(table, bucket);

@@ -68,6 +68,7 @@ def test_mistakes_are_refused_and_lose_nothing(client):
     put_value(table, 2)
     for call, message in [
         (lambda: put_value(older, 3), "read-only"),
+        (lambda: older.drop_optimizer_state("adam"), "read-only"),
         (lambda: older.resize(99), "read-only"),
         (lambda: older.create_snapshot("nested"), "read-only"),
         (lambda: table.restore_snapshot("older"), 'drop "newer" first'),

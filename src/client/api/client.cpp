@@ -202,6 +202,7 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
 }
 
 Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
+  if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
   const Client::State& client = *state_->client;
   const Result<TableSpec> spec = find_state_table(update_catalog(client, CatalogAction::kList, {}),
                                                   *state_->binding->get_spec(), optimizer);
