@@ -67,3 +67,15 @@ add_model_instance(confirmation confirmation MACROS RESTARTS=1 VIEW_CHANGES
         FENCE_AFTER_VIEW BOTH_QUORUMS DROP_REPLACED_SERVER)
 add_model_instance(confirmation stopped_clocks MACROS RESTARTS=1 STOPPED_CLOCKS RULES CLOCK_ASSUMPTION)
 add_model_instance(confirmation three_terms MACROS TERMS=3 VIEW_CHANGES WITHOUT_LEASE_WAIT RULES CHANGE_AFTER_DEPOSING)
+
+add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
+add_model_instance(replication old_disk_of_primary LARGE
+  MACROS HOLDER_COUNT=3 WRITES=2 VIEWS=TAKEOVER OLD_LEADER OLD_DISK RESTARTING_HOLDER=0)
+add_model_instance(replication old_disk_and_decodes LARGE MACROS WRITES=2 VIEWS=NO_CHANGE OLD_DISK DECODES)
+add_model_instance(replication restart_before_takeover LARGE
+  MACROS HOLDER_COUNT=3 "VIEWS=NO_CHANGE,TAKEOVER" OLD_LEADER OLD_DISK DELAYED_READS)
+add_model_instance(replication rebuild_before_takeover LARGE
+  MACROS HOLDER_COUNT=3 "VIEWS=NO_CHANGE,REJOIN(2),PROMOTE(2),TAKEOVER" OLD_DISK)
+add_model_instance(replication rejoin_before_takeover LARGE
+  MACROS EVICTED_HOLDER=1 "VIEWS=REJOIN(1),PROMOTE(1),TAKEOVER" OLD_LEADER)
+add_model_instance(confirmation stopped_clocks_and_views LARGE MACROS RESTARTS=1 VIEW_CHANGES STOPPED_CLOCKS)
