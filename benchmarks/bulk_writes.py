@@ -1,8 +1,8 @@
 """Measures the rows/s of large put and add calls, one at a time, and then verifies every row.
 
 A system is a code, such as simplex7,simplex7 or replica3, or `valkey`: a primary and two replicas with
-`appendfsync always`, where each call is one MSET and a WAITAOF for all three logs. Needs the installed package,
-and for `valkey`, valkey-server on the PATH. Use taskset to limit the cores.
+`appendfsync always`, where each call is one MSET and a WAITAOF for all three logs. Needs the installed
+package, and for `valkey`, valkey-server on the PATH. Use taskset to limit the cores.
 """
 
 import argparse
