@@ -15,14 +15,6 @@ uint64_t count_bytes(const DeltaChain& chain) {
   return total;
 }
 
-void prefetch_bytes(const void* start, size_t size) {
-  constexpr size_t kCacheLineBytes = 64;
-  constexpr size_t kMaxBytes = 1024;  // The hardware prefetches the rest.
-  for (size_t offset = 0; offset < std::min(size, kMaxBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(start) + offset);
-  }
-}
-
 auto find_slot(auto& rows, uint32_t slot) {
   return std::find_if(rows.begin(), rows.end(), [&](const auto& row) { return row.first == slot; });
 }
@@ -34,25 +26,6 @@ const DeltaChain* DeltaLedger::find_chain(const RowKey& row) const {
   if (stripe == stripes_.end()) return nullptr;
   const auto* entry = find_slot(stripe->second.rows, row.slot);
   return entry == stripe->second.rows.end() ? nullptr : entry->second.get();
-}
-
-void DeltaLedger::prefetch_chain(const RowKey& row) const {
-  if (const DeltaChain* chain = find_chain(row)) prefetch_bytes(chain, sizeof *chain);
-}
-
-void DeltaLedger::prefetch_stripes(std::span<const StripeKey> stripes) const {
-  for (const StripeKey stripe : stripes) stripes_.prefetch(stripe);
-  absl::InlinedVector<const DeltaChain*, 128> chains;
-  for (const StripeKey stripe : stripes) {
-    const auto entry = stripes_.find(stripe);
-    if (entry == stripes_.end()) continue;
-    for (const auto& [slot, chain] : entry->second.rows)
-      prefetch_bytes(chains.emplace_back(chain.get()), sizeof *chain);
-  }
-  for (const DeltaChain* chain : chains) {
-    const Buffer& bytes = chain->deltas.front().bytes;
-    prefetch_bytes(bytes.data(), bytes.size());
-  }
 }
 
 const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
@@ -128,9 +101,6 @@ void DeltaLedger::mark_committed(const CommitEntry& entry) {
 }
 
 void DeltaLedger::mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked) {
-  prefetch_rows(
-      std::ranges::subrange(unstable_commits_.begin(), unstable_commits_.lower_bound({index + 1, {}})),
-      [](const auto& commit) { return commit.second.row; });
   for (auto commit = unstable_commits_.begin();
        commit != unstable_commits_.end() && commit->first <= index;) {
     const DeltaId id = commit->second;

@@ -7,7 +7,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
-#include <functional>
 
 #include "node/table_directory.h"
 #include "server/delta_chain.h"
@@ -34,15 +33,6 @@ class DeltaLedger {
   void erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta&)> should_erase);
   // Erases the pending deltas prepared before `settled_epoch`, in the rows that `is_open`.
   void erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open);
-
-  // A hint that the rows get_row(item) are used next. The ledger of a busy server is not in the CPU's caches,
-  // and this lets the memory accesses of a batch overlap.
-  void prefetch_rows(const auto& items, auto get_row) const {
-    for (const auto& item : items) stripes_.prefetch(get_stripe_key(std::invoke(get_row, item)));
-    for (const auto& item : items) prefetch_chain(std::invoke(get_row, item));
-  }
-  // Likewise, for folds of `stripes`.
-  void prefetch_stripes(std::span<const StripeKey> stripes) const;
 
   bool has_deltas(StripeKey stripe) const { return stripes_.contains(stripe); }
   const Delta* find_delta(const DeltaId& id) const;
@@ -92,7 +82,6 @@ class DeltaLedger {
   void add_to_indexes(const RowKey& row, const Delta& delta);
   void remove_from_indexes(const RowKey& row, const Delta& delta);
   void visit_stripe(StripeKey stripe, DeltaVisitor visit) const;
-  void prefetch_chain(const RowKey& row) const;
   void queue_fold(StripeKey stripe, Duration time);
   bool advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
                     absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;

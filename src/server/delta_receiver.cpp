@@ -45,19 +45,12 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
 bool DeltaReceiver::handle_prepare(const Prepare& prepare,
                                    absl::AnyInvocable<void(const PrepareReply&)> on_reply) {
   PrepareReply reply{.reachable_epoch = context_.state.get_member().reachable_epoch, .is_durable = true};
-  std::vector<DeltaUnit> units;
-  units.reserve(prepare.units.size());
+  DeltaUnit unit;
   for (const Bytes encoded : prepare.units) {
-    DeltaUnit& unit = units.emplace_back();
-    if (!wire::decode(encoded, unit) || unit.deltas.empty() ||
+    if (!wire::decode(encoded, unit) ||
         !std::ranges::all_of(unit.deltas, [&](const RowDelta& delta) { return is_intact(delta); })) {
       return false;
     }
-  }
-  context_.state.get_ledger().prefetch_rows(units,
-                                            [](const DeltaUnit& unit) { return unit.deltas.front().row; });
-  reply.sequences.reserve(units.size());
-  for (const DeltaUnit& unit : units) {
     reply.sequences.push_back(unit.sequence);
     reply.is_durable = reply.is_durable && can_accept(unit, prepare.applied_index);
     if (reply.is_durable) log_unit(unit, prepare.applied_index);

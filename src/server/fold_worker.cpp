@@ -55,9 +55,6 @@ void FoldWorker::start_folds() {
   }
   while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds &&
          !context_.replica.is_write_buffer_full()) {
-    if (due_stripes_.size() % kMaxActiveFolds == 0) {
-      context_.state.get_ledger().prefetch_stripes(std::span(due_stripes_).last(kMaxActiveFolds));
-    }
     start_fold(due_stripes_.back());
     due_stripes_.pop_back();
   }

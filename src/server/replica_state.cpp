@@ -116,7 +116,6 @@ void ReplicaState::apply_record(const PrepareRecord& record) {
 }
 
 void ReplicaState::apply_record(const ProgressRecord& record) {
-  ledger_.prefetch_rows(record.commits, &ProgressRecord::Commit::row);
   for (const auto& [row, base_version, version, index] : record.commits) {
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }
