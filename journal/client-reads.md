@@ -19,6 +19,10 @@ a slot and a generation counter, saves one small tree lookup but wraps around wi
 Callbacks never run inside the engine. Finishing a call detaches its buffers at once and queues its callback for
 later in the same turn of the event loop, which removes every reentrancy case at no added system call.
 
+`GroupReader` first did all of this in one class of 900 lines, and finishing a call released batches under the running method.
+It is now split into admission, a batch that owns its transitions, a sender, a retrier and a pure retry policy. Calls are reached only
+through `ReadSink`, and stop at the end of the turn. hedging.md replaces the delay and budget that are described below.
+
 ## Window for large lookups
 
 Options: a fixed window, AIMD on BUSY, or a window that follows the backlog. A fixed window cannot suit both 7

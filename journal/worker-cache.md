@@ -1,5 +1,7 @@
 # The worker cache
 
+This was the cache of one process. host-cache.md describes its shared successor.
+
 ## Problem
 
 A 256 MiB cache takes half or more of a skewed load, but reads must stay linearizable, and a hot row that is also
