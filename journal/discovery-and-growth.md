@@ -54,3 +54,19 @@ Measured on 7 servers with 100,000 written rows of 256 B, in bytes of symbol fil
 
 A follower sends a hash of the creation id and the name in place of the creation id. A rename then fails its plans exactly as a
 drop does, with no new field, and the client reads the catalog and repeats the lookup.
+
+## Under load
+
+`benchmarks/online_changes.sh` runs each change under load. One run of it, reduced to 7 and then 14 servers at a budget of 500, with
+4 workers and batches of 4, on a machine that other jobs loaded:
+
+| case | rows/s | p99, ms |
+|---|---:|---:|
+| Uniform goodput, one group | 3,239 | 94 |
+| Uniform goodput on a new table, two groups | 6,573 | 93 |
+| Zipf 1.1, no change | 1,534 | 21 |
+| During resizes and replacements of other tables | 1,495 | 18 |
+| During the expansion | 1,536 | 18 |
+| During a budget change | 1,484 | 17 |
+
+No lookup failed and no row was wrong.
