@@ -38,7 +38,7 @@ def time_steps(trainer: dlrm.Trainer, inputs: Iterable[tuple], flush=lambda: Non
 
 
 def run_on_batchstore(cluster: batchstore.LocalCluster, batches: list[dlrm.Batch], is_pipelined: bool) -> Run:
-    with dlrm.create_tables(cluster.connect()) as tables:
+    with dlrm.create_temporary_tables(cluster.connect()) as tables:
         collection = dlrm.make_collection(tables)
         optimizer = batchstore.torch.Adagrad(collection, asynchronous=is_pipelined, **dlrm.ADAGRAD_OPTIONS)
         inputs = dlrm.prefetch_batches(collection, batches) if is_pipelined else dlrm.convert_batches(batches)
@@ -49,7 +49,10 @@ def compact_tables(batches: list[dlrm.Batch]) -> tuple[list[torch.Tensor], list[
     """Returns only the rows that `batches` use, since all take 96 GB, and batches that index them."""
     ids_by_table = torch.stack([batch.ids for batch in batches], dim=1)
     used_ids, indices = zip(*(ids.unique(return_inverse=True) for ids in ids_by_table), strict=True)
-    with batchstore.LocalCluster(read_budget=0) as cluster, dlrm.create_tables(cluster.connect()) as tables:
+    with (
+        batchstore.LocalCluster(read_budget=0) as cluster,
+        dlrm.create_temporary_tables(cluster.connect()) as tables,
+    ):
         rows = [table.get(ids) for table, ids in zip(tables, used_ids, strict=True)]
     return rows, [
         batch._replace(ids=ids) for batch, ids in zip(batches, torch.stack(indices, dim=1), strict=True)

@@ -1,11 +1,12 @@
 """Trains TorchRec's DLRM on 26 batchstore tables with 188 million rows in all, on synthetic clicks.
 
-A checkpoint holds the dense model, and the rows that training has changed with their optimizer state.
-All other rows follow from the tables' seeds, so a run can resume on any cluster.
+A checkpoint is a file with the dense model, and a snapshot of each table with its optimizer state.
+With --checkpoint, the tables and their snapshots stay in the cluster; otherwise the run drops its tables.
 """
 
 import argparse
 import contextlib
+import os
 import time
 import uuid
 from collections.abc import Iterator
@@ -52,15 +53,22 @@ def generate_batch(step: int) -> Batch:
     return Batch(dense_features, ids, torch.bernoulli(logits.sigmoid(), generator=generator))
 
 
+def create_tables(client: batchstore.Client) -> list[batchstore.Table]:
+    prefix, options = f"dlrm-{uuid.uuid4().hex}", {"unwritten_rows": "random", "initial_scale": 0.05}
+    return [
+        client.create_table(f"{prefix}-{index}", row_count, DIMENSION, initial_seed=index, **options)
+        for index, row_count in enumerate(ROW_COUNTS)
+    ]
+
+
 @contextlib.contextmanager
-def create_tables(client: batchstore.Client) -> Iterator[list[batchstore.Table]]:
-    prefix, tables = f"dlrm-{uuid.uuid4().hex}", []
-    with contextlib.ExitStack() as stack:
-        for seed, row_count in enumerate(ROW_COUNTS):
-            options = {"unwritten_rows": "random", "initial_seed": seed, "initial_scale": 0.05}
-            tables.append(client.create_table(f"{prefix}-{seed}", row_count, DIMENSION, **options))
-            stack.callback(client.drop_table, tables[-1].name)
+def create_temporary_tables(client: batchstore.Client) -> Iterator[list[batchstore.Table]]:
+    tables = create_tables(client)
+    try:
         yield tables
+    finally:
+        for table in tables:
+            client.drop_table(table.name)
 
 
 def make_configs(row_counts=ROW_COUNTS) -> list[EmbeddingBagConfig]:
@@ -83,6 +91,9 @@ class Trainer:
         dense_parameters = [*self.model.dense_arch.parameters(), *self.model.over_arch.parameters()]
         self.sparse_optimizer = sparse_optimizer
         self.dense_optimizer = torch.optim.SGD(dense_parameters, lr=DENSE_LEARNING_RATE)
+
+    def list_stateful_parts(self) -> tuple:
+        return self.model, self.sparse_optimizer, self.dense_optimizer
 
     def run_step(self, batch: Batch, sparse_features) -> float:
         logits = self.model(batch.dense_features, sparse_features).flatten()
@@ -109,59 +120,71 @@ def prefetch_batches(collection: EmbeddingBagCollection, batches) -> Iterator[tu
 
 
 class Checkpointer:
-    def __init__(self, path: Path, trainer: Trainer, tables: list[batchstore.Table]) -> None:
+    """The file names the snapshots that belong to it, so a crash at any time leaves a whole checkpoint."""
+
+    def __init__(self, client: batchstore.Client, path: Path) -> None:
+        self.client = client
         self.path = path
-        self.objects = (trainer.model, trainer.sparse_optimizer, trainer.dense_optimizer)
-        self.table_pairs = [(table, table.open_optimizer_state("adagrad")) for table in tables]
-        self.changed_ids = [set() for _ in tables]
+        if path.exists():
+            self.tables = [client.open_table(name) for name in torch.load(path)["table_names"]]
+        else:
+            self.tables = create_tables(client)
 
-    def record_ids(self, ids_by_table) -> None:
-        for changed_ids, ids in zip(self.changed_ids, ids_by_table, strict=True):
-            changed_ids.update(ids.tolist())
-
-    def save_checkpoint(self, step: int) -> None:
-        ids_by_table = [torch.tensor(sorted(ids)) for ids in self.changed_ids]
-        rows = [
-            [table.get(ids) for table in pair]
-            for pair, ids in zip(self.table_pairs, ids_by_table, strict=True)
-        ]
-        state_dicts = [saved_object.state_dict() for saved_object in self.objects]
+    def save_checkpoint(self, trainer: Trainer, step: int) -> None:
+        for table in self.tables:
+            table.create_snapshot(f"{table.name}@{step}")
+        state_dicts = [part.state_dict() for part in trainer.list_stateful_parts()]
+        table_names = [table.name for table in self.tables]
         temporary_path = self.path.with_name(self.path.name + ".partial")
-        torch.save(
-            {"step": step, "state_dicts": state_dicts, "ids": ids_by_table, "rows": rows}, temporary_path
-        )
+        torch.save({"step": step, "state_dicts": state_dicts, "table_names": table_names}, temporary_path)
+        sync_path(temporary_path)
         temporary_path.replace(self.path)
+        sync_path(self.path.parent)
+        self.drop_other_snapshots(step)
 
-    def load_checkpoint(self) -> int:
-        """Returns the number of completed steps. The tables must be new."""
+    def resume_training(self, trainer: Trainer) -> int:
+        """Returns the number of completed steps."""
+        if not self.path.exists():
+            self.save_checkpoint(trainer, 0)
+            return 0
         checkpoint = torch.load(self.path)
-        for saved_object, state_dict in zip(self.objects, checkpoint["state_dicts"], strict=True):
-            saved_object.load_state_dict(state_dict)
-        for pair, ids, pair_rows in zip(self.table_pairs, checkpoint["ids"], checkpoint["rows"], strict=True):
-            for table, rows in zip(pair, pair_rows, strict=True):
-                table.put(ids, rows)
-        self.record_ids(checkpoint["ids"])
+        self.drop_other_snapshots(checkpoint["step"])
+        for table in self.tables:
+            table.restore_snapshot(f"{table.name}@{checkpoint['step']}")
+        for part, state_dict in zip(trainer.list_stateful_parts(), checkpoint["state_dicts"], strict=True):
+            part.load_state_dict(state_dict)
         return checkpoint["step"]
 
+    def drop_other_snapshots(self, step: int) -> None:
+        prefixes = tuple(f"{table.name}@" for table in self.tables)
+        for info in self.client.list_tables():
+            if info.name.startswith(prefixes) and not info.name.endswith(f"@{step}"):
+                self.client.drop_table(info.name)
 
-def train_model(tables: list[batchstore.Table], arguments: argparse.Namespace) -> None:
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
+
+
+def train_model(
+    tables: list[batchstore.Table], checkpointer: Checkpointer | None, arguments: argparse.Namespace
+) -> None:
     collection = make_collection(tables)
     trainer = Trainer(collection, Adagrad(collection, asynchronous=arguments.pipeline, **ADAGRAD_OPTIONS))
-    checkpointer = arguments.checkpoint and Checkpointer(arguments.checkpoint, trainer, tables)
-    first_step = checkpointer.load_checkpoint() if checkpointer and arguments.checkpoint.exists() else 0
+    first_step = checkpointer.resume_training(trainer) if checkpointer else 0
     batches = map(generate_batch, range(first_step, arguments.steps))
     inputs = prefetch_batches(collection, batches) if arguments.pipeline else convert_batches(batches)
     for step, (batch, sparse_features) in enumerate(inputs, first_step + 1):
         start_time = time.perf_counter()
         loss = trainer.run_step(batch, sparse_features)
         step_milliseconds = (time.perf_counter() - start_time) * 1000
-        if checkpointer:
-            checkpointer.record_ids(batch.ids)
         if step % arguments.interval == 0 or step == arguments.steps:
             trainer.sparse_optimizer.flush()
             print(f"step {step}: loss {loss:.6f}, {step_milliseconds:.0f} ms", flush=True)
             if checkpointer:
-                checkpointer.save_checkpoint(step)
+                checkpointer.save_checkpoint(trainer, step)
 
 
 def main() -> None:
@@ -178,12 +201,17 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.interval < 1:
         parser.error(f"--interval is {arguments.interval}; expected at least 1")
+    if arguments.checkpoint and not (arguments.cluster and arguments.checkpoint.parent.is_dir()):
+        parser.error("--checkpoint needs an existing directory, and --cluster to keep the snapshots")
     with contextlib.ExitStack() as stack:
         cluster_file = (
             arguments.cluster
             or stack.enter_context(batchstore.LocalCluster(code="replica3", read_budget=0)).cluster_file
         )
-        train_model(stack.enter_context(create_tables(batchstore.connect(cluster_file))), arguments)
+        client = batchstore.connect(cluster_file)
+        checkpointer = Checkpointer(client, arguments.checkpoint) if arguments.checkpoint else None
+        tables = checkpointer.tables if checkpointer else stack.enter_context(create_temporary_tables(client))
+        train_model(tables, checkpointer, arguments)
 
 
 if __name__ == "__main__":

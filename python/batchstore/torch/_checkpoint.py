@@ -62,7 +62,7 @@ def check_entry(key: str, entry: torch.Tensor, weight: TableWeight, table: Table
         if entry.tolist() != _make_reference(table, is_trainable=False):
             raise UnsupportedOperationError(
                 f"{key} was saved without its rows, so it cannot restore table {table.name!r}. "
-                "Restore the table separately, and create its module with save_rows=False."
+                "Restore a snapshot of the table, and create its module with save_rows=False."
             )
     elif entry.shape != (expected_shape := (len(weight), table.dim)):
         raise UnsupportedOperationError(

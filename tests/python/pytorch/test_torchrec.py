@@ -121,20 +121,24 @@ def test_configuration_must_match_its_table(client, table):
         batchstore.torch.EmbeddingBagCollection(client, [torchrec.EmbeddingBagConfig(100, 8, table.name)])
 
 
-def test_dlrm_example_resumes_with_the_losses_of_an_uninterrupted_run(
-    local_cluster, tmp_path, capsys, monkeypatch
-):
-    def run_example(*arguments):
-        monkeypatch.setattr(
-            "sys.argv", ["dlrm.py", f"--cluster={local_cluster.cluster_file}", "--interval=1", *arguments]
-        )
-        runpy.run_path(str(REPOSITORY / "examples/dlrm.py"), run_name="__main__")
-        return re.findall(r"step (\d+): loss ([\d.]+)", capsys.readouterr().out)
+def test_dlrm_example_resumes_like_an_uninterrupted_run(client, tmp_path, capsys, monkeypatch):
+    example = runpy.run_path(str(REPOSITORY / "examples/dlrm.py"))
+    ids_by_table = example["generate_batch"](0).ids
 
-    paths = (tmp_path / "uninterrupted.pt", tmp_path / "resumed.pt")
-    expected, checkpoint = run_example("--steps=4", f"--checkpoint={paths[0]}"), f"--checkpoint={paths[1]}"
-    assert len(expected) == 4
-    assert (
-        run_example("--steps=2", checkpoint) + run_example("--steps=4", "--pipeline", checkpoint) == expected
-    )
-    assert_close(*(torch.load(path)["rows"] for path in paths), rtol=0, atol=0)
+    def run_example(file_name, *arguments):
+        """Returns the last loss and the tables."""
+        options = (f"--cluster={client.cluster_file}", f"--checkpoint={tmp_path / file_name}")
+        monkeypatch.setattr("sys.argv", ["dlrm.py", *options, *arguments])
+        example["main"]()
+        tables = [client.open_table(name) for name in torch.load(tmp_path / file_name)["table_names"]]
+        return re.findall(r"loss ([\d.]+)", capsys.readouterr().out)[-1], tables
+
+    expected_loss, expected_tables = run_example("uninterrupted.pt", "--steps=4")
+    _, tables = run_example("resumed.pt", "--steps=2")
+    # What a run leaves behind that crashes while it saves its next checkpoint.
+    for table in (tables[0], tables[0].open_optimizer_state("adagrad")):
+        table.put(ids_by_table[0], torch.ones(len(ids_by_table[0]), table.dim))
+    tables[0].create_snapshot(f"{tables[0].name}@4")
+    assert run_example("resumed.pt", "--steps=4", "--pipeline")[0] == expected_loss
+    for table, expected_table, ids in zip(tables, expected_tables, ids_by_table, strict=True):
+        assert torch.equal(table.get(ids), expected_table.get(ids))
