@@ -19,10 +19,10 @@ from batchstore.torch import Adagrad, EmbeddingBagCollection
 from torchrec import EmbeddingBagConfig, KeyedJaggedTensor
 from torchrec.models.dlrm import DLRM
 
-ROW_COUNTS = (
+ROW_COUNTS = [
     *(40_000_000, 39_000, 17_000, 7_400, 20_000, 3, 7_100, 1_500, 63, 38_500_000, 3_000_000, 400_000, 10),
     *(2_200, 12_000, 155, 4, 976, 14, 40_000_000, 25_600_000, 39_700_000, 586_000, 13_000, 108, 36),
-)
+]
 FEATURE_NAMES = [f"feature_{index}" for index in range(len(ROW_COUNTS))]
 DIMENSION, DENSE_FEATURE_COUNT, BATCH_SIZE = 128, 13, 512
 ZIPF_EXPONENT = 1.3

@@ -132,3 +132,12 @@ def test_futures_are_awaitable(client, create_table, pause_nodes):
             await client.prefetch_many([(table, [1]), (table, [100])])
 
     asyncio.run(use_table())
+
+
+def test_snapshots_follow_the_queued_writes(client, create_table):
+    table, ids = create_table(rows=5000), np.arange(5000)
+    for change_snapshot in (table.create_snapshot, table.restore_snapshot):
+        for _ in range(4):
+            client.enqueue_writes([Add(table, ids, np.ones((5000, 4)))])
+        change_snapshot(f"{table.name}-snapshot")
+    np.testing.assert_array_equal(table.get(ids), 4)

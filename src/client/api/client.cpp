@@ -49,6 +49,11 @@ Status update_binding(const Table::State& table, CatalogAction action, const Tab
 }
 
 Result<TableSpec> change_snapshot(const Table::State& table, CatalogAction action, const std::string& name) {
+  const Duration timeout =
+      table.client->thread->is_current_thread() ? Duration{} : table.client->options.timeout;
+  if (!table.client->write_queue.wait_for_writes(0, timeout)) {
+    return Status{ErrorCode::kTimeout, "timed out behind the client's queued writes"};
+  }
   if (Status status = client::check_writable(*table.binding); !status.ok()) return status;
   if (Status status = Client(table.client).flush(); !status.ok()) return status;
   TableSpec result;

@@ -123,6 +123,7 @@ def test_configuration_must_match_its_table(client, table):
 
 def test_dlrm_example_resumes_like_an_uninterrupted_run(client, tmp_path, capsys, monkeypatch):
     example = runpy.run_path(str(REPOSITORY / "examples/dlrm.py"))
+    del example["ROW_COUNTS"][4:], example["FEATURE_NAMES"][4:]
     ids_by_table = example["generate_batch"](0).ids
 
     def run_example(file_name, *arguments):
