@@ -114,8 +114,8 @@ void SimulatedBench::start_call(ClientNode& client, RequestKind kind, std::vecto
   struct Call {
     Buffer rows;
     std::vector<int64_t> ids;
-    std::vector<Version> minimum_versions = std::vector<Version>(ids.size());
-    std::vector<Version> versions = minimum_versions;
+    std::vector<uint64_t> minimum_versions = std::vector<uint64_t>(ids.size());
+    std::vector<uint64_t> versions = minimum_versions;
   };
   const auto call = std::make_shared<Call>(Call{Buffer(ids.size() * options_.row_bytes), std::move(ids)});
   verifier_.get_minimum_versions(call->ids, call->minimum_versions);

@@ -37,8 +37,8 @@ Result<Table> open_or_load_table(const Client& client, const BenchOptions& optio
 Status load_sparse_rows(const Table& table, std::span<const int64_t> ids, const Verifier& verifier) {
   const size_t row_bytes = get_row_bytes(table.get_info().options);
   Buffer rows(ids.size() * row_bytes);
-  std::vector<Version> versions(ids.size());
-  const std::vector<Version> minimum_versions(ids.size());
+  std::vector<uint64_t> versions(ids.size());
+  const std::vector<uint64_t> minimum_versions(ids.size());
   CallRecord record{ids, minimum_versions, versions};
   if (Status status = table.get(ids, rows, {.versions = versions}); !status.ok()) return status;
   const bool needs_write = std::ranges::count(versions, 0) != 0;

@@ -17,18 +17,18 @@ constexpr uint64_t kTimeResolution = 256;
 
 Verifier::Verifier(const VerifierOptions& options)
     : options_(options),
-      initial_version_(options.is_sparse ? 0 : kImportedVersion),
+      initial_version_(options.is_sparse ? Version{} : kImportedVersion),
       newest_versions_(std::min(2 * options.row_count, kMaxTrackedRows)),
       version_records_(kMaxTrackedVersions) {}
 
-void Verifier::get_minimum_versions(std::span<const int64_t> ids, std::span<Version> minimum_versions) const {
+void Verifier::get_minimum_versions(std::span<const int64_t> ids, std::span<uint64_t> minimum_versions) const {
   for (size_t index = 0; index < ids.size(); ++index) {
     NewestVersion* newest = newest_versions_.find_entry(static_cast<uint64_t>(ids[index]) + 1);
     minimum_versions[index] = std::max(initial_version_, newest ? load_atomically(newest->version) : 0);
   }
 }
 
-std::optional<uint64_t> Verifier::find_valid_tag(uint64_t id, Version version, Bytes row) const {
+std::optional<uint64_t> Verifier::find_valid_tag(uint64_t id, uint64_t version, Bytes row) const {
   if (version == 0) return options_.is_sparse && is_all_zero(row) ? std::optional<uint64_t>(0) : std::nullopt;
   const std::optional<uint64_t> tag = decode_row_tag(id, row);
   return (tag == kImportedTag) == (version == initial_version_) ? tag : std::nullopt;
@@ -37,7 +37,7 @@ std::optional<uint64_t> Verifier::find_valid_tag(uint64_t id, Version version, B
 bool Verifier::record_version(const CallRecord& call, size_t index, uint64_t tag, bool is_read,
                               Verdict& verdict) const {
   const auto id = static_cast<uint64_t>(call.ids[index]);
-  const Version version = call.versions[index];
+  const uint64_t version = call.versions[index];
   const bool is_observed =
       options_.observed_row_count != 0 && rows_.get_rank(id) < options_.observed_row_count;
   if (version == initial_version_ && !is_observed) return true;

@@ -21,8 +21,8 @@ struct VerifierOptions {
 // One completed call. Times are wall-clock microseconds.
 struct CallRecord {
   std::span<const int64_t> ids;
-  std::span<const Version> minimum_versions;  // From get_minimum_versions, before the call started.
-  std::span<const Version> versions;          // As the call returned them.
+  std::span<const uint64_t> minimum_versions;  // From get_minimum_versions, before the call started.
+  std::span<const uint64_t> versions;          // As the call returned them.
   uint64_t start_time = 0;
   uint64_t end_time = 0;
 };
@@ -38,7 +38,7 @@ struct Verdict {
 struct VersionRecord {
   uint64_t key;  // A hash of (id, version).
   uint64_t id;
-  Version version;
+  uint64_t version;
   uint64_t tag;
   uint64_t inverted_first_end_time;  // Bitwise NOT of the earliest end of a call that returned it.
   uint64_t last_read_start_time;     // Latest start of a read that returned it, or 0.
@@ -49,7 +49,7 @@ class Verifier {
   explicit Verifier(const VerifierOptions& options);
 
   // Stores, per id, the newest version that any completed call has returned.
-  void get_minimum_versions(std::span<const int64_t> ids, std::span<Version> minimum_versions) const;
+  void get_minimum_versions(std::span<const int64_t> ids, std::span<uint64_t> minimum_versions) const;
 
   // Checks a successful read, and then invalidates `rows`.
   Verdict check_read(const CallRecord& call, MutableBytes rows) const;
@@ -63,18 +63,18 @@ class Verifier {
  private:
   struct NewestVersion {
     uint64_t key;  // id + 1.
-    Version version;
+    uint64_t version;
   };
 
   // Returns the tag of a row whose content is valid for its version.
-  std::optional<uint64_t> find_valid_tag(uint64_t id, Version version, Bytes row) const;
+  std::optional<uint64_t> find_valid_tag(uint64_t id, uint64_t version, Bytes row) const;
   // Returns false if the version was seen before with another tag.
   bool record_version(const CallRecord& call, size_t index, uint64_t tag, bool is_read,
                       Verdict& verdict) const;
 
   VerifierOptions options_;
   RowPermutation rows_{options_.row_count, options_.seed};
-  Version initial_version_;
+  uint64_t initial_version_;
   SharedHashTable<NewestVersion> newest_versions_;  // Only rows above their initial version.
   SharedHashTable<VersionRecord> version_records_;
 };

@@ -40,8 +40,8 @@ class Worker {
     Request request;
     uint64_t tag = 0;
     Duration wall_start_time{};
-    std::vector<Version> minimum_versions;
-    std::vector<Version> versions;
+    std::vector<uint64_t> minimum_versions;
+    std::vector<uint64_t> versions;
     Buffer rows;
   };
 

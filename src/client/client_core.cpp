@@ -80,7 +80,7 @@ ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout
 ClientCore::~ClientCore() = default;
 
 CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
-                            std::span<Version> versions, Duration deadline, StatusCallback on_complete) {
+                            std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, *entry, entry,
                                                       client::LookupArguments{ids, rows, versions},
@@ -88,7 +88,7 @@ CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids
 }
 
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
-                              Bytes rows, Version expected_version, std::span<Version> versions,
+                              Bytes rows, Version expected_version, std::span<uint64_t> versions,
                               Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
@@ -97,7 +97,7 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
 }
 
 CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
-                               Bytes inputs, std::span<Version> versions, Duration deadline,
+                               Bytes inputs, std::span<uint64_t> versions, Duration deadline,
                                StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(

@@ -30,11 +30,11 @@ class ClientCore final : public PeerReader {
   ~ClientCore() override;
 
   CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
-                  std::span<Version> versions, Duration deadline, StatusCallback on_complete) override;
+                  std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) override;
 
   // `expected_version` applies to kCompareAndSet, which takes one id.
   CallId write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids, Bytes rows,
-                    Version expected_version, std::span<Version> versions, Duration deadline,
+                    Version expected_version, std::span<uint64_t> versions, Duration deadline,
                     StatusCallback on_complete);
 
   CallId decode_symbols(const TableSpec& table, Position position, std::span<const StripeId> stripes,
@@ -43,7 +43,7 @@ class ClientCore final : public PeerReader {
 
   // Like write_rows with WriteKind::kUpdate. `inputs` has get_update_bytes() per id.
   CallId update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
-                     Bytes inputs, std::span<Version> versions, Duration deadline,
+                     Bytes inputs, std::span<uint64_t> versions, Duration deadline,
                      StatusCallback on_complete);
 
   CallId update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,

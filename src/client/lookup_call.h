@@ -9,7 +9,7 @@ namespace batchstore::client {
 struct LookupArguments {
   std::span<const int64_t> ids;
   MutableBytes rows;
-  std::span<Version> versions;
+  std::span<uint64_t> versions;
 };
 
 class LookupCall final : public ReadCall {

@@ -27,7 +27,7 @@ class PeerReader {
 
   // `versions` is empty or has one element per id.
   virtual CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
-                          std::span<Version> versions, Duration deadline, StatusCallback on_complete) = 0;
+                          std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) = 0;
 
   // Decodes the symbols at `position` of `stripes`, all of one group, without reading that position, at
   // background priority. Calls on_symbol(stripe, symbol) once for each, in the stored form (record, then k

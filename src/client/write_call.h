@@ -11,7 +11,7 @@ struct WriteArguments {
   std::span<const int64_t> ids;
   Bytes rows;
   Version expected_version = 0;
-  std::span<Version> versions;
+  std::span<uint64_t> versions;
   RowUpdate update;
 };
 

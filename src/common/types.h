@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "common/tagged_integer.h"
+
 namespace batchstore {
 
 using Buffer = std::vector<std::byte>;
@@ -25,14 +27,14 @@ using StripeId = uint64_t;
 using Pattern = uint32_t;  // Selects a stripe's information set or replica set; see Layout.
 // The rows in one slot of the stripes with one pattern, which have the same holders: pattern * k + slot.
 using RowClass = uint32_t;
-using Round = uint64_t;  // The leader's monotonic clock divided by the round duration.
+using Round = TaggedInteger<struct RoundTag>;  // The leader's monotonic clock divided by the round duration.
 
 // Increases with each change of a group's view. A term is the first epoch of a leader.
 using Epoch = uint32_t;
 // (epoch << 32 | counter). Version 0 is a row that was never written.
-using Version = uint64_t;
+using Version = TaggedInteger<struct VersionTag>;
 // (epoch << 32 | counter): an index into a group's commit log.
-using CommitIndex = uint64_t;
+using CommitIndex = TaggedInteger<struct CommitIndexTag>;
 
 inline constexpr Version kImportedVersion = 1;
 inline constexpr uint32_t kMaxGroupCount = 4096;

@@ -39,7 +39,7 @@ class PlanService {
   CopyService* get_copy_service() { return copies_.get(); }
   RoundScheduler& get_scheduler() { return scheduler_; }
   Round get_round(Duration time) const {
-    return round_duration_ == Duration{} ? 0 : static_cast<Round>(time / round_duration_);
+    return round_duration_ == Duration{} ? Round{} : static_cast<Round>(time / round_duration_);
   }
 
  private:

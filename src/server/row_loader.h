@@ -29,7 +29,7 @@ class RowLoader {
     TableSpec table;
     std::vector<Load> loads;
     std::vector<int64_t> ids;
-    std::vector<Version> versions;
+    std::vector<uint64_t> versions;
     Buffer contents;
   };
 

@@ -30,7 +30,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(OperationKind, {{OperationKind::kRead, "get"},
 
 struct RowRecord {
   int64_t id = 0;
-  Version version = 0;
+  uint64_t version = 0;
   // The number of this write, or for a read the put that the content came from.
   WriteNumber number = 0;
   std::vector<WriteNumber> adds;  // Reads only.
@@ -46,7 +46,7 @@ struct CallRecord {
   int64_t start_ns = 0;      // CLOCK_MONOTONIC.
   int64_t end_ns = 0;
   bool has_short_timeout = false;  // The call was meant to fail with some probability.
-  Version expected_version = 0;
+  uint64_t expected_version = 0;
   ErrorCode code = ErrorCode::kOk;
   std::string message;
   std::vector<RowRecord> rows;

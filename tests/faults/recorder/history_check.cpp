@@ -65,7 +65,7 @@ absl::StatusOr<size_t> check_history(std::istream& input) {
   size_t operation_count = 0;
   for (const auto& [key, operations] : row_operations) {
     const auto [is_imported, id] = key;
-    const absl::Status status = check_row_history(is_imported ? kImportedVersion : 0, operations);
+    const absl::Status status = check_row_history(is_imported ? kImportedVersion : Version{}, operations);
     if (!status.ok()) return make_row_error(is_imported, id, std::string(status.message()));
     if (!has_final_read(operations)) return make_row_error(is_imported, id, "no read follows the last write");
     operation_count += operations.size();

@@ -16,7 +16,7 @@ class Recording {
   struct RowState {
     std::atomic<WriteNumber> put_count = 0;
     std::atomic<WriteNumber> add_count = 0;
-    std::atomic<Version> last_returned_version = 0;
+    std::atomic<uint64_t> last_returned_version = 0;
   };
 
   Recording(const std::filesystem::path& history_file, size_t row_count);

@@ -40,7 +40,7 @@ class ClientNode final : public Node {
     RecordedTable& table;
     std::vector<int64_t> ids;
     Buffer rows = Buffer(ids.size() * get_row_bytes(table.spec.options));
-    std::vector<Version> versions = std::vector<Version>(ids.size());
+    std::vector<uint64_t> versions = std::vector<uint64_t>(ids.size());
     std::vector<size_t> operation_indices;  // Writes: into RecordedRow::operations.
 
     MutableBytes get_content(size_t index) {

@@ -83,7 +83,7 @@ class SymbolAudit {
       if (leader == nullptr) continue;
       const GroupView view = cluster_.get_view(group);
       const Duration now = leader->get_process()->get_runtime().get_time();
-      const Round round = round_duration == Duration{} ? 0 : static_cast<Round>(now / round_duration);
+      const Round round = round_duration == Duration{} ? Round{} : static_cast<Round>(now / round_duration);
       std::map<Position, std::vector<ReadItem>> items;
       for (const auto& [tag, address] : unverified_) {
         if (placement_.get_group(address.first) != group) continue;

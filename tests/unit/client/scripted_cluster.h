@@ -22,7 +22,7 @@ struct PendingCall {
   CallId id = 0;
   std::vector<int64_t> ids;
   Buffer rows = Buffer(ids.size() * kRowBytes);
-  std::vector<Version> versions = std::vector<Version>(ids.size());
+  std::vector<uint64_t> versions = std::vector<uint64_t>(ids.size());
   std::optional<Status> result;
 };
 

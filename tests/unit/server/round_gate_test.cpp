@@ -19,7 +19,7 @@ class RoundGateTest : public testing::Test {
     gate_ = std::make_unique<RoundGate>(environment_, status_);
     run_rounds(20);  // Fills the bucket.
     start_time_ = process_.get_runtime().get_time();
-    gate_->observe_heartbeat(1, kRound * kStart);
+    gate_->observe_heartbeat(1, kRound * uint64_t{kStart});
   }
   void run_rounds(int count) { world_.events.run_for(kRound * count); }
   Admission read_symbol(Round round, Epoch term = 1) {
