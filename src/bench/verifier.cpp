@@ -21,7 +21,8 @@ Verifier::Verifier(const VerifierOptions& options)
       newest_versions_(std::min(2 * options.row_count, kMaxTrackedRows)),
       version_records_(kMaxTrackedVersions) {}
 
-void Verifier::get_minimum_versions(std::span<const int64_t> ids, std::span<uint64_t> minimum_versions) const {
+void Verifier::get_minimum_versions(std::span<const int64_t> ids,
+                                    std::span<uint64_t> minimum_versions) const {
   for (size_t index = 0; index < ids.size(); ++index) {
     NewestVersion* newest = newest_versions_.find_entry(static_cast<uint64_t>(ids[index]) + 1);
     minimum_versions[index] = std::max(initial_version_, newest ? load_atomically(newest->version) : 0);

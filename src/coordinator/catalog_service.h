@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "coordinator/coordinator.h"
+#include "coordinator/coordinator_environment.h"
 #include "metadata/catalog_store.h"
 #include "protocol/metadata_messages.h"
 

@@ -1,30 +1,9 @@
 // A coordinator's protocol logic, as standby and as leader: single-threaded, with no I/O of its own.
 #pragma once
 
-#include <absl/status/statusor.h>
-
-#include <functional>
-#include <memory>
-
-#include "code/layout.h"
-#include "config/cluster_config.h"
-#include "io/network.h"
-#include "io/runtime.h"
-#include "metadata/metadata_store.h"
-#include "protocol/status_messages.h"
+#include "coordinator/coordinator_environment.h"
 
 namespace batchstore {
-
-// The references must outlive the coordinator.
-struct CoordinatorEnvironment {
-  const ClusterConfig& config;
-  std::shared_ptr<const Layout> layout;
-  uint32_t index = 0;  // Into ClusterConfig::coordinators.
-  Runtime& runtime;
-  Network& network;
-  MetadataStore& metadata;
-  std::function<EtcdHealth()> get_etcd_health;  // Optional.
-};
 
 // The first leader of a group creates its view in the metadata store, so a new cluster needs no set-up
 // step. A coordinator keeps nothing on disk. Destroy the network and the metadata store with it.

@@ -16,10 +16,6 @@ struct CoordinatorContext {
   const Timing& get_timing() const { return environment.config.timing; }
   const LayoutParameters& get_parameters() const { return environment.layout->get_parameters(); }
   GroupId get_group() const { return environment.config.coordinators[environment.index].group; }
-  // If more members than this are late together, the cause is more likely overload than their failure.
-  size_t get_overload_threshold() const {
-    return std::max({get_parameters().fault_limit, get_parameters().position_count / 8, 1U});
-  }
   size_t get_majority() const { return get_parameters().position_count / 2 + 1; }
 
   template <typename Message>
@@ -33,7 +29,7 @@ struct ViewProposal {
   GroupView view;
   Catalog catalog;
   // By position: the connection on which the server had answered, or 0. Only these are fenced. A server that
-  // restarts forgets the leaders it has seen, and this rule keeps a deposed leader from recruiting it.
+  // restarts may have lost the newest term, and a deposed leader must not begin a session with it.
   std::vector<ConnectionId> connections;
   uint64_t previous_leader_id = 0;  // Set in the first view of a term.
 };

@@ -7,7 +7,7 @@
 #include <deque>
 #include <optional>
 
-#include "coordinator/coordinator.h"
+#include "coordinator/coordinator_environment.h"
 #include "protocol/leader_messages.h"
 #include "protocol/topology.h"
 

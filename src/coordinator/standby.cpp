@@ -199,7 +199,7 @@ void Standby::abandon_campaign(const absl::Status& cause) {
   if (std::exchange(last_failure_, cause) != cause)
     spdlog::warn("not taking over: {}", std::string(cause.message()));
   is_campaigning_ = false;
-  // A rival gets time to fence the servers, whereas etcd may just be finishing an election.
+  // A competing standby gets time to fence the servers, whereas etcd may just be finishing an election.
   const Timing& timing = context_.get_timing();
   next_campaign_time_ = context_.get_time() +
                         (absl::IsUnavailable(cause) ? timing.heartbeat_interval : timing.lease_duration / 2);

@@ -57,7 +57,8 @@ inline bool is_active_since(const Member& member, CommitIndex index) {
 // Returns the commit index that `member` has certainly made durable, given a stable index of the group.
 // A disk that reports less is empty or an old copy.
 inline CommitIndex get_required_index(const Member& member, CommitIndex stable_index) {
-  return std::max(member.required_index, is_active_since(member, stable_index) ? stable_index : CommitIndex{});
+  return std::max(member.required_index,
+                  is_active_since(member, stable_index) ? stable_index : CommitIndex{});
 }
 
 struct GroupView {

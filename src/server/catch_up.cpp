@@ -4,9 +4,10 @@
 
 namespace batchstore {
 
-CatchUp::CatchUp(const ServerContext& context, DigestComparison& comparison, Repairer& repairer,
-                 const ImportReceiver& imports)
+CatchUp::CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison,
+                 Repairer& repairer, const ImportReceiver& imports)
     : context_(context),
+      replica_(replica),
       comparison_(comparison),
       repairer_(repairer),
       imports_(imports),
@@ -19,7 +20,7 @@ void CatchUp::handle_repair_progress() {
   timer_->set_deadline({});
   if (scan_) return;  // finish_scan syncs the repairs made during a scan.
   ++unsynced_repair_count_;
-  context_.replica.sync([this] { --unsynced_repair_count_; });
+  replica_.sync([this] { --unsynced_repair_count_; });
 }
 
 Epoch CatchUp::get_durable_epoch() const {
@@ -55,7 +56,7 @@ void CatchUp::advance_scan() {
 }
 
 void CatchUp::begin_scan() {
-  ReplicaState& state = context_.state;
+  const ReplicaState& state = context_.state;
   Scan scan{.joined_epoch = state.get_member().joined_epoch};
   scan.covers_all_tables = state.get_caught_up_epoch() != scan.joined_epoch;
   for (const auto& [id, table] : state.get_tables().get_entries()) {
@@ -76,7 +77,7 @@ void CatchUp::sync_imported_symbols() {
   for (const TableId table : scan_->tables) {
     if (context_.state.is_table_complete(*context_.state.get_tables().find_table(table))) continue;
     ++import_sync_count_;
-    context_.replica.get_store().sync_imports(table, [this] {
+    replica_.get_store().sync_imports(table, [this] {
       --import_sync_count_;
       timer_->set_deadline({});
     });
@@ -86,7 +87,7 @@ void CatchUp::sync_imported_symbols() {
 // A damaged store is deleted once this server's rebuilt symbols are durable. If the disk cannot hold both, it
 // is deleted once peers have shown that they hold the symbols.
 void CatchUp::erase_replaced_stores() {
-  SymbolStore& store = context_.replica.get_store();
+  SymbolStore& store = replica_.get_store();
   if (!store.has_other_stores()) return;
   const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairer_.get_pending_count() == 0;
   const StoreSpace space = store.get_space();
@@ -147,14 +148,14 @@ void CatchUp::finish_scan() {
   const Scan scan = *std::exchange(scan_, std::nullopt);
   for (const TableId table : scan.tables) {
     if (context_.state.get_tables().find_table(table) != nullptr) {
-      context_.replica.log_table_completion(table);
+      replica_.log_table_completion(table);
     }
   }
   spdlog::info("caught up on {} tables", scan.tables.size());
   if (!scan.covers_all_tables) return;
   BATCHSTORE_PROBE("catch_up.finished");
-  context_.replica.log_record(CaughtUpRecord{scan.joined_epoch});
-  context_.replica.sync([this, epoch = scan.joined_epoch] { durable_epoch_ = epoch; });
+  replica_.log_record(CaughtUpRecord{scan.joined_epoch});
+  replica_.sync([this, epoch = scan.joined_epoch] { durable_epoch_ = epoch; });
 }
 
 uint64_t CatchUp::count_unscanned_buckets() const {

@@ -9,12 +9,13 @@
 #include "server/digest_comparison.h"
 #include "server/import_receiver.h"
 #include "server/repairer.h"
+#include "server/replica.h"
 
 namespace batchstore {
 
 class CatchUp {
  public:
-  CatchUp(const ServerContext& context, DigestComparison& comparison, Repairer& repairer,
+  CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison, Repairer& repairer,
           const ImportReceiver& imports);
 
   // Takes the next step, if there is one.
@@ -49,6 +50,7 @@ class CatchUp {
   void erase_replaced_stores();
 
   const ServerContext& context_;
+  Replica& replica_;
   DigestComparison& comparison_;
   Repairer& repairer_;
   const ImportReceiver& imports_;

@@ -56,8 +56,7 @@ bool DeltaReceiver::handle_prepare(const Prepare& prepare,
     if (reply.is_durable) log_unit(unit, prepare.applied_index);
   }
   if (reply.is_durable) {
-    context_.replica.sync(
-        [on_reply = std::move(on_reply), reply = std::move(reply)]() mutable { on_reply(reply); });
+    replica_.sync([on_reply = std::move(on_reply), reply = std::move(reply)]() mutable { on_reply(reply); });
   } else {
     on_reply(reply);
   }
@@ -76,7 +75,7 @@ void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
       BATCHSTORE_PROBE("server.duplicate_prepare");
       continue;
     }
-    ++context_.status.deltas_prepared;
+    ++status_.deltas_prepared;
     record.may_be_absorbed |= get_stamp_epoch(delta.version) != unit.epoch;  // A roll-forward.
     record.deltas.push_back(make_record_entry(delta));
     if (has_bytes) {
@@ -84,7 +83,7 @@ void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
       record.deltas.back().bytes = {};
     }
   }
-  if (!record.deltas.empty()) context_.replica.log_record(record);
+  if (!record.deltas.empty()) replica_.log_record(record);
 }
 
 bool DeltaReceiver::log_fetched_deltas(std::span<const RowDelta> deltas) {
@@ -93,10 +92,10 @@ bool DeltaReceiver::log_fetched_deltas(std::span<const RowDelta> deltas) {
     const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
     if (known == nullptr || !known->is_missing()) continue;
     BATCHSTORE_PROBE("server.delta_fetched");
-    ++context_.status.deltas_fetched;
-    context_.replica.log_record(PrepareRecord{.may_be_absorbed = true, .deltas = {make_record_entry(delta)}});
+    ++status_.deltas_fetched;
+    replica_.log_record(PrepareRecord{.may_be_absorbed = true, .deltas = {make_record_entry(delta)}});
   }
-  if (!deltas.empty()) context_.replica.sync([] {});
+  if (!deltas.empty()) replica_.sync([] {});
   return true;
 }
 

@@ -2,13 +2,19 @@
 #pragma once
 
 #include "server/repairer.h"
+#include "server/replica.h"
 
 namespace batchstore {
 
 class DeltaReceiver {
  public:
-  DeltaReceiver(const ServerContext& context, const Repairer& repairer)
-      : context_(context), repairer_(repairer), initial_stable_index_(context.state.get_stable_index()) {}
+  DeltaReceiver(const ServerContext& context, Replica& replica, ServerStatus& status,
+                const Repairer& repairer)
+      : context_(context),
+        replica_(replica),
+        status_(status),
+        repairer_(repairer),
+        initial_stable_index_(context.state.get_stable_index()) {}
 
   // These return false if the message is malformed. `on_reply` runs inline if the units are refused.
   bool handle_prepare(const Prepare& prepare, absl::AnyInvocable<void(const PrepareReply&)> on_reply);
@@ -24,6 +30,8 @@ class DeltaReceiver {
   void log_unit(const DeltaUnit& unit, CommitIndex sender_index);
 
   const ServerContext& context_;
+  Replica& replica_;
+  ServerStatus& status_;
   const Repairer& repairer_;
   CommitIndex initial_stable_index_;  // Bounds the indexes of the deltas that earlier processes have folded.
 };

@@ -4,8 +4,9 @@
 
 namespace batchstore {
 
-DigestComparison::DigestComparison(const ServerContext& context, PeerLinks& links)
+DigestComparison::DigestComparison(const ServerContext& context, Replica& replica, PeerLinks& links)
     : context_(context),
+      replica_(replica),
       links_(links),
       timer_(context.environment.runtime.create_timer([this] { finish(); })) {}
 
@@ -36,7 +37,7 @@ void DigestComparison::start(const TableEntry& table, std::span<const uint64_t> 
     context_.send(links_.get_connection(peer), request);
   }
   request.buckets.assign(buckets.begin(), buckets.end());
-  compute_digests(context_, request,
+  compute_digests(context_, replica_.get_store(), request,
                   [this, own_position, id = request_id_](const std::vector<uint64_t>& values) {
                     if (id == request_id_) add_values(own_position, values);
                   });

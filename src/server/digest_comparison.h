@@ -6,6 +6,7 @@
 
 #include "protocol/digest_messages.h"
 #include "server/peer_links.h"
+#include "server/replica.h"
 
 namespace batchstore {
 
@@ -16,7 +17,7 @@ class DigestComparison {
   // comparison failed and should be repeated later.
   using ResultCallback = absl::AnyInvocable<void(std::vector<uint64_t>)>;
 
-  DigestComparison(const ServerContext& context, PeerLinks& links);
+  DigestComparison(const ServerContext& context, Replica& replica, PeerLinks& links);
 
   // At most one comparison runs at a time. `on_result` never runs inline.
   void start(const TableEntry& table, std::span<const uint64_t> buckets, DigestKind kind,
@@ -35,6 +36,7 @@ class DigestComparison {
   void finish();
 
   const ServerContext& context_;
+  Replica& replica_;
   PeerLinks& links_;
   std::unique_ptr<Timer> timer_;
   uint64_t request_id_ = 0;

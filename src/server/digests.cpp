@@ -33,8 +33,8 @@ bool can_answer(const ServerContext& context, const DigestRequest& request) {
          context.state.get_applied_index() >= request.snapshot;
 }
 
-std::vector<uint64_t> list_used_buckets(const ServerContext& context, const TableEntry& table,
-                                        const DigestRequest& request) {
+std::vector<uint64_t> list_used_buckets(const ServerContext& context, const SymbolStore& store,
+                                        const TableEntry& table, const DigestRequest& request) {
   const Placement& placement = table.placement;
   const uint32_t bucket_stripes = placement.get_bucket_stripes();
   absl::btree_set<uint64_t> buckets;
@@ -48,8 +48,7 @@ std::vector<uint64_t> list_used_buckets(const ServerContext& context, const Tabl
   for (size_t count = 0; count < kMaxExaminedBuckets && buckets.size() < kMaxDigestBuckets &&
                          end_bucket < placement.get_bucket_count();
        ++count) {
-    const std::optional<StripeId> stripe =
-        context.replica.get_store().find_next_symbol(request.table, end_bucket * bucket_stripes);
+    const std::optional<StripeId> stripe = store.find_next_symbol(request.table, end_bucket * bucket_stripes);
     end_bucket = stripe ? *stripe / bucket_stripes + 1 : placement.get_bucket_count();
     if (stripe) add_bucket(*stripe);
   }
@@ -60,9 +59,8 @@ std::vector<uint64_t> list_used_buckets(const ServerContext& context, const Tabl
   return {buckets.begin(), buckets.end()};
 }
 
-std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const TableEntry& table,
-                                             const DigestRequest& request) {
-  const SymbolStore& store = context.replica.get_store();
+std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const SymbolStore& store,
+                                             const TableEntry& table, const DigestRequest& request) {
   std::vector<uint64_t> digests;
   for (const uint64_t bucket : request.buckets) {
     uint64_t& digest = digests.emplace_back(store.get_bucket_digest(request.table, bucket));
@@ -75,14 +73,13 @@ std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const
   return digests;
 }
 
-void read_tags(const ServerContext& context, const TableEntry& table, const DigestRequest& request,
-               ValuesCallback on_tags) {
+void read_tags(const ServerContext& context, SymbolStore& store, const TableEntry& table,
+               const DigestRequest& request, ValuesCallback on_tags) {
   struct Collection {
     std::vector<uint64_t> tags;
     size_t remaining_count = 0;
     ValuesCallback on_tags;
   };
-  SymbolStore& store = context.replica.get_store();
   const uint32_t bucket_stripes = table.placement.get_bucket_stripes();
   const auto collection =
       std::make_shared<Collection>(Collection{std::vector<uint64_t>(request.buckets.size() * bucket_stripes),
@@ -114,19 +111,20 @@ bool is_well_formed(const ServerContext& context, const DigestRequest& request) 
 
 }  // namespace
 
-void compute_digests(const ServerContext& context, const DigestRequest& request, ValuesCallback on_values) {
+void compute_digests(const ServerContext& context, SymbolStore& store, const DigestRequest& request,
+                     ValuesCallback on_values) {
   const TableEntry& table = *context.state.get_tables().find_table(request.table);
   switch (request.kind) {
     case DigestKind::kBucketDigests:
-      return on_values(compute_bucket_digests(context, table, request));
+      return on_values(compute_bucket_digests(context, store, table, request));
     case DigestKind::kTags:
-      return read_tags(context, table, request, std::move(on_values));
+      return read_tags(context, store, table, request, std::move(on_values));
     case DigestKind::kUsedBuckets:
-      return on_values(list_used_buckets(context, table, request));
+      return on_values(list_used_buckets(context, store, table, request));
   }
 }
 
-bool handle_digest_request(const ServerContext& context, ConnectionId connection,
+bool handle_digest_request(const ServerContext& context, SymbolStore& store, ConnectionId connection,
                            const DigestRequest& request) {
   if (!is_well_formed(context, request)) return false;
   const DigestReply refusal{request.request_id, ReplyCode::kUnavailable};
@@ -140,10 +138,11 @@ bool handle_digest_request(const ServerContext& context, ConnectionId connection
                   [&](uint64_t bucket) { return bucket >= bucket_count; })) {
     return false;
   }
-  compute_digests(context, request, [&context, connection, request, refusal](std::vector<uint64_t> values) {
-    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(values)};
-    context.send(connection, can_answer(context, request) ? reply : refusal);
-  });
+  compute_digests(context, store, request,
+                  [&context, connection, request, refusal](std::vector<uint64_t> values) {
+                    const DigestReply reply{request.request_id, ReplyCode::kOk, std::move(values)};
+                    context.send(connection, can_answer(context, request) ? reply : refusal);
+                  });
   return true;
 }
 

@@ -4,16 +4,17 @@
 
 #include "protocol/digest_messages.h"
 #include "server/server_context.h"
+#include "storage/symbol_store.h"
 
 namespace batchstore {
 
 // Computes this server's answer to `request`, whose table must be visible and whose buckets must exist.
 // Calls `on_values`, possibly inline. Reads no symbols, so it needs no tokens.
-void compute_digests(const ServerContext& context, const DigestRequest& request,
+void compute_digests(const ServerContext& context, SymbolStore& store, const DigestRequest& request,
                      absl::AnyInvocable<void(std::vector<uint64_t>)> on_values);
 
 // Answers a peer. Returns false if the request is malformed.
-bool handle_digest_request(const ServerContext& context, ConnectionId connection,
+bool handle_digest_request(const ServerContext& context, SymbolStore& store, ConnectionId connection,
                            const DigestRequest& request);
 
 }  // namespace batchstore

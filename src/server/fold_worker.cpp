@@ -1,7 +1,6 @@
 #include "server/fold_worker.h"
 
 #include "server/stored_symbol.h"
-#include "server/symbol_loader.h"
 
 namespace batchstore {
 namespace {
@@ -35,7 +34,7 @@ double FoldWorker::get_retained_fraction() const {
 // A fold logs as many bytes as a PREPARE. So the slower the syncs, the more deltas are retained, up to 3/8 of
 // their limit: folds then merge more deltas, and run when the disk has recovered.
 Duration FoldWorker::get_congestion_delay() const {
-  const std::chrono::duration<double> excess = context_.replica.get_sync_latency() - kUncongestedSyncLatency;
+  const std::chrono::duration<double> excess = replica_.get_sync_latency() - kUncongestedSyncLatency;
   const double allowed_fraction = std::min(excess / kSaturatedSyncLatency, 0.375);
   return get_retained_fraction() < allowed_fraction
              ? kCongestionDelayRetentions * context_.get_timing().delta_retention
@@ -45,7 +44,8 @@ Duration FoldWorker::get_congestion_delay() const {
 void FoldWorker::start_folds() {
   if (due_stripes_.empty()) {
     const Duration latest_queue_time = get_fold_horizon(is_short_of_memory()) - get_congestion_delay();
-    while (const std::optional<StripeKey> stripe = context_.state.get_ledger().pop_fold(latest_queue_time)) {
+    while (const std::optional<StripeKey> stripe =
+               replica_.get_state().get_ledger().pop_fold(latest_queue_time)) {
       due_stripes_.push_back(*stripe);
     }
     if (due_stripes_.empty()) return;
@@ -53,8 +53,7 @@ void FoldWorker::start_folds() {
     std::ranges::sort(due_stripes_, std::greater());
     has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction;
   }
-  while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds &&
-         !context_.replica.is_write_buffer_full()) {
+  while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds && !replica_.is_write_buffer_full()) {
     start_fold(due_stripes_.back());
     due_stripes_.pop_back();
   }
@@ -63,22 +62,22 @@ void FoldWorker::start_folds() {
 void FoldWorker::start_fold(StripeKey stripe) {
   const auto on_symbol = [this, stripe](const TableEntry* table, Bytes stored) {
     if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
-    context_.state.get_ledger().finish_fold(stripe, context_.get_time(), is_short_of_memory());
+    replica_.get_state().get_ledger().finish_fold(stripe, context_.get_time(), is_short_of_memory());
     --active_count_;
     start_folds();
   };
   ++active_count_;
-  context_.gate.request_maintenance(stripe, false, [this, stripe, on_symbol] {
-    load_symbol<ReadMode::kBeforeWrite>(context_, repairer_, stripe, on_symbol);
+  gate_.request_maintenance(stripe, false, [this, stripe, on_symbol] {
+    symbols_.load_symbol<ReadMode::kBeforeWrite>(stripe, on_symbol);
   });
 }
 
 void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
-  DeltaLedger& ledger = context_.state.get_ledger();
+  const DeltaLedger& ledger = context_.state.get_ledger();
   if (!ledger.has_deltas(stripe)) return;
   copy_symbol(table, stored, symbol_);
   if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
-    context_.replica.install_folded_symbol(table, stripe.stripe, stored, symbol_);
+    replica_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
   } else {
     BATCHSTORE_PROBE("server.fold_found_gap");
     repairer_.request_repair(stripe);

@@ -1,13 +1,17 @@
 // Folds stable deltas into the stored symbols, all deltas of one symbol for one token.
 #pragma once
 
-#include "server/repairer.h"
+#include "server/replica.h"
+#include "server/round_gate.h"
+#include "server/symbol_loader.h"
 
 namespace batchstore {
 
 class FoldWorker {
  public:
-  FoldWorker(const ServerContext& context, Repairer& repairer) : context_(context), repairer_(repairer) {}
+  FoldWorker(const ServerContext& context, Replica& replica, RoundGate& gate, SymbolLoader& symbols,
+             Repairer& repairer)
+      : context_(context), replica_(replica), gate_(gate), symbols_(symbols), repairer_(repairer) {}
 
   void start_folds();
   // Returns how many folds should no longer wait for spare tokens.
@@ -24,6 +28,9 @@ class FoldWorker {
   Duration get_congestion_delay() const;
 
   const ServerContext& context_;
+  Replica& replica_;
+  RoundGate& gate_;
+  SymbolLoader& symbols_;
   Repairer& repairer_;
   // Popped from the ledger, in decreasing order. Folds of neighbors share index pages and device writes.
   std::vector<StripeKey> due_stripes_;

@@ -51,8 +51,9 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
       return dispatch_message<CommitReply>(frame,
                                            [&](auto& reply) { replicator_.handle_commit_reply(reply); });
     case MessageType::kDigestRequest:
-      return dispatch_message<DigestRequest>(
-          frame, [&](auto& request) { return handle_digest_request(context_, connection, request); });
+      return dispatch_message<DigestRequest>(frame, [&](auto& request) {
+        return handle_digest_request(context_, replica_.get_store(), connection, request);
+      });
     case MessageType::kHistoryRequest:
       return dispatch_message<HistoryRequest>(
           frame, [&](auto& request) { history_query_.handle_request(connection, request); });
@@ -118,7 +119,7 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   const bool keeps_repairs =
       is_continuous && fence.catalog.generation == state.get_tables().get_catalog().generation;
   if (!keeps_repairs) repairer_.cancel_batches();
-  context_.replica.adopt_view(fence.view, fence.catalog);
+  replica_.adopt_view(fence.view, fence.catalog);
   if (!keeps_repairs) catch_up_.start_epoch();
   links_.close_outdated_links();
   replicator_.start_epoch(is_continuous);
@@ -188,13 +189,13 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
           .progress = {.is_serving = session_.is_serving(),
                        .needs_new_epoch = primary_.needs_new_epoch(),
                        .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
-                                  context_.replica.needs_write_pause(),
-                       .lacks_table = context_.replica.lacks_durable_table(),
-                       .durable_index = session_.is_following() ? context_.replica.get_durable_index() : 0,
+                                  replica_.needs_write_pause(),
+                       .lacks_table = replica_.lacks_durable_table(),
+                       .durable_index = session_.is_following() ? replica_.get_durable_index() : 0,
                        .caught_up_epoch = catch_up_.get_durable_epoch(),
-                       .disk_state = context_.replica.get_disk_state()},
+                       .disk_state = replica_.get_disk_state()},
           .health = {.is_stopping = monitor_.is_stopping(),
-                     .sync_delay = context_.replica.get_sync_delay(),
+                     .sync_delay = replica_.get_sync_delay(),
                      .fetch_delay = fetcher_.get_delay(),
                      .stalled_holders = replicator_.get_stalled_holders(),
                      .unreachable_peers = prober_.list_unreachable_peers()},
@@ -205,13 +206,13 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
 }
 
 void Follower::follow_log(const Heartbeat& heartbeat) {
-  ReplicaState& state = context_.state;
+  ReplicaState& state = replica_.get_state();
   const LogUpdate& log = heartbeat.log;
   ProgressRecord progress{.applied_index = log.commit_index, .stable_index = log.stable_index};
   for (const CommitEntry& entry : log.commits) {
     if (!state.get_tables().get_holders(entry.row).empty()) progress.add_commit(entry);
   }
-  context_.replica.log_progress(progress);
+  replica_.log_progress(progress);
   session_.apply_heartbeat(heartbeat, state.get_member().state);
   replicator_.follow_leader(log.settled_epoch);
   // Not logged: a replay brings these deltas back only until the next heartbeat.
@@ -232,11 +233,11 @@ ServerStatus Follower::get_status() const {
   status.is_serving = session_.is_serving();
   status.queued_reads = gate_.get_queued_read_count();
   status.retained_delta_bytes = context_.state.get_ledger().get_retained_bytes();
-  status.symbol_count = context_.replica.get_store().get_symbol_count();
-  const StoreSpace space = context_.replica.get_store().get_space();
+  status.symbol_count = replica_.get_store().get_symbol_count();
+  const StoreSpace space = replica_.get_store().get_space();
   status.disk_capacity_bytes = space.capacity_bytes;
   status.disk_writable_bytes = space.writable_bytes;
-  status.disk_state = context_.replica.get_disk_state();
+  status.disk_state = replica_.get_disk_state();
   status.pending_repairs = repairer_.get_pending_count();
   status.unscanned_buckets = catch_up_.count_unscanned_buckets();
   return status;

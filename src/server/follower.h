@@ -16,10 +16,11 @@ namespace batchstore {
 class Follower {
  public:
   Follower(const ServerEnvironment& environment, Replica& replica, NetworkHandler& handler)
-      : gate_(environment, status_),
+      : replica_(replica),
+        gate_(environment, status_),
         peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
                                         environment.network)),
-        context_{environment, status_, session_, replica, replica.get_state(), gate_, *peer_reader_},
+        context_{environment, session_, replica.get_state()},
         links_(context_, handler) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
@@ -37,28 +38,30 @@ class Follower {
   void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
   void follow_log(const Heartbeat& heartbeat);
 
+  Replica& replica_;
   ServerStatus status_;
   FollowerState session_;
   RoundGate gate_;
   std::unique_ptr<PeerReader> peer_reader_;
   ServerContext context_;
   PeerLinks links_;
-  Repairer repairer_{context_};
+  Repairer repairer_{context_, replica_, *peer_reader_, status_};
+  SymbolLoader symbols_{context_, replica_, status_, repairer_};
   CopyStore copies_{context_.environment, context_.state.get_ledger(), status_};
-  ReadService reads_{context_, repairer_, copies_};
-  DeltaReceiver receiver_{context_, repairer_};
+  ReadService reads_{context_, replica_, gate_, status_, symbols_, copies_};
+  DeltaReceiver receiver_{context_, replica_, status_, repairer_};
   DeltaFetcher fetcher_{context_, links_, repairer_};
-  Replicator replicator_{context_, links_, receiver_};
+  Replicator replicator_{context_, replica_, links_, receiver_};
   HistoryQuery history_query_{context_, links_};
-  Primary primary_{context_, replicator_, repairer_, history_query_};
-  FoldWorker folds_{context_, repairer_};
-  RestoreWorker restores_{context_, repairer_};
-  Scrubber scrubber_{context_, repairer_};
-  ImportReceiver imports_{context_};
-  DigestComparison comparison_{context_, links_};
-  CatchUp catch_up_{context_, comparison_, repairer_, imports_};
+  Primary primary_{context_, gate_, *peer_reader_, status_, symbols_, replicator_, history_query_};
+  FoldWorker folds_{context_, replica_, gate_, symbols_, repairer_};
+  RestoreWorker restores_{context_, replica_, gate_, symbols_, repairer_};
+  Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairer_};
+  ImportReceiver imports_{context_, replica_};
+  DigestComparison comparison_{context_, replica_, links_};
+  CatchUp catch_up_{context_, replica_, comparison_, repairer_, imports_};
   PeerProber prober_{context_};
-  LeaderMonitor monitor_{context_.environment, context_.replica};
+  LeaderMonitor monitor_{context_.environment, replica_};
   // The previous process may have granted a lease just before it ended.
   Duration lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
 };

@@ -21,7 +21,7 @@ ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
     BATCHSTORE_PROBE("server.import_refused_for_space");
     return ReplyCode::kDiskFull;
   }
-  if (context_.replica.get_store().get_buffered_bytes() > kMaxBufferedBytes) return ReplyCode::kBusy;
+  if (replica_.get_store().get_buffered_bytes() > kMaxBufferedBytes) return ReplyCode::kBusy;
   const uint32_t bucket_stripes = table->placement.get_bucket_stripes();
   uint64_t stripe_count = 0;
   for (const ImportRequest::Run& run : request.runs) {
@@ -40,7 +40,7 @@ ReplyCode ImportReceiver::check_request(const ImportRequest& request) const {
 // A stream's first request is empty. It is refused unless the whole table fits, so that the import fails
 // early.
 bool ImportReceiver::has_space(const TableEntry& table, const ImportRequest& request) const {
-  SymbolStore& store = context_.replica.get_store();
+  SymbolStore& store = replica_.get_store();
   uint64_t stripe_count = request.symbols.size() / table.record_bytes;
   if (request.runs.empty() && !request.is_last) {
     stripe_count = estimate_own_stripe_count(table);
@@ -79,7 +79,7 @@ void ImportReceiver::handle_request(ConnectionId connection, const ImportRequest
     streams_.erase(key);
     // Symbols are missing if any part left this server out, or if a restart discarded them.
     if (code == ReplyCode::kOk &&
-        context_.replica.get_store().get_table_symbol_count(request.table) != request.total_stripe_count) {
+        replica_.get_store().get_table_symbol_count(request.table) != request.total_stripe_count) {
       BATCHSTORE_PROBE("server.import_lacks_symbols");
       response.code = ReplyCode::kUnavailable;
     }
@@ -111,9 +111,9 @@ void ImportReceiver::write_runs(const std::shared_ptr<Stream>& stream, const Imp
     ++response.unfinished_write_count;
     ++unfinished_write_count_;
     const uint64_t bucket = run.first_stripe / table.placement.get_bucket_stripes();
-    context_.replica.get_store().import_symbols(
+    replica_.get_store().import_symbols(
         request.table, run.first_stripe, tags_, symbols_, [this, stream, bucket, &response] {
-          if (!context_.replica.get_store().list_lost_tags(stream->table, bucket).empty()) {
+          if (!replica_.get_store().list_lost_tags(stream->table, bucket).empty()) {
             truncated_tables_.insert(stream->table);
             response.code = ReplyCode::kDiskFull;
           }
@@ -143,10 +143,10 @@ void ImportReceiver::complete_table(const std::shared_ptr<Stream>& stream) {
   };
   if (!is_current()) return reply(ReplyCode::kUnknownTable);
   if (truncated_tables_.contains(stream->table)) return reply(ReplyCode::kDiskFull);
-  context_.replica.get_store().sync_imports(stream->table, [this, stream, reply, is_current] {
+  replica_.get_store().sync_imports(stream->table, [this, stream, reply, is_current] {
     if (!is_current()) return reply(ReplyCode::kUnknownTable);
-    context_.replica.log_table_completion(stream->table);
-    context_.replica.sync([reply] { reply(ReplyCode::kOk); });
+    replica_.log_table_completion(stream->table);
+    replica_.sync([reply] { reply(ReplyCode::kOk); });
   });
 }
 

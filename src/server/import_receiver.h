@@ -6,13 +6,14 @@
 #include <deque>
 #include <map>
 
+#include "server/replica.h"
 #include "server/server_context.h"
 
 namespace batchstore {
 
 class ImportReceiver {
  public:
-  explicit ImportReceiver(const ServerContext& context) : context_(context) {}
+  ImportReceiver(const ServerContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
   void handle_request(ConnectionId connection, const ImportRequest& request);
   void handle_disconnect(ConnectionId connection);
@@ -42,6 +43,7 @@ class ImportReceiver {
   void complete_table(const std::shared_ptr<Stream>& stream);
 
   const ServerContext& context_;
+  Replica& replica_;
   std::map<std::pair<ConnectionId, TableId>, std::shared_ptr<Stream>> streams_;
   size_t unfinished_write_count_ = 0;
   absl::btree_set<TableId> truncated_tables_;  // The disk had no space for some of their symbols.

@@ -17,13 +17,13 @@ constexpr Duration kMaxLoadedDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Primary::Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
-                 HistoryQuery& history_query)
+Primary::Primary(const ServerContext& context, RoundGate& gate, PeerReader& peer_reader, ServerStatus& status,
+                 SymbolLoader& symbols, Replicator& replicator, HistoryQuery& history_query)
     : context_(context),
       replicator_(replicator),
       history_query_(history_query),
-      intake_(context),
-      loader_(context, repairer,
+      intake_(context, status),
+      loader_(context, gate, peer_reader, symbols,
               [this](const RowLoader::Load& load, Buffer record) { finish_load(load, std::move(record)); }),
       timer_(context.environment.runtime.create_timer([this] { advance_rows(); })) {}
 

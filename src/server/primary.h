@@ -15,8 +15,8 @@ namespace batchstore {
 
 class Primary {
  public:
-  Primary(const ServerContext& context, Replicator& replicator, Repairer& repairer,
-          HistoryQuery& history_query);
+  Primary(const ServerContext& context, RoundGate& gate, PeerReader& peer_reader, ServerStatus& status,
+          SymbolLoader& symbols, Replicator& replicator, HistoryQuery& history_query);
 
   void handle_write(ConnectionId connection, const WriteRequest& request);
   // Call after Replicator::start_epoch. Refuses the writes of the rows that this server has lost.

@@ -1,7 +1,6 @@
 #include "server/read_service.h"
 
 #include "server/stored_symbol.h"
-#include "server/symbol_loader.h"
 
 namespace batchstore {
 namespace {
@@ -74,11 +73,11 @@ void ReadService::start_copy_reads(ConnectionId connection, Duration arrival_tim
 void ReadService::send_copy(const Read& read, Bytes record) {
   if (record.empty()) {
     BATCHSTORE_PROBE("copy.read_refused");
-    ++context_.status.failed_copy_reads;
+    ++status_.failed_copy_reads;
     return send_error(read, ReplyCode::kUnavailable);
   }
   send_reply(read, ReplyCode::kOk, record);
-  context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
+  status_.read_latency.add_sample(context_.get_time() - read.arrival_time);
 }
 
 // Answers the whole request from the symbol cache's memory, or else does nothing and returns false.
@@ -86,12 +85,12 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
                                           Duration arrival_time) {
   Network& network = context_.environment.network;
   const size_t reply_bytes = request_.items.size() * table.record_bytes;
-  if (!context_.gate.admits_all_reads(request_.term) || !request_.pins.empty() || request_.with_versions ||
+  if (!gate_.admits_all_reads(request_.term) || !request_.pins.empty() || request_.with_versions ||
       context_.state.has_unfinished_restore(request_.table) ||
       network.get_queued_bytes(connection) + reply_bytes > kMaxQueuedReplyBytes) {
     return false;
   }
-  SymbolStore& store = context_.replica.get_store();
+  SymbolStore& store = replica_.get_store();
   for (const ReadItem& item : request_.items) store.prefetch_cached_symbol(request_.table, item.stripe);
   absl::InlinedVector<ReplyHead, kMaxFramesPerSend> heads(request_.items.size());
   absl::InlinedVector<SplitFrame, kMaxFramesPerSend> replies;
@@ -104,8 +103,8 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
   }
   const Duration latency = context_.get_time() - arrival_time;
   for (const ReadItem& item : request_.items) {
-    context_.gate.admit_read(request_.term, item.round, {request_.table, item.stripe});
-    context_.status.read_latency.add_sample(latency);
+    gate_.admit_read(request_.term, item.round, {request_.table, item.stripe});
+    status_.read_latency.add_sample(latency);
   }
   if (!request_.is_datagram || !network.try_send_datagram(connection, replies, Urgency::kImmediate)) {
     network.send_frames(connection, replies);
@@ -128,11 +127,11 @@ void ReadService::admit_read(Read read, Round round) {
     return send_error(read, ReplyCode::kBusy);
   }
   const StripeKey stripe = read.stripe;
-  switch (context_.gate.admit_read(read.term, round, stripe)) {
+  switch (gate_.admit_read(read.term, round, stripe)) {
     case RoundGate::Admission::kPassed:
       return load_and_reply(std::move(read));
     case RoundGate::Admission::kMustQueue:
-      return context_.gate.queue_read(round, stripe, [this, read = std::move(read)](bool has_token) mutable {
+      return gate_.queue_read(round, stripe, [this, read = std::move(read)](bool has_token) mutable {
         has_token ? load_and_reply(std::move(read)) : send_error(read, ReplyCode::kRetry);
       });
     case RoundGate::Admission::kQueueFull:
@@ -147,18 +146,17 @@ void ReadService::load_and_reply(Read read) {
   if (read.copy != 0) return send_copy(read, copies_.find_record(read.copy, read.min_version));
   ++device_read_count_;
   const StripeKey stripe = read.stripe;
-  load_symbol(
-      context_, repairer_, stripe, [this, read = std::move(read)](const TableEntry* table, Bytes stored) {
-        --device_read_count_;
-        // The view can change while a read waits for its round or for the device.
-        const ReplyCode access = check_access(read.stripe.table, read.position);
-        if (access != ReplyCode::kOk) return send_error(read, access);
-        table != nullptr ? send_symbol(read, *table, stored) : send_error(read, ReplyCode::kUnavailable);
-      });
+  symbols_.load_symbol(stripe, [this, read = std::move(read)](const TableEntry* table, Bytes stored) {
+    --device_read_count_;
+    // The view can change while a read waits for its round or for the device.
+    const ReplyCode access = check_access(read.stripe.table, read.position);
+    if (access != ReplyCode::kOk) return send_error(read, access);
+    table != nullptr ? send_symbol(read, *table, stored) : send_error(read, ReplyCode::kUnavailable);
+  });
 }
 
 void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes stored) {
-  DeltaLedger& ledger = context_.state.get_ledger();
+  const DeltaLedger& ledger = context_.state.get_ledger();
   Bytes symbol = stored;
   if (stored.empty() || !read.pins.empty() || ledger.has_deltas(read.stripe)) {
     copy_symbol(table, stored, symbol_);
@@ -170,11 +168,11 @@ void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes s
   }
   if (!read.with_versions) symbol = symbol.first(table.record_bytes);
   send_reply(read, ReplyCode::kOk, symbol);
-  context_.status.read_latency.add_sample(context_.get_time() - read.arrival_time);
+  status_.read_latency.add_sample(context_.get_time() - read.arrival_time);
 }
 
 void ReadService::send_error(const Read& read, ReplyCode code) {
-  if (code == ReplyCode::kBusy) ++context_.status.busy_replies;
+  if (code == ReplyCode::kBusy) ++status_.busy_replies;
   send_reply(read, code, {});
 }
 

@@ -4,14 +4,22 @@
 #include <absl/container/inlined_vector.h>
 
 #include "server/copy_store.h"
-#include "server/repairer.h"
+#include "server/replica.h"
+#include "server/round_gate.h"
+#include "server/symbol_loader.h"
 
 namespace batchstore {
 
 class ReadService {
  public:
-  ReadService(const ServerContext& context, Repairer& repairer, CopyStore& copies)
-      : context_(context), repairer_(repairer), copies_(copies) {}
+  ReadService(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
+              SymbolLoader& symbols, CopyStore& copies)
+      : context_(context),
+        replica_(replica),
+        gate_(gate),
+        status_(status),
+        symbols_(symbols),
+        copies_(copies) {}
 
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
@@ -43,7 +51,10 @@ class ReadService {
   void send_reply(const Read& read, ReplyCode code, Bytes symbol);
 
   const ServerContext& context_;
-  Repairer& repairer_;
+  Replica& replica_;
+  RoundGate& gate_;
+  ServerStatus& status_;
+  SymbolLoader& symbols_;
   CopyStore& copies_;
   ReadRequest request_;  // Reused, so that decoding allocates nothing.
   Buffer symbol_;

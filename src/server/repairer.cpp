@@ -10,8 +10,13 @@ constexpr size_t kMaxBatchCount = 4;
 
 }  // namespace
 
-Repairer::Repairer(const ServerContext& context)
-    : context_(context), timer_(context.environment.runtime.create_timer([this] { start_batches(); })) {}
+Repairer::Repairer(const ServerContext& context, Replica& replica, PeerReader& peer_reader,
+                   ServerStatus& status)
+    : context_(context),
+      replica_(replica),
+      peer_reader_(peer_reader),
+      status_(status),
+      timer_(context.environment.runtime.create_timer([this] { start_batches(); })) {}
 
 void Repairer::request_repair(StripeKey stripe) {
   waiting_.insert(stripe);
@@ -19,17 +24,16 @@ void Repairer::request_repair(StripeKey stripe) {
 }
 
 void Repairer::start_batches() {
-  for (const StripeKey stripe : std::exchange(context_.replica.get_unreported_losses(), {})) {
+  for (const StripeKey stripe : std::exchange(replica_.get_unreported_losses(), {})) {
     if (!is_repairing(stripe)) waiting_.insert(stripe);
   }
   if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
   for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
     if (batches_.size() >= kMaxBatchCount) return;
-    if (context_.replica.is_write_buffer_full()) {
+    if (replica_.is_write_buffer_full()) {
       return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
     }
-    if (context_.replica.get_store().get_space().needs_pause())
-      return;  // Each heartbeat calls start_batches.
+    if (replica_.get_store().get_space().needs_pause()) return;  // Each heartbeat calls start_batches.
     const auto next = waiting_.lower_bound(cursor_);
     cursor_ = next == waiting_.end() ? *waiting_.begin() : *next;
     if (const TableEntry* table = context_.state.get_tables().find_visible_table(cursor_.table)) {
@@ -60,7 +64,7 @@ void Repairer::start_batch(const TableEntry& table) {
   }
   if (selected.stripes.empty()) return;
   const auto batch = batches_.insert(batches_.end(), std::move(selected));
-  batch->call = context_.peer_reader.decode_symbols(
+  batch->call = peer_reader_.decode_symbols(
       table.spec, context_.state.get_position(), batch->stripes,
       context_.get_time() + 2 * context_.get_timing().get_settle_timeout(),
       [this, batch](StripeId stripe, Bytes symbol) {
@@ -68,10 +72,10 @@ void Repairer::start_batch(const TableEntry& table) {
         // A view that this server has not seen yet may have a cut before such a version.
         if (has_version_in_epochs(entry, symbol, context_.get_epoch() + 1)) return;
         BATCHSTORE_PROBE("server.symbol_repaired");
-        context_.replica.install_symbol(entry, stripe, symbol);
+        replica_.install_symbol(entry, stripe, symbol);
         batch->remaining.erase(stripe);
-        newest_snapshot_ = context_.peer_reader.get_commit_index(context_.get_group());
-        ++context_.status.symbols_repaired;
+        newest_snapshot_ = peer_reader_.get_commit_index(context_.get_group());
+        ++status_.symbols_repaired;
       },
       [this, batch](const Status&) { finish_batch(batch); });
 }
@@ -83,7 +87,7 @@ void Repairer::request_lost_tags(const Batch& batch) {
   absl::btree_set<uint64_t> buckets;
   for (const StripeId stripe : batch.stripes) buckets.insert(stripe / table->placement.get_bucket_stripes());
   for (const uint64_t bucket : buckets) {
-    for (const StripeId stripe : context_.replica.get_store().list_lost_tags(batch.table, bucket)) {
+    for (const StripeId stripe : replica_.get_store().list_lost_tags(batch.table, bucket)) {
       if (!is_repairing({batch.table, stripe})) waiting_.insert({batch.table, stripe});
     }
   }
@@ -101,7 +105,7 @@ void Repairer::finish_batch(std::list<Batch>::iterator batch) {
 }
 
 void Repairer::cancel_batches() {
-  while (!batches_.empty()) context_.peer_reader.cancel_call(batches_.front().call);
+  while (!batches_.empty()) peer_reader_.cancel_call(batches_.front().call);
 }
 
 }  // namespace batchstore

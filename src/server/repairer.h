@@ -5,6 +5,8 @@
 
 #include <list>
 
+#include "client/peer_reader.h"
+#include "server/replica.h"
 #include "server/server_context.h"
 
 namespace batchstore {
@@ -14,14 +16,14 @@ class Repairer {
   // Scans for damage pause while more repairs than this are pending.
   static constexpr size_t kMaxBacklog = 4096;
 
-  explicit Repairer(const ServerContext& context);
+  Repairer(const ServerContext& context, Replica& replica, PeerReader& peer_reader, ServerStatus& status);
 
   // The stripe stays pending until a symbol from a later plan is installed, or its table is dropped.
   void request_repair(StripeKey stripe);
   // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
   bool is_repairing(StripeKey stripe) const { return active_.contains(stripe); }
   size_t get_pending_count() const {
-    return waiting_.size() + active_.size() + context_.replica.get_unreported_losses().size();
+    return waiting_.size() + active_.size() + replica_.get_unreported_losses().size();
   }
 
   // No symbol that this process has installed contains a later commit.
@@ -47,6 +49,9 @@ class Repairer {
   void finish_batch(std::list<Batch>::iterator batch);
 
   const ServerContext& context_;
+  Replica& replica_;
+  PeerReader& peer_reader_;
+  ServerStatus& status_;
   std::unique_ptr<Timer> timer_;
   absl::btree_set<StripeKey> waiting_;
   absl::btree_set<StripeKey> active_;

@@ -11,8 +11,10 @@ constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
 
 }  // namespace
 
-Replicator::Replicator(const ServerContext& context, PeerLinks& links, DeltaReceiver& receiver)
+Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks& links,
+                       DeltaReceiver& receiver)
     : context_(context),
+      replica_(replica),
       links_(links),
       receiver_(receiver),
       send_timer_(context.environment.runtime.create_timer([this] { send_messages(); })),
@@ -26,7 +28,7 @@ Replicator::Replicator(const ServerContext& context, PeerLinks& links, DeltaRece
 // The holders' disks are about as full as this one, and each receives about as much as one primary sends.
 bool Replicator::can_write(const RowKey& row) const {
   return context_.session.get_admission().accepts_writes &&
-         unit_bytes_ < context_.replica.get_store().get_space().burst_bytes &&
+         unit_bytes_ < replica_.get_store().get_space().burst_bytes &&
          context_.session.is_row_open(context_.state.get_tables(), row) &&
          !context_.state.get_ledger().has_missing_delta(row);
 }
@@ -152,7 +154,7 @@ void Replicator::handle_commit_reply(const CommitReply& reply) {
     }
     callbacks.push_back(std::move(unit.mapped().on_result));
   }
-  context_.replica.log_progress(progress);
+  replica_.log_progress(progress);
   for (ResultCallback& on_result : callbacks) on_result(true);
 }
 

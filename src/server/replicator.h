@@ -6,6 +6,7 @@
 
 #include "server/delta_receiver.h"
 #include "server/peer_links.h"
+#include "server/replica.h"
 
 namespace batchstore {
 
@@ -14,7 +15,7 @@ class Replicator {
   // Never runs inside the starting call. After `false`, a later leader may still commit the deltas.
   using ResultCallback = absl::AnyInvocable<void(bool is_committed)>;
 
-  Replicator(const ServerContext& context, PeerLinks& links, DeltaReceiver& receiver);
+  Replicator(const ServerContext& context, Replica& replica, PeerLinks& links, DeltaReceiver& receiver);
 
   // Returns whether the server's ledger and write history have every commit of `row` from earlier epochs, and
   // the leader admits writes. Only then may the primary load the row or start one of the next two calls.
@@ -59,6 +60,7 @@ class Replicator {
   void send_prepare(Position holder, const Prepare& prepare);
 
   const ServerContext& context_;
+  Replica& replica_;
   PeerLinks& links_;
   DeltaReceiver& receiver_;
   std::unique_ptr<Timer> send_timer_;

@@ -1,7 +1,6 @@
 #include "server/restore_worker.h"
 
 #include "server/stored_symbol.h"
-#include "server/symbol_loader.h"
 
 namespace batchstore {
 namespace {
@@ -14,31 +13,30 @@ void RestoreWorker::start_copies() {
   const std::vector<RestoreCut>& restores = context_.state.get_unfinished_restores();
   if (restores.empty() || !context_.session.is_following()) return;
   if (std::exchange(restore_, restores.front()) != restores.front()) next_stripe_ = 0;
-  for (size_t count = active_count_; count < kMaxActiveCopies && !context_.replica.is_write_buffer_full();
-       ++count) {
+  for (size_t count = active_count_; count < kMaxActiveCopies && !replica_.is_write_buffer_full(); ++count) {
     const std::optional<StripeId> next =
-        context_.replica.get_store().find_next_symbol(restore_.snapshot, next_stripe_);
+        replica_.get_store().find_next_symbol(restore_.snapshot, next_stripe_);
     if (!next) {
       // A void symbol whose copy is corrupt is repaired instead.
-      if (active_count_ == 0 && repairer_.get_pending_count() == 0) context_.replica.finish_oldest_restore();
+      if (active_count_ == 0 && repairer_.get_pending_count() == 0) replica_.finish_oldest_restore();
       return;
     }
     next_stripe_ = *next + 1;
     ++active_count_;
     // One token for the snapshot's symbol, and one for the table's.
-    context_.gate.request_maintenance(
+    gate_.request_maintenance(
         {restore_.snapshot, *next}, false, [this, stripe = StripeKey{restore_.table, *next}] {
-          context_.gate.request_maintenance(stripe, false, [this, stripe] { copy_symbol_back(stripe); });
+          gate_.request_maintenance(stripe, false, [this, stripe] { copy_symbol_back(stripe); });
         });
   }
 }
 
 void RestoreWorker::copy_symbol_back(StripeKey stripe) {
-  load_symbol<ReadMode::kBeforeWrite>(
-      context_, repairer_, stripe, [this, stripe](const TableEntry* table, Bytes restored) {
+  symbols_.load_symbol<ReadMode::kBeforeWrite>(
+      stripe, [this, stripe](const TableEntry* table, Bytes restored) {
         if (table != nullptr && !restored.empty() && !repairer_.is_repairing(stripe)) {
           copy_symbol(*table, restored, symbol_);
-          context_.replica.install_symbol(*table, stripe.stripe, symbol_);
+          replica_.install_symbol(*table, stripe.stripe, symbol_);
         }
         --active_count_;
         timer_->set_deadline(context_.get_time() + std::chrono::microseconds(100));

@@ -2,14 +2,20 @@
 // needs it.
 #pragma once
 
-#include "server/repairer.h"
+#include "server/replica.h"
+#include "server/round_gate.h"
+#include "server/symbol_loader.h"
 
 namespace batchstore {
 
 class RestoreWorker {
  public:
-  RestoreWorker(const ServerContext& context, Repairer& repairer)
+  RestoreWorker(const ServerContext& context, Replica& replica, RoundGate& gate, SymbolLoader& symbols,
+                Repairer& repairer)
       : context_(context),
+        replica_(replica),
+        gate_(gate),
+        symbols_(symbols),
         repairer_(repairer),
         timer_(context.environment.runtime.create_timer([this] { start_copies(); })) {}
 
@@ -20,6 +26,9 @@ class RestoreWorker {
   void copy_symbol_back(StripeKey stripe);
 
   const ServerContext& context_;
+  Replica& replica_;
+  RoundGate& gate_;
+  SymbolLoader& symbols_;
   Repairer& repairer_;
   std::unique_ptr<Timer> timer_;
   RestoreCut restore_;  // The one that next_stripe_ belongs to.

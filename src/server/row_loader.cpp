@@ -1,7 +1,6 @@
 #include "server/row_loader.h"
 
 #include "server/stored_symbol.h"
-#include "server/symbol_loader.h"
 
 namespace batchstore {
 
@@ -11,15 +10,14 @@ void RowLoader::start_load(const Load& load) {
       !context_.state.is_table_complete(table)) {
     return queue_coded_read(load);
   }
-  context_.gate.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
+  gate_.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
 }
 
 void RowLoader::read_own_symbol(const Load& load) {
-  load_symbol(context_, repairer_, get_stripe_key(load.key),
-              [this, load](const TableEntry* table, Bytes stored) {
-                Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
-                record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
-              });
+  symbols_.load_symbol(get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
+    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+  });
 }
 
 Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
@@ -54,7 +52,7 @@ void RowLoader::start_coded_reads() {
     for (const Load& load : read.loads) read.ids.push_back(static_cast<int64_t>(load.row));
     read.versions.resize(read.ids.size());
     read.contents.resize(read.ids.size() * get_row_bytes(read.table.options));
-    context_.peer_reader.get_rows(
+    peer_reader_.get_rows(
         read.table, read.ids, read.contents, read.versions,
         context_.get_time() + context_.get_timing().get_settle_timeout(),
         [this, owner = std::move(owner)](const Status& status) { finish_coded_read(*owner, status.ok()); });

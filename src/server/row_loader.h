@@ -1,7 +1,9 @@
 // Reads the newest committed values of rows for their primary.
 #pragma once
 
-#include "server/repairer.h"
+#include "client/peer_reader.h"
+#include "server/round_gate.h"
+#include "server/symbol_loader.h"
 
 namespace batchstore {
 
@@ -18,8 +20,13 @@ class RowLoader {
   // Receives the row's verified record, or an empty buffer if it cannot be read now.
   using RecordCallback = absl::AnyInvocable<void(const Load&, Buffer record)>;
 
-  RowLoader(const ServerContext& context, Repairer& repairer, RecordCallback on_record)
-      : context_(context), repairer_(repairer), on_record_(std::move(on_record)) {}
+  RowLoader(const ServerContext& context, RoundGate& gate, PeerReader& peer_reader, SymbolLoader& symbols,
+            RecordCallback on_record)
+      : context_(context),
+        gate_(gate),
+        peer_reader_(peer_reader),
+        symbols_(symbols),
+        on_record_(std::move(on_record)) {}
 
   // Calls `on_record` once, never inline. Requires that the table is visible.
   void start_load(const Load& load);
@@ -41,7 +48,9 @@ class RowLoader {
   void finish_coded_read(const CodedRead& read, bool has_succeeded);
 
   const ServerContext& context_;
-  Repairer& repairer_;
+  RoundGate& gate_;
+  PeerReader& peer_reader_;
+  SymbolLoader& symbols_;
   RecordCallback on_record_;
   absl::btree_map<TableId, std::vector<Load>> queued_coded_loads_;
   std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_coded_reads(); });

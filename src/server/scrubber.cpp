@@ -1,7 +1,5 @@
 #include "server/scrubber.h"
 
-#include "server/symbol_loader.h"
-
 namespace batchstore {
 namespace {
 
@@ -13,12 +11,17 @@ constexpr uint64_t kUrgentSymbolsAtStart = 64;
 
 }  // namespace
 
-Scrubber::Scrubber(const ServerContext& context, Repairer& repairer)
+Scrubber::Scrubber(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
+                   SymbolLoader& symbols, Repairer& repairer)
     : context_(context),
+      replica_(replica),
+      gate_(gate),
+      status_(status),
+      symbols_(symbols),
       repairer_(repairer),
       timer_(context.environment.runtime.create_timer([this] { scrub_next_symbol(); })),
       last_scrub_time_(context.get_time()),
-      urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, context.replica.get_store().get_symbol_count())) {
+      urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, replica_.get_store().get_symbol_count())) {
   schedule_next_symbol();
 }
 
@@ -29,7 +32,7 @@ std::optional<StripeKey> Scrubber::find_next_symbol() const {
         first >= table.placement.get_stripe_count()) {
       continue;
     }
-    if (const auto stripe = context_.replica.get_store().find_next_symbol(id, first)) {
+    if (const auto stripe = replica_.get_store().find_next_symbol(id, first)) {
       return StripeKey{id, *stripe};
     }
   }
@@ -52,9 +55,9 @@ void Scrubber::scrub_next_symbol() {
   const std::optional<StripeKey> next = find_next_symbol();
   cursor_ = next ? StripeKey{next->table, next->stripe + 1} : StripeKey{};
   if (!next) return schedule_next_symbol();
-  context_.gate.request_maintenance(*next, false, [this, stripe = *next] {
-    load_symbol<ReadMode::kFromDevice>(context_, repairer_, stripe, [this](const TableEntry*, Bytes) {
-      ++context_.status.symbols_scrubbed;
+  gate_.request_maintenance(*next, false, [this, stripe = *next] {
+    symbols_.load_symbol<ReadMode::kFromDevice>(stripe, [this](const TableEntry*, Bytes) {
+      ++status_.symbols_scrubbed;
       schedule_next_symbol();
     });
   });
@@ -63,15 +66,15 @@ void Scrubber::scrub_next_symbol() {
 Duration Scrubber::get_due_time() const {
   if (urgent_symbol_count_ > 0 && repairer_.get_pending_count() < Repairer::kMaxBacklog)
     return context_.get_time();
-  const uint64_t symbol_count = context_.replica.get_store().get_symbol_count();
+  const uint64_t symbol_count = replica_.get_store().get_symbol_count();
   return last_scrub_time_ + context_.get_timing().scrub_period / static_cast<int64_t>(symbol_count + 1);
 }
 
 void Scrubber::schedule_next_symbol() {
-  if (const uint64_t new_count = context_.status.corrupt_symbols - known_corrupt_count_; new_count > 0) {
+  if (const uint64_t new_count = status_.corrupt_symbols - known_corrupt_count_; new_count > 0) {
     known_corrupt_count_ += new_count;
     urgent_symbol_count_ = std::min(urgent_symbol_count_ + new_count * kUrgentSymbolsPerCorruption,
-                                    context_.replica.get_store().get_symbol_count() + 1);
+                                    replica_.get_store().get_symbol_count() + 1);
   }
   // The due time moves when the store grows, so it is computed again at least once a second.
   const Duration recheck_time = context_.get_time() + std::chrono::seconds(1);

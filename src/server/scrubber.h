@@ -2,13 +2,16 @@
 // is rarely isolated, so each corrupt symbol that any read finds makes it read further ones without delay.
 #pragma once
 
-#include "server/repairer.h"
+#include "server/replica.h"
+#include "server/round_gate.h"
+#include "server/symbol_loader.h"
 
 namespace batchstore {
 
 class Scrubber {
  public:
-  Scrubber(const ServerContext& context, Repairer& repairer);
+  Scrubber(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
+           SymbolLoader& symbols, Repairer& repairer);
 
  private:
   std::optional<StripeKey> find_next_symbol() const;
@@ -17,6 +20,10 @@ class Scrubber {
   void schedule_next_symbol();
 
   const ServerContext& context_;
+  Replica& replica_;
+  RoundGate& gate_;
+  ServerStatus& status_;
+  SymbolLoader& symbols_;
   Repairer& repairer_;
   std::unique_ptr<Timer> timer_;
   std::optional<StripeKey> cursor_;

@@ -1,26 +1,21 @@
-// What the parts of one server share.
+// A read-only view of a server's state. A class that changes the store, spends tokens or counts events is
+// given those objects itself.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
-#include "client/peer_reader.h"
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/write_messages.h"
 #include "server/follower_state.h"
-#include "server/replica.h"
-#include "server/round_gate.h"
+#include "server/replica_state.h"
 
 namespace batchstore {
 
 struct ServerContext {
   const ServerEnvironment& environment;
-  ServerStatus& status;
   const FollowerState& session;
-  Replica& replica;
-  ReplicaState& state;
-  RoundGate& gate;
-  PeerReader& peer_reader;
+  const ReplicaState& state;
 
   Duration get_time() const { return environment.runtime.get_time(); }
   const Timing& get_timing() const { return environment.config.timing; }

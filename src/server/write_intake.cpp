@@ -48,7 +48,7 @@ std::vector<QueuedWrite> WriteIntake::admit_writes(ConnectionId connection, cons
 
 void WriteIntake::refuse_writes(ConnectionId connection, std::span<const RowWrite> writes) {
   BATCHSTORE_PROBE("primary.queue_full");
-  context_.status.busy_replies += writes.size();
+  status_.busy_replies += writes.size();
   RefusedWrites::Entry refusal{.connection = connection,
                                .byte_count = writes.size() * get_queue_cost(writes.front()),
                                .refusal_time = context_.get_time()};
@@ -62,8 +62,8 @@ void WriteIntake::refuse_writes(ConnectionId connection, std::span<const RowWrit
 void WriteIntake::finish_write(const QueuedWrite& write) {
   QueuedRequest& request = *write.request;
   if (write.result.code == ReplyCode::kOk) {
-    ++context_.status.writes_committed;
-    context_.status.write_latency.add_sample(context_.get_time() - request.arrival_time);
+    ++status_.writes_committed;
+    status_.write_latency.add_sample(context_.get_time() - request.arrival_time);
   }
   send_result(request.connection, write.result);
   if (--request.unanswered_count != 0) return;

@@ -9,7 +9,7 @@ namespace batchstore {
 
 class WriteIntake {
  public:
-  explicit WriteIntake(const ServerContext& context) : context_(context) {}
+  WriteIntake(const ServerContext& context, ServerStatus& status) : context_(context), status_(status) {}
 
   // Copies and returns the first of `writes`, as many as fit, and answers the others with kBusy. Each
   // returned write must be passed to finish_write. All inputs must have the same size.
@@ -27,6 +27,7 @@ class WriteIntake {
   void send_replies();
 
   const ServerContext& context_;
+  ServerStatus& status_;
   uint64_t queued_bytes_ = 0;
   RefusedWrites refused_writes_;
   absl::btree_map<ConnectionId, WriteReply> unsent_replies_;

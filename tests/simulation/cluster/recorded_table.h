@@ -24,7 +24,9 @@ history::RowCodec make_row_codec(const std::string& table_name, const TableOptio
 
 struct RecordedTable {
   RecordedRow& get_row(int64_t id);
-  Version get_initial_version(int64_t id) const { return spec.is_imported_row(id) ? kImportedVersion : Version{}; }
+  Version get_initial_version(int64_t id) const {
+    return spec.is_imported_row(id) ? kImportedVersion : Version{};
+  }
   // Checks that the history of each row is linearizable.
   absl::Status check_histories() const;
 

@@ -99,7 +99,9 @@ Buffer ScriptedCluster::make_symbol(StripeId stripe, Position position, bool wit
   Buffer symbol(get_symbol_bytes(kRowBytes, with_versions ? layout_->get_parameters().slot_count : 0));
   for (const Slot slot : layout_->get_symbol_slots(placement_.get_pattern(stripe), position)) {
     const std::optional<uint64_t> row = placement_.find_row(stripe, slot);
-    const Version version = !row ? Version{} : versions_.contains(*row) ? versions_.at(*row) : kImportedVersion;
+    const Version version = !row                       ? Version{}
+                            : versions_.contains(*row) ? versions_.at(*row)
+                                                       : kImportedVersion;
     if (version == 0) continue;
     Buffer record = make_content(static_cast<int64_t>(*row), version);
     const RowTrailer trailer = make_trailer(table_.id, *row, version, record);

@@ -1,0 +1,29 @@
+// What a coordinator gets from the process or the simulator that runs it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+
+#include "code/layout.h"
+#include "config/cluster_config.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "metadata/metadata_store.h"
+#include "protocol/status_messages.h"
+
+namespace batchstore {
+
+// The references must outlive the coordinator.
+struct CoordinatorEnvironment {
+  const ClusterConfig& config;
+  std::shared_ptr<const Layout> layout;
+  uint32_t index = 0;  // Into ClusterConfig::coordinators.
+  Runtime& runtime;
+  Network& network;
+  MetadataStore& metadata;
+  std::function<EtcdHealth()> get_etcd_health;  // Optional.
+};
+
+}  // namespace batchstore
