@@ -30,7 +30,7 @@ void look_up_minimum_version(benchmark::State& state) {
   RandomSource random(1);
   for ([[maybe_unused]] auto iteration : state) {
     const auto id = static_cast<int64_t>(random.draw_below(kRowCount));
-    Version version = 0;
+    uint64_t version = 0;
     verifier.get_minimum_versions({&id, 1}, {&version, 1});
     benchmark::DoNotOptimize(version);
   }

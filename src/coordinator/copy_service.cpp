@@ -78,7 +78,7 @@ std::optional<HotRow> CopyService::describe_row(const RowKey& key) const {
   return HotRow{.key = key,
                 .request = {pattern, layout.get_plain_position(pattern, slot)},
                 .holders = holders,
-                .version = has_imported_rows(table.spec.state) ? kImportedVersion : 0};
+                .version = has_imported_rows(table.spec.state) ? kImportedVersion : Version{}};
 }
 
 void CopyService::count_requests(Round round, std::span<PlanJob* const> jobs) {

@@ -103,8 +103,8 @@ PositionSet GroupState::advance_recovery(Duration now) {
   // If all servers have restarted, the cluster may have been restored to a state that is older than the
   // caches.
   if (recovery.get_uncovered_classes().empty() && recovery.has_unrestarted_member()) {
-    commits.set_predecessor(
-        {previous_leader_id, std::max(recovery.get_reported_index(), make_stamp(restore_epoch, 0))});
+    commits.set_predecessor({previous_leader_id, std::max<CommitIndex>(recovery.get_reported_index(),
+                                                                       make_stamp(restore_epoch, 0))});
   }
   return joined;
 }

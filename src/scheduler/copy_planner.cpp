@@ -66,7 +66,8 @@ std::optional<CopyRead> CopyPlanner::find_earliest_copy(const Calendar& calendar
        --count) {
     index = index + 1 < row.copies.size() ? index + 1 : 0;
     const HotCopy& copy = row.copies[index];
-    const uint32_t offset = find_free_offset(calendar, copy.host, copy.is_confirmed ? 0 : copy.ready_round);
+    const uint32_t offset =
+        find_free_offset(calendar, copy.host, copy.is_confirmed ? Round{} : copy.ready_round);
     if (offset < best.round_offset && is_readable(calendar, copy, job))
       best = {.host = copy.host, .round_offset = offset};
   }

@@ -100,14 +100,14 @@ Version DeltaChain::find_version_at(CommitIndex snapshot) const {
   const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
     return !candidate.is_pending() && candidate.first_index <= snapshot;
   });
-  return delta == deltas.rend() ? 0 : delta->version;
+  return delta == deltas.rend() ? Version{} : delta->version;
 }
 
 Version DeltaChain::find_version_stable_since(Duration time) const {
   const auto delta = std::find_if(deltas.rbegin(), deltas.rend(), [&](const Delta& candidate) {
     return candidate.is_stable() && candidate.stable_time <= time;
   });
-  return delta == deltas.rend() ? 0 : delta->version;
+  return delta == deltas.rend() ? Version{} : delta->version;
 }
 
 }  // namespace batchstore

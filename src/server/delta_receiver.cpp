@@ -32,8 +32,8 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
   }
   // The ledger no longer shows the commits up to this index, so it cannot tell whether they include the unit
   // or supersede it.
-  if (sender_index < std::max({state.get_ledger().get_retired_index(), initial_stable_index_,
-                               make_stamp(state.get_member().joined_epoch, 0)})) {
+  if (sender_index < std::max<CommitIndex>({state.get_ledger().get_retired_index(), initial_stable_index_,
+                                            make_stamp(state.get_member().joined_epoch, 0)})) {
     BATCHSTORE_PROBE("server.delayed_prepare_refused");
     return false;
   }

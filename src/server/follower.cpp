@@ -191,7 +191,8 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
                        .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
                                   replica_.needs_write_pause(),
                        .lacks_table = replica_.lacks_durable_table(),
-                       .durable_index = session_.is_following() ? replica_.get_durable_index() : 0,
+                       .durable_index =
+                           session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
                        .caught_up_epoch = catch_up_.get_durable_epoch(),
                        .disk_state = replica_.get_disk_state()},
           .health = {.is_stopping = monitor_.is_stopping(),

@@ -46,7 +46,7 @@ bool ReplicaState::lacks_table() const {
 
 CommitIndex ReplicaState::get_complete_index() const {
   const DeltaLedger::CommitSet& missing = ledger_.get_missing_commits();
-  return missing.empty() ? applied_index_ : std::min(applied_index_, missing.begin()->first - 1);
+  return missing.empty() ? applied_index_ : std::min<CommitIndex>(applied_index_, missing.begin()->first - 1);
 }
 
 bool ReplicaState::is_primary(const RowKey& row) const {

@@ -33,7 +33,7 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
     round_duration_ = environment_.config.get_round_duration();
     // A previous process of this server may have served any earlier round.
     const bool has_budget = round_duration_ != Duration{};
-    first_round_ = has_budget ? static_cast<Round>(leader_time / round_duration_) : 0;
+    first_round_ = has_budget ? static_cast<Round>(leader_time / round_duration_) : Round{};
     newest_read_round_ = 0;
     used_rounds_.assign(has_budget ? kRoundWordCount : 0, {});
     clock_offset_samples_.clear();
@@ -180,7 +180,7 @@ Duration RoundGate::run_next_waiter(Duration now) {
     run_queue_head(now);
     return now;
   }
-  const Round round = is_unlimited ? 0 : spare_rounds_.front();
+  const Round round = is_unlimited ? Round{} : spare_rounds_.front();
   if (!is_unlimited) spare_rounds_.pop_front();
   run_maintenance(urgent_start == now ? urgent_waiters_ : background_waiters_, round, now);
   return now;

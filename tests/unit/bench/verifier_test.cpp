@@ -11,8 +11,8 @@ namespace {
 
 constexpr size_t kRowBytes = 256;
 constexpr int64_t kId = 7;
-constexpr Version kOldVersion = make_stamp(1, 5);
-constexpr Version kNewVersion = make_stamp(2, 1);
+constexpr uint64_t kOldVersion = make_stamp(1, 5);
+constexpr uint64_t kNewVersion = make_stamp(2, 1);
 constexpr uint64_t kOldTag = 100;
 constexpr uint64_t kNewTag = 200;
 
@@ -29,15 +29,15 @@ class TestCall {
     verifier.get_minimum_versions({&kId, 1}, {&minimum_version_, 1});
   }
 
-  std::string finish_read(Version version, Buffer row) {
+  std::string finish_read(uint64_t version, Buffer row) {
     return describe_verdict(verifier_.check_read(make_record(version), row));
   }
-  std::string finish_write(Version version, uint64_t tag) {
+  std::string finish_write(uint64_t version, uint64_t tag) {
     return describe_verdict(verifier_.check_write(make_record(version), tag));
   }
 
  private:
-  CallRecord make_record(const Version& version) const {
+  CallRecord make_record(const uint64_t& version) const {
     return {{&kId, 1}, {&minimum_version_, 1}, {&version, 1}, 1024, 2000};
   }
   static std::string describe_verdict(const Verdict& verdict) {
@@ -46,7 +46,7 @@ class TestCall {
   }
 
   const Verifier& verifier_;
-  Version minimum_version_ = 0;
+  uint64_t minimum_version_ = 0;
 };
 
 class VerifierTest : public testing::Test {
@@ -77,7 +77,8 @@ TEST_F(VerifierTest, DetectsOtherTornAndMisdecodedRows) {
 
 TEST_F(VerifierTest, DetectsABufferThatWasNotFilledAgain) {
   Buffer row = make_row(kImportedTag);
-  const CallRecord record{{&kId, 1}, {&kImportedVersion, 1}, {&kImportedVersion, 1}};
+  const uint64_t version = kImportedVersion;
+  const CallRecord record{{&kId, 1}, {&version, 1}, {&version, 1}};
   EXPECT_EQ(verifier_.check_read(record, row).wrong_rows, 0);
   EXPECT_EQ(verifier_.check_read(record, row).wrong_rows, 1);
 }
