@@ -96,9 +96,9 @@ PositionSet GroupState::advance_recovery(Duration now) {
   for (const Position position : active - joined) {
     if (recovery.get_disk_check(position) == DiskCheck::kPassed) joined.insert(position);
   }
-  recovery.assign_sources(joined, lagging);
+  if (phase == LeaderPhase::kFencing && !can_open(now)) return {};
+  recovery.assign_sources(joined, lagging, tables);
   if (phase == LeaderPhase::kOpen) return has_covered_rows ? joined : joined - previously_joined;
-  if (!can_open(now)) return {};
   phase = LeaderPhase::kOpen;
   // If all servers have restarted, the cluster may have been restored to a state that is older than the
   // caches.

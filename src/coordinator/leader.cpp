@@ -96,7 +96,15 @@ void Leader::apply_events() {
   if (writer_.get_phase() == ViewWriter::Phase::kDeposed) return step_down();
   const bool has_new_view = writer_.get_phase() == ViewWriter::Phase::kStored;
   if (has_new_view) install_view(writer_.take_proposal());
+  const LeaderPhase previous_phase = group_.phase;
   const PositionSet outdated_members = group_.advance_recovery(context_.get_time());
+  if (group_.phase != previous_phase) {
+    spdlog::info(
+        "term {} is open after {} ms, with {} members, {} undecided rows and {} uncovered sets of holders",
+        group_.view.term, (context_.get_time() - group_.start_time) / std::chrono::milliseconds(1),
+        group_.joined.size(), group_.recovery.get_roll_forwards().size(),
+        group_.recovery.get_uncovered_classes().size());
+  }
   accepts_writes_ = group_.accepts_writes();
   update_readable_positions();
   send_heartbeats(has_new_view ? group_.active | group_.unreachable : outdated_members);
@@ -162,6 +170,9 @@ void Leader::install_view(const ViewProposal& proposal) {
     const Member& previous = group_.view.members[position];
     if (find_session(member.server) == position) recipients.insert(position);
     if (connections[position] != context_.links.get_link(member.server).connection) connections[position] = 0;
+    if (member.is_lagging && !previous.is_lagging) {
+      spdlog::info("epoch {}: {} is lagging", view.epoch, group_.config.servers[member.server].name);
+    }
     if (member.state == previous.state && member.joined_epoch == previous.joined_epoch) continue;
     const bool has_old_disk = group_.recovery.get_disk_check(position) == DiskCheck::kOld;
     spdlog::info("epoch {}: {} at position {} is {}{}", view.epoch, group_.config.servers[member.server].name,

@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace batchstore {
-namespace {
-
-// Spreads the roll-forwards over the holders. It ignores the table, so the rows of one unit have one source.
-uint64_t get_source_rank(const RowKey& row, Position source) {
-  return mix_bits(mix_bits(row.stripe) + (uint64_t{row.slot} << 16U | source));
-}
-
-}  // namespace
 
 RowRecovery::RowRecovery(const RowClasses& classes)
     : classes_(classes), members_(classes.get_parameters().position_count) {
@@ -141,16 +133,15 @@ void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirector
   });
 }
 
-void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& lagging) {
+// A primary has open connections to the row's holders, and the rows of one unit have the same one.
+void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& lagging,
+                                 const TableDirectory& tables) {
   for (auto& [row, roll_forward] : roll_forwards_) {
-    PositionSet candidates = roll_forward.copies & joined;
-    if (!(candidates - lagging).empty()) candidates -= lagging;
-    std::optional<Position>& source = roll_forward.source;
-    if (source && candidates.contains(*source)) continue;
-    source.reset();
-    for (const Position candidate : candidates) {
-      if (!source || get_source_rank(row, candidate) > get_source_rank(row, *source)) source = candidate;
-    }
+    const PositionSet candidates = roll_forward.copies & joined;
+    if (roll_forward.source && (candidates - lagging).contains(*roll_forward.source)) continue;
+    const Pattern pattern = tables.find_table(row.table)->placement.get_pattern(row.stripe);
+    roll_forward.source =
+        find_primary(classes_.get_layout(), pattern, static_cast<Slot>(row.slot), candidates, lagging);
   }
 }
 

@@ -32,7 +32,7 @@ class RowRecovery {
   // Call only at the start of an epoch, so that later deltas are prepared in a higher one than it.
   void abandon_lost_deltas(const GroupView& view, const TableDirectory& tables);
   // Gives each roll-forward a source among `joined`, outside `lagging` if possible.
-  void assign_sources(const PositionSet& joined, const PositionSet& lagging);
+  void assign_sources(const PositionSet& joined, const PositionSet& lagging, const TableDirectory& tables);
   void add_copies(const RowKey& row, const PositionSet& copies);
   void finish_roll_forward(const RowKey& row) { roll_forwards_.erase(row); }
 

@@ -125,7 +125,7 @@ std::optional<CopyHost> CopyPlanner::choose_new_host(const Calendar& calendar, H
   }
   const bool has_few_candidates = !is_due || !allows_any_host || 2 * source_count > position_count_;
   if (!best_host && has_few_candidates) {
-    row.next_load_round = calendar.get_round() + (is_due ? 1 : kRebalanceRetryRounds);
+    row.next_load_round = calendar.get_round() + (is_due ? Round{1} : kRebalanceRetryRounds);
   }
   return best_host;
 }

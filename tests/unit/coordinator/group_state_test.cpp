@@ -89,16 +89,14 @@ TEST_F(GroupStateTest, KeepsARowClosedAndTheStableIndexBackUntilItsRollForward) 
   EXPECT_EQ(group_.commit_unit(unit, kNow), CommitDecision::kIgnored);
 }
 
-TEST_F(GroupStateTest, SpreadsRollForwardsOverTheHolders) {
-  FenceReply report{.is_restarted = true};
-  for (StripeId stripe = 0; stripe < 100; ++stripe)
-    report.deltas.push_back({.row = {stripe, 1}, .version = kOldVersion});
-  add_reports(make_range(0, 14), report);
-  std::vector<int> counts(14);
-  for (const auto& [row, roll_forward] : group_.recovery.get_roll_forwards())
-    ++counts.at(roll_forward.source.value());
-  EXPECT_GT(std::ranges::min(counts), 0);
-  EXPECT_LT(std::ranges::max(counts), 20);
+TEST_F(GroupStateTest, HasThePrimaryRollForwardUnlessItLags) {
+  add_reports(make_range(0, 14), make_pending_report());
+  const Pattern pattern = group_.tables.find_table(kRow.table)->placement.get_pattern(kRow.stripe);
+  const Position primary = group_.classes.get_layout().get_plain_position(pattern, 0);
+  EXPECT_EQ(group_.recovery.get_roll_forwards().at(kRow).source, primary);
+  group_.lagging.insert(primary);
+  group_.advance_recovery(kNow);
+  EXPECT_NE(group_.recovery.get_roll_forwards().at(kRow).source.value(), primary);
 }
 
 TEST_F(GroupStateTest, AbandonsALostDeltaInTheNextEpoch) {
