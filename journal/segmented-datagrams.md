@@ -31,3 +31,9 @@ packet. Encrypted, batches of 8, plans included, one run of 3 s per cell:
 
 On a busy machine, the share of reads over UDP fell from 97% to 38% within 20 s on 7 servers. Every hedge reported a loss, and
 each report doubled the connection's suspension, up to 64 s. A suspension now ends as soon as all the awaited replies have arrived.
+
+## Not measured
+
+CPU time at these MTUs has no figure from an idle machine. On a busy one, 7 servers were too few: nine rows per server exceed
+a datagram, so the reads used TCP. `sendmmsg`, `io_uring`, a deferral of 8 ms and encryption without a copy were prototyped, but
+have no such figure either, and were not kept.
