@@ -56,7 +56,9 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"busy_replies", leader.busy_replies},
                {"commits", leader.commits},
                {"view_changes", leader.view_changes},
-               {"evictions", leader.evictions}};
+               {"evictions", leader.evictions},
+               {"witnesses", Json::array()}};
+  for (const Position position : leader.view.witnesses) json["witnesses"].push_back(position);
   if (!group.metadata_error.empty()) json["error"] = group.metadata_error;
   json.update(convert_tolerance_to_json(group.tolerance));
   return json;
