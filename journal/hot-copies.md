@@ -107,3 +107,20 @@ sustained at 73%, but with a p99 of 66 rounds. A longer retention while memory a
   could adopt its predecessor's counts, though not its copy ids.
 - **Without a read budget** there are no copies. The limit is then CPU time, and choosing copies so that a lookup reads fewer
   servers was not tried.
+
+## On a real cluster
+
+480 servers at a budget of 500 and 300 workers on one idle 32-core machine, with 50,000 rows of 4 KiB at Zipf 1.1. Three alternating runs of
+the commits before (4c19499) and after (0d9c710). No row was wrong or stale.
+
+| | before | after |
+|---|---|---|
+| Rows/s, with 97% of the roofline of 334,000 offered for 4 s; includes the time to drain | 216,000 in each run | 269,000, 284,000, 283,000 |
+| Tokens per row; the least possible is 0.719 | 0.889 | 0.728 to 0.732 |
+| p99 of that load, and lookups that timed out | 2 s, about 2,100 | 0.8 to 1.2 s, 0 to 2 |
+| p99 of bursts on 1 cold row, rounds | 17 to 20 | 11 |
+| p99 of bursts on 16 cold rows, rounds | 39 to 40 | 29 to 31 |
+
+So the token cost is that of the simulation, but 97% was not within the latency bound. The servers spent 99% of their tokens, so a backlog
+from the start could not drain; the warm-up was 0.5 s. Lower loads were not tried. Bursts take 4 to 9 rounds longer than in
+simulation, presumably because 300 clients and their servers need the same 32 cores at the same instant.
