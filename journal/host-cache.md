@@ -54,3 +54,44 @@ A hit is thus valid by two facts: unchanged up to h by the table, and after h by
 A miss claims the pair (row, cursor of its last change) in one word with an expiry time. A lookup that finds the claim lists
 the row like a hit, and then polls for the entry. It reads the row itself once the claim is released or expires. A wake-up
 through a futex or an eventfd would need a registry of waiters, which a killed process would leave inconsistent.
+
+Claims do not cover the case that matters most in training. After an update, 8 trainers in lock step all list the row as a hit
+before any of them has heard of the change, and the leader would grant 8 reads. So the leader remembers a hash of (cache, row,
+change), plans the row for the first request, and tells the others to wait for it.
+
+## Wrong guesses
+
+- An index of 1/32 of the cache seemed ample. With 64-byte rows it had fewer slots than the rings had entries, so no ghost
+  survived and a scan displaced the hot rows. 1/16 alone did not fix that; a minimum entry of 256 bytes did.
+- Claims were first keyed by the whole stamp. A host's first lookup has none yet, so no later lookup joined its reads.
+
+## Results
+
+Rings cost no hit rate. `cache_policies`, in percent, beside the S3-FIFO of worker-cache.md, which held 3% more rows:
+
+| workload | private | shared |
+|---|---|---|
+| Zipf 0.99 | 43.9 | 43.4 |
+| Zipf 1.1 | 69.3 | 69.0 |
+| Zipf 1.1, new hot set every 10 k | 43.4 | 43.4 |
+
+On 7 real servers, 8 workers at Zipf 1.1 over 6,000 rows, 20,000 rows/s and 200 updates/s for 3 s from cold, spent 0.281 tokens per row
+with a 2 MB cache each, and 0.108 with one such cache together. One run each.
+
+Goodput in simulated time, on 480 servers with hot copies, 300 workers, 200,000 rows, and a cache of 1/30 of the table per 8 workers:
+
+    simulated_goodput updates --load 2.96 --rows 200000 --cache-bytes 1850000 --workers-per-host 8 --rounds 3600
+
+| updates | goodput, rows per round | under overload | under overload, before hot copies, in 2,000 rounds | target |
+|---|---|---|---|---|
+| reference | 1,959 | 2,206 | 2,029 | 2,400 |
+| tenfold | 1,166 | 1,253 | 1,229 | 1,500 |
+
+Both targets are missed at this size. A cache that holds exactly the 6,600 hottest rows still misses about 16% of the requests, which
+leaves little room for updates and folds: the measured cost is 0.21 tokens per row, and 0.39 with tenfold updates, of which folds
+take a fifth. The caches also start cold under the full load, and the failed trials just above the goodput were still draining that
+backlog: in 8,400 rounds, 2,074 offered rows per round had a p99 of 67 rounds while using 414 of 480 tokens. A larger table at the same
+ratio misses less, but trials with a million rows never left that start-up overload, so they need a separate warm-up.
+
+Random seeds found six of the seven planted bugs of the cache and of unconfirmed plans, after 2 to 296 seeds. Delivering unconfirmed
+rows passed 400 seeds, and is found by a scenario.

@@ -1,0 +1,51 @@
+# Hedging that works while servers pause
+
+## Problem
+
+With servers paused for 5% of the time, `server_stalls` showed a median lookup of 23.6 ms instead of 2.0, and **no hedge at all**.
+The delay was twice the mean latency of whole batches plus four deviations. A batch reads 25 servers, so most batches met a pause, and
+the estimate learned that pauses are normal. The minimum of 5 ms was also half of the latency bound.
+
+## Design
+
+- The delay is 1.5 times the 80th percentile of single attempts, tracked with one multiplicative step per sample, and at least
+  1 ms plus 4 rounds. Pauses do not move it until they affect a fifth of all reads. A general slowdown does.
+- It is at least a quarter of the plan's backlog, since a hedge queues behind that backlog. A half was too late for a scripted test.
+- The allowance counts tokens, because a hedge is usually a coded read. Finished attempts earn an eighth of theirs. Earning at the
+  plan was wrong: 1,000 stalled reads then paid for 207 hedges.
+- The delay grows to 4 times as the allowance runs out, which keeps the last tokens for the longest pauses.
+- One late datagram no longer moves a connection to TCP; a second without a frame in between does.
+
+## Results
+
+Simulated time, 1.5 million rows/s, seed 1, `--warmup 1 --seconds 1.5`; p50 and p99 in ms. The middle column has no hot copies, and
+still used half of the backlog and earned at the plan.
+
+| round trip | pauses | before | after | final, with hot copies |
+|---|---|---|---|---|
+| 0.2 ms | none | 2.0, 2.4 | 2.0, 2.4 | 0.7, 1.2 |
+| 0.2 ms | 0.2% of the time, up to 50 ms | 2.0, 9.7 | 2.0, 4.4 | 0.7, 2.9 |
+| 0.2 ms | 1%, up to 50 ms | 2.2, 28.7 | 2.1, 4.8 | 0.7, 3.6 |
+| 0.2 ms | 5%, up to 50 ms | 23.6, 48.9 | 6.7, 32.3 | 2.7, 22.9 |
+| 0.2 ms | 5%, up to 1 s | 223, 1,122 | 19.3, 172 | 0.8, 4.5 |
+| 12 ms | none | 36.4, 46.3 | 30.1, 34.6 | 30.1, 34.8 |
+| 12 ms | 2.5%, up to 500 ms | 74, 494 | 33, 85 | 32, 107 |
+| 12 ms | 14%, uneven, up to 50 ms | 73, 148 | 68, 113 | 59, 93 |
+
+The gain at 12 ms without pauses is not from hedges. A client held new plan requests while one was more than 2 ms old, which on such a
+network is always. The limit now adds twice the lowest plan latency.
+
+Variants of the middle column, for 5% and up to 50 ms:
+
+| variant | p50, p99 | symbols per row |
+|---|---|---|
+| as chosen | 6.7, 32.3 | 0.996 |
+| an allowance of a quarter | 4.5, 30.1 | 1.045 |
+| no longer delay as the allowance runs out | 5.9, 41.7 | 0.994 |
+| twice the 60th percentile | 6.7, 32.4 | 0.995 |
+
+That case still misses the 10 ms bound: each client must discover each short pause for itself, and the allowance runs out.
+
+## Cost
+
+On a machine that was short of CPU time, with 7 servers and no read budget, 4 to 6 hedges started per 100 symbols read with no fault injected.
