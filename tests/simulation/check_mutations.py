@@ -13,7 +13,12 @@ from pathlib import Path
 import tomllib
 
 SOURCE_ROOT = Path(__file__).resolve().parents[2]
-SCRIPTED_TESTS = ("coordinator_test", "server_test", "scenarios_test")
+# Each directory's build target. The quick ones come first.
+SCRIPTED_TESTS = {
+    "unit/coordinator": "coordinator_test",
+    "unit/server": "server_test",
+    "simulation/scenarios": "scenarios_test",
+}
 
 
 def load_mutations() -> list[dict[str, str]]:
@@ -47,28 +52,28 @@ def find_failed_seed(root: Path, seed_count: int, job_count: int) -> str | None:
     return f"{failure[0]} ({invariant[0]})" if invariant else failure[0]
 
 
-def find_failed_scenario(program: Path) -> str | None:
-    """Returns the first scripted test that fails or aborts, or None if all pass."""
-    result = subprocess.run(
-        [program, "--gtest_fail_fast"],
-        capture_output=True,
-        text=True,
-        check=False,
-    )
+def find_failed_test(directory: Path, job_count: int) -> str | None:
+    """Returns the first scripted test that fails, aborts or hangs, or None if all pass."""
+    options = ["--stop-on-failure", "--no-tests=error", "--timeout", "300", f"-j{job_count}"]
+    result = subprocess.run(["ctest", *options], cwd=directory, capture_output=True, text=True, check=False)
     if result.returncode == 0:
         return None
-    started_tests = re.findall(r"RUN +\] (.*)", result.stdout.split("[  FAILED  ]")[0])
-    return f"scenario {started_tests[-1]} failed"
+    failure = re.search(r"The following tests FAILED:\s+\d+ - (.*)", result.stdout)
+    if failure is None:
+        sys.exit(f"ctest exited with status {result.returncode} and no failed test: {result.stderr}")
+    return f"test {failure[1]}"
 
 
 def find_failure(root: Path, seed_count: int, job_count: int) -> str | None:
-    """Builds `root`, and runs the seeds and then, if they all pass, the scripted tests."""
-    build = ["cmake", "--build", "build/release", "--target", "simulate", *SCRIPTED_TESTS]
+    """Builds `root`, and runs the scripted tests and then, if they all pass, the seeds."""
+    build = ["cmake", "--build", "build/release", "--target", "simulate", *SCRIPTED_TESTS.values()]
     result = subprocess.run([*build, f"-j{job_count}"], cwd=root, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         sys.exit(f"the build failed:\n{result.stdout}")
-    scripted_failures = (find_failed_scenario(root / "build/release" / name) for name in SCRIPTED_TESTS)
-    return find_failed_seed(root, seed_count, job_count) or next(filter(None, scripted_failures), None)
+    for directory in SCRIPTED_TESTS:
+        if failure := find_failed_test(root / "build/release/tests" / directory, job_count):
+            return failure
+    return find_failed_seed(root, seed_count, job_count)
 
 
 def check_mutation(root: Path, mutation: dict[str, str], seed_count: int, job_count: int) -> bool:
@@ -97,8 +102,14 @@ def main() -> None:
         return
     with tempfile.TemporaryDirectory(prefix="batchstore-mutations-") as directory:
         root = Path(directory) / "source"
-        shutil.copytree(SOURCE_ROOT, root, ignore=shutil.ignore_patterns("build", ".git", ".venv"))
-        subprocess.run(["cmake", "--preset", "release"], cwd=root, check=True, stdout=subprocess.DEVNULL)
+        os.environ.update(CCACHE_BASEDIR=str(root), CCACHE_NOHASHDIR="1")
+        shutil.copytree(SOURCE_ROOT, root, ignore=shutil.ignore_patterns("build", "dist", ".git", ".venv"))
+        subprocess.run(
+            ["cmake", "--preset", "release", "-DBATCHSTORE_LTO=OFF"],
+            cwd=root,
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
         if failure := find_failure(root, arguments.seeds, arguments.jobs):
             sys.exit(f"the source fails without a mutation: {failure}")
         results = [
