@@ -78,7 +78,8 @@ void print_comparison(const HotRowResult& coded, const HotRowResult& replicated)
   const auto print_row = [&](std::string_view label, const auto& get_value) {
     print_line("{:<32}{:>12}{:>12}", label, get_value(coded), get_value(replicated));
   };
-  print_line("\n== Symbols that each server sent for the hot row, from the servers' audit logs\n");
+  print_line("\n== Symbols that each server sent for the hot row, from the servers' audit logs");
+  print_line("Both layouts may load copies of the row onto more servers; those loads are included.\n");
   print_line("{:^47}   {:^47}", "batch code", "3 replicas");
   for (size_t server = 0; server < coded.symbol_counts.size(); server += kMapColumns) {
     print_line("{:<47} | {}", format_map_line(coded.symbol_counts, server),

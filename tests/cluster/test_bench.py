@@ -168,7 +168,7 @@ def test_demo_compares_the_layouts_and_cleans_up(tmp_path: Path) -> None:
     output = run_batchstore("demo", "--servers", 15, env=os.environ | {"TMPDIR": str(tmp_path)}).stdout
     assert "0 wrong, 0 stale, 0 failed" in output
     (rounds,) = [line.split()[1:] for line in output.splitlines() if line.startswith("rounds")]
-    assert 0 < int(rounds[0]) < 14 <= int(rounds[1])
+    assert 0 < int(rounds[0]) < int(rounds[1]) < 14  # Three replicas need 14 without hot copies.
     assert not list(tmp_path.iterdir())
     assert not list_process_ids(str(tmp_path))
 
