@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Merges the JSON results of `batchstore bench` runs on several machines, and checks freshness across them.
 
-Each run needs --histograms, and --observe-rows for the freshness check. See docs/bench.md.
+Each run needs --histograms, and --observe-rows for the freshness check. It also merges the results of
+network_floor. See docs/bench.md.
 """
 
 import argparse
@@ -20,8 +21,7 @@ SUMMED_FIELDS = (
     *("workers", "offered_rate", "batches", "verified_rows", "written_rows", "requested_rows", "tokens"),
     *("cache_hits", "failed_batches", "failed_writes", "wrong_rows", "stale_rows", "unwritten_rows"),
     *("untracked_rows", "busy_replies", "hedged_reads", "decode_failures", "write_retries"),
-    "datagram_reads",
-    "client_cpu_seconds",
+    *("datagram_reads", "repeated_requests", "client_cpu_seconds"),
 )
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}
 
@@ -81,7 +81,7 @@ def check_observations(results: Sequence[Result], clock_error_ms: float) -> Resu
 
 
 def merge_results(results: Sequence[Result], clock_error_ms: float) -> Result:
-    merged = {key: sum(result[key] for result in results) for key in SUMMED_FIELDS}
+    merged = {key: sum(result.get(key, 0) for result in results) for key in SUMMED_FIELDS}
     start_time = min(result["start_time"] for result in results)
     seconds = max(result["start_time"] + result["seconds"] for result in results) - start_time
     merged |= {

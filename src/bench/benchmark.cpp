@@ -72,7 +72,10 @@ class Benchmark {
   }
 
  private:
-  bool has_roofline() const { return cluster_->get_config().read_budget != 0 && !options_.trace; }
+  // Of several machines only the first samples the servers, since the queries of all would add to the load.
+  bool has_roofline() const {
+    return cluster_->get_config().read_budget != 0 && !options_.trace && options_.first_worker == 0;
+  }
 
   std::vector<ServerStatus> query_servers() {
     std::vector<Node> nodes = list_nodes(cluster_->get_config());

@@ -9,20 +9,6 @@ double compute_ratio(uint64_t count, double total) {
   return total == 0 ? 0 : std::round(static_cast<double>(count) / total * 1e4) / 1e4;
 }
 
-void add_latency(const BenchOptions& options, const std::string& name, const SharedHistogram& histogram,
-                 BenchReport& report) {
-  for (const auto& [suffix, quantile] :
-       {std::pair{"_p50_ms", 0.5}, {"_p99_ms", 0.99}, {"_p999_ms", 0.999}, {"_max_ms", 1.0}}) {
-    report[name + suffix] = histogram.get_quantile_ms(quantile);
-  }
-  if (!options.has_histograms) return;
-  BenchReport& buckets = report[name + "_histogram"] = BenchReport::array();
-  for (size_t bucket = 0; bucket < histogram.counts.size(); ++bucket) {
-    if (histogram.counts[bucket] == 0) continue;
-    buckets.push_back({histogram.get_upper_bound(bucket), histogram.counts[bucket]});
-  }
-}
-
 BenchReport describe_timeline(const Measurements& measurements, Duration duration) {
   BenchReport timeline = BenchReport::array();
   for (Duration time{}; time < duration && timeline.size() < kMaxTimelineIntervals;
@@ -70,16 +56,31 @@ BenchReport describe_totals(const Totals& totals, double seconds) {
 
 }  // namespace
 
+void add_latency(const std::string& name, const SharedHistogram& histogram, bool has_histogram,
+                 BenchReport& report) {
+  for (const auto& [suffix, quantile] :
+       {std::pair{"_p50_ms", 0.5}, {"_p99_ms", 0.99}, {"_p999_ms", 0.999}, {"_max_ms", 1.0}}) {
+    report[name + suffix] = histogram.get_quantile_ms(quantile);
+  }
+  if (!has_histogram) return;
+  BenchReport& buckets = report[name + "_histogram"] = BenchReport::array();
+  for (size_t bucket = 0; bucket < histogram.counts.size(); ++bucket) {
+    if (histogram.counts[bucket] == 0) continue;
+    buckets.push_back({histogram.get_upper_bound(bucket), histogram.counts[bucket]});
+  }
+}
+
 BenchReport make_phase_report(const BenchContext& context, const Phase& phase) {
   const BenchOptions& options = context.options;
   const Totals& totals = context.measurements.get_totals();
   const Duration duration = std::max(phase.get_duration(), Duration(totals.end_nanoseconds));
   BenchReport report = describe_totals(totals, convert_to_seconds(duration));
-  add_latency(options, "batch", totals.batch_latency, report);
-  add_latency(options, "write", totals.write_latency, report);
-  if (phase.load.burst_seconds != 0) add_latency(options, "burst", totals.burst_latency, report);
+  add_latency("batch", totals.batch_latency, options.has_histograms, report);
+  add_latency("write", totals.write_latency, options.has_histograms, report);
+  if (phase.load.burst_seconds != 0)
+    add_latency("burst", totals.burst_latency, options.has_histograms, report);
   if (phase.load.is_lock_step && phase.load.in_flight == 0 && phase.load.rate != 0) {
-    add_latency(options, "step", context.measurements.get_step_latency(phase), report);
+    add_latency("step", context.measurements.get_step_latency(phase), options.has_histograms, report);
   }
   report["offered_rate"] = phase.load.rate;
   report["start_time"] = convert_to_seconds(get_wall_time() - get_steady_time() + phase.start_time);

@@ -1,0 +1,2 @@
+add_executable(network_floor main.cpp floor_server.cpp floor_worker.cpp)
+target_link_libraries(network_floor PRIVATE batchstore_reference_harness)
