@@ -66,3 +66,13 @@ Single updates share nothing, so batches do not help them. One run each of 15 s 
 | 2,000/s, on tmpfs | 9.0 s | 1.1; 8.2 s | 0.25 s |
 
 The second run was not sustained, and served 108,000 rows/s. No call failed, and no row was wrong or stale.
+
+**That is a regression.** Alternating runs of 8 s at 2,000 updates/s on tmpfs, on a third VM:
+
+| build | batch p99, ms | write p99, ms | hedged reads |
+|---|---|---|---|
+| Version 0.3.0 | 557; 71 | 2,089; 127 | 1,350; 944 |
+| c553890 | not finished in 42 s; 4,981 | not finished; 5,374 | 100,504 |
+| c553890 with `limits.hot_copy_bytes=0` | 212 | 481 | 32,069 |
+
+The cause was not found. The one run without hot copies points to them for most of it, and hedged reads add load to saturated CPUs.
