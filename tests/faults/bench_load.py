@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from fault_cluster import FaultCluster
 from fault_scale import READ_BUDGET, SCALE
-from recorder import run_recorder
+from recorder import RECORDED_ROW_COUNT, run_recorder
 from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, run_batchstore, wait_until
 
 LATENCY_BOUND_MS = 50 * 1000 / READ_BUDGET
@@ -34,14 +34,16 @@ def load_bench_table(cluster: FaultCluster) -> None:
 
 def list_hot_row_holders(cluster: FaultCluster) -> list[Json]:
     """Returns the servers that hold row 0 of the bench table, starting with the plain copy."""
-    options = (
-        "--cluster",
-        cluster.cluster_file,
-        "--table-id",
-        BENCH_TABLE_ID,
-        "--rows",
-        cluster.bench_row_count,
-    )
+    return list_row_holders(cluster, BENCH_TABLE_ID, cluster.bench_row_count)
+
+
+def list_recorded_row_holders(cluster: FaultCluster) -> list[Json]:
+    """Likewise for row 0 of the recorder's created table, which is written all the time."""
+    return list_row_holders(cluster, BENCH_TABLE_ID + 1, RECORDED_ROW_COUNT)
+
+
+def list_row_holders(cluster: FaultCluster, table_id: int, row_count: int) -> list[Json]:
+    options = ("--cluster", cluster.cluster_file, "--table-id", table_id, "--rows", row_count)
     row = json.loads(run_recorder("holders", *options).stdout)
     members = {node["position"]: node for node in cluster.list_members(row["group"])}
     return [members[position] for position in row["positions"]]

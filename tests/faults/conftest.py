@@ -18,3 +18,12 @@ def run(new_run: FaultRun) -> FaultRun:
     new_run.start_cluster()
     new_run.start_recorder()
     return new_run
+
+
+@pytest.fixture
+def small_run(new_run: FaultRun) -> FaultRun:
+    """Seven servers with no spare, at either scale, under recorded load. All traffic is encrypted."""
+    new_run.cluster.bench_row_count = 500
+    new_run.start_cluster("--encrypt", server_count=7, code="simplex7")
+    new_run.start_recorder()
+    return new_run

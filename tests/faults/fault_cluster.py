@@ -40,7 +40,9 @@ class FaultCluster(Cluster):
 
     def kill_nodes(self, nodes: Iterable[Json]) -> None:
         """Sends SIGKILL to all nodes at once, and waits until they have exited."""
-        descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
+        pids = [node["pid"] for node in nodes]
+        self.paused_pids.difference_update(pids)
+        descriptors = [os.pidfd_open(pid) for pid in pids]
         for descriptor in descriptors:
             signal.pidfd_send_signal(descriptor, signal.SIGKILL)
         for descriptor in descriptors:
@@ -49,17 +51,22 @@ class FaultCluster(Cluster):
             assert poller.poll(COMMAND_TIMEOUT_SECONDS * 1000), "a killed node did not exit"
             os.close(descriptor)
 
-    def pause_nodes(self, nodes: Iterable[Json]) -> None:
+    def pause_nodes(self, nodes: Iterable[Json], signal_number: int = signal.SIGSTOP) -> None:
         for node in nodes:
-            os.kill(node["pid"], signal.SIGSTOP)
+            os.kill(node["pid"], signal_number)
             self.paused_pids.add(node["pid"])
 
     def resume_nodes(self) -> None:
         while self.paused_pids:
             os.kill(self.paused_pids.pop(), signal.SIGCONT)
 
-    def start_nodes(self, nodes: Iterable[Json]) -> None:
-        self.run_command("start-node", *(node["name"] for node in nodes))
+    def start_nodes(self, nodes: Iterable[Json], **options: object) -> None:
+        self.run_command("start-node", *(node["name"] for node in nodes), **options)
+
+    def refresh_nodes(self, nodes: Iterable[Json]) -> list[Json]:
+        """Returns the current status of each node, such as its pid after a restart."""
+        current_nodes = {node["name"]: node for node in self.list_nodes()}
+        return [current_nodes[node["name"]] for node in nodes]
 
     def fail_nodes(self, fault: str, nodes: list[Json]) -> None:
         """`fault` is "kill", "pause" or "erase", which kills the nodes and deletes their data."""
@@ -82,6 +89,9 @@ class FaultCluster(Cluster):
 
     def wait_for_in_sync_count(self, group: int, count: int) -> None:
         wait_until(lambda: self.get_status()["groups"][group]["in_sync"] == count, f"{count} are in sync")
+
+    def wait_for_eviction_count(self, count: int) -> None:
+        wait_until(lambda: self.sum_group_counters("evictions") >= count, f"{count} servers were evicted")
 
     def sum_counter(self, name: str) -> int:
         """Returns the total of a status counter over the servers that reply."""

@@ -12,6 +12,7 @@ READ_BUDGET = 500
 class Scale:
     server_count: int
     code: str
+    two_group_code: str
     timing_options: tuple[str, ...]
     bench_rows: int
     import_rows: int  # Of 16 KiB.
@@ -22,12 +23,14 @@ class Scale:
     load_seconds: int  # Of one measured period, which has the fault near its start.
     etcd_outage_seconds: int
     random_fault_count: int
+    snapshot_count: int
     family_servers: dict[str, int]  # The server count for each code of the family test.
 
 
 QUICK_SCALE = Scale(
     server_count=16,
     code="simplex15",
+    two_group_code="simplex7",
     timing_options=TOLERANT_TIMING,
     bench_rows=500,
     import_rows=1200,
@@ -38,12 +41,14 @@ QUICK_SCALE = Scale(
     load_seconds=2,
     etcd_outage_seconds=3,
     random_fault_count=6,
+    snapshot_count=1,
     family_servers={"simplex7": 7, "parity3,parity3": 9, "parity4,simplex7": 28, "replica3": 8},
 )
 
 FULL_SCALE = Scale(
     server_count=480,
     code="simplex15,simplex15",
+    two_group_code="simplex15,simplex15",
     timing_options=(),
     bench_rows=50_000,
     import_rows=4000,
@@ -54,6 +59,7 @@ FULL_SCALE = Scale(
     load_seconds=8,
     etcd_outage_seconds=60,
     random_fault_count=12,
+    snapshot_count=3,
     family_servers={
         "simplex31": 31,
         "simplex63": 63,

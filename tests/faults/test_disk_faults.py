@@ -12,6 +12,7 @@ from bench_load import check_all_bench_rows, list_hot_row_holders
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
 from fault_scale import SCALE
+from small_disk import fill_disk, mount_small_disk
 from support.local_cluster import Json, wait_until
 
 
@@ -142,17 +143,10 @@ def test_a_server_with_a_full_disk_is_evicted_restarts_and_returns(run: FaultRun
     server = cluster.list_members()[0]
     directory = Path(server["data_dir"])
     cluster.fail_nodes("erase", [server])
-    directory.mkdir()
-    mount = subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", directory], capture_output=True
-    )
-    if mount.returncode != 0:
-        pytest.skip(f"cannot mount a tmpfs: {mount.stderr.decode()}")
-    try:
+    with mount_small_disk(directory):
         cluster.start_nodes([server])
         run.wait_for_recovery()
-        with pytest.raises(OSError, match="No space left"):
-            (directory / "filler").write_bytes(bytes(64 << 20))
+        filler_file = fill_disk(directory)
         cluster.wait_for_state(server["name"], "catching_up")
         run.recorder.wait_for_progress()
         cluster.kill_nodes([cluster.get_node(server["name"])])
@@ -162,7 +156,5 @@ def test_a_server_with_a_full_disk_is_evicted_restarts_and_returns(run: FaultRun
             "the server has restarted on its full disk",
         )
         run.recorder.wait_for_progress()
-        (directory / "filler").unlink()
+        filler_file.unlink()
         run.check_promises()
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)

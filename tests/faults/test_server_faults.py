@@ -21,9 +21,13 @@ def test_no_call_fails_with_f_servers_down(run: FaultRun, fault: str) -> None:
             servers = random.Random(1).sample(cluster.list_members(), fault_limit)
         else:
             servers = list_hot_row_holders(cluster)[:fault_limit]
+        eviction_count = cluster.sum_group_counters("evictions")
         with run.measure_load(f"{fault} {selection}") as load:
             load.mark_event(fault)
             cluster.fail_nodes(fault, servers)
+            run.recorder.wait_for_progress()
+        if selection == "holders":
+            cluster.wait_for_eviction_count(eviction_count + fault_limit)
             run.recorder.wait_for_progress()
         cluster.restore_nodes(fault, servers)
         run.wait_for_recovery()

@@ -19,7 +19,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ErrorCode, {{ErrorCode::kInvalidArgument, "invalid_
                                          {ErrorCode::kOutcomeUnknown, "outcome_unknown"},
                                          {ErrorCode::kVersionMismatch, "version_mismatch"},
                                          {ErrorCode::kUnwrittenRow, "unwritten_row"},
-                                         {ErrorCode::kCancelled, "cancelled"}})
+                                         {ErrorCode::kCancelled, "cancelled"},
+                                         {ErrorCode::kNonFinite, "non_finite"},
+                                         {ErrorCode::kDiskFull, "disk_full"}})
 
 namespace history {
 

@@ -64,6 +64,11 @@ void create_tables(const std::filesystem::path& cluster_file, const TableOptions
   get_value_or_exit(client.import_table(kImportedTableName, options, {.read_row = read_row}));
 }
 
+void discard_hot_copies(const std::filesystem::path& cluster_file) {
+  const Client client = get_value_or_exit(Client::connect(cluster_file));
+  get_value_or_exit(client.create_table("faults-unused", {.row_count = 1, .dimension = 1}));
+}
+
 RecordedClient::RecordedClient(const std::filesystem::path& cluster_file, const ClientOptions& options,
                                uint32_t index, Recording& recording)
     : client_(get_value_or_exit(Client::connect(cluster_file, options))),
@@ -127,6 +132,10 @@ Status RecordedClient::invoke_table(const CallRecord& call, const CallRequest& r
   const CallOptions options{.timeout = request.short_timeout, .versions = versions};
   if (call.kind == OperationKind::kRead) return table.get(request.ids, buffer, options);
   if (call.kind == OperationKind::kPut) return table.put(request.ids, buffer, options);
+  if (call.kind == OperationKind::kAdd && request.is_gradient) {
+    const TableWrite write{table, WriteType::kGradient, request.ids, buffer, versions, {.learning_rate = -1}};
+    return client_.write_many({&write, 1}, {.timeout = request.short_timeout});
+  }
   if (call.kind == OperationKind::kAdd) return table.add(request.ids, buffer, options);
   return table.compare_and_set(request.ids.front(), call.expected_version, buffer, options);
 }

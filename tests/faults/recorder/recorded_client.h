@@ -37,10 +37,14 @@ struct CallRequest {
   bool is_imported = false;
   std::vector<int64_t> ids;  // Distinct for writes; one for a compare-and-set.
   std::optional<Duration> short_timeout;
+  bool is_gradient = false;  // Sends an add as an SGD step with a learning rate of -1.
 };
 
 // Creates the empty table and imports the other one. Exits on failure.
 void create_tables(const std::filesystem::path& cluster_file, const TableOptions& options);
+
+// Changes the catalog, which makes every leader forget its hot copies. Exits on failure.
+void discard_hot_copies(const std::filesystem::path& cluster_file);
 
 class RecordedClient {
  public:

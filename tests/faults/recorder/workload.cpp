@@ -17,6 +17,7 @@ namespace {
 constexpr uint32_t kHotRowCount = 3;
 constexpr uint32_t kMaxReadRows = 8;
 constexpr uint32_t kMaxWriteRows = 3;
+constexpr uint32_t kMaxBulkWriteRows = 64;
 constexpr uint32_t kMaxShortTimeoutMicroseconds = 20'000;
 
 // Adds dominate, because a put hides an earlier add that was lost or applied twice.
@@ -39,11 +40,14 @@ class RequestGenerator {
     return request;
   }
 
-  // One write in ten has a timeout short enough to leave its outcome unknown.
+  // One write in ten has a timeout short enough to leave its outcome unknown, and one in twenty has many
+  // rows.
   CallRequest make_write() {
     CallRequest request{.kind = kWriteKinds.at(draw_below(kWriteKinds.size())),
-                        .is_imported = draw_below(2) == 0};
-    const uint32_t count = request.kind == OperationKind::kCompareAndSet ? 1 : 1 + draw_below(kMaxWriteRows);
+                        .is_imported = draw_below(2) == 0,
+                        .is_gradient = draw_below(3) == 0};
+    const uint32_t max_count = draw_below(20) == 0 ? kMaxBulkWriteRows : kMaxWriteRows;
+    const uint32_t count = request.kind == OperationKind::kCompareAndSet ? 1 : 1 + draw_below(max_count);
     std::set<int64_t> ids;
     std::generate_n(std::inserter(ids, ids.end()), count, [&] { return draw_id(); });
     request.ids.assign(ids.begin(), ids.end());
@@ -88,6 +92,7 @@ void record_until_signal(const WorkloadOptions& options, const sigset_t& signals
     const RecordedClient& client = clients.emplace_back(
         options.cluster_file, make_client_options(options, index % 2 == 1, index != 0), index, recording);
     threads.emplace_back(generate_calls, std::cref(options), std::cref(client), 2 * index);
+    if (options.is_read_only) continue;
     threads.emplace_back(generate_calls, std::cref(options), std::cref(client), 2 * index + 1);
   }
   int signal_number = 0;
@@ -97,6 +102,7 @@ void record_until_signal(const WorkloadOptions& options, const sigset_t& signals
 
 // The client retries a set that does not decode, so only its counter reveals an inconsistent parity symbol.
 absl::Status read_back_rows(const WorkloadOptions& options, Recording& recording) {
+  discard_hot_copies(options.cluster_file);  // They would be read in place of recovery sets.
   const RecordedClient client(options.cluster_file, make_client_options(options, false, false),
                               options.client_count, recording);
   for (const bool is_imported : {false, true}) {
@@ -121,9 +127,11 @@ absl::Status record_workload(const WorkloadOptions& options) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   Recording recording(options.history_file, options.row_count);
-  create_tables(options.cluster_file, {.row_count = options.row_count, .dimension = options.dimension});
+  if (!options.is_read_only) {
+    create_tables(options.cluster_file, {.row_count = options.row_count, .dimension = options.dimension});
+  }
   record_until_signal(options, signals, recording);
-  return read_back_rows(options, recording);
+  return options.is_read_only ? absl::OkStatus() : read_back_rows(options, recording);
 }
 
 }  // namespace batchstore::history

@@ -1,0 +1,71 @@
+"""Takeovers that rely on the commit quorum and on the witnesses. All traffic is encrypted."""
+
+import os
+import signal
+import time
+
+from bench_load import list_recorded_row_holders
+from fault_run import FaultRun
+from support.local_cluster import EXECUTABLE
+
+STOPPED_CLOCK_VARIABLES = {
+    "LD_PRELOAD": str(EXECUTABLE.with_name("libstopped_clock.so")),
+    "ASAN_OPTIONS": "verify_asan_link_order=0",
+}
+
+
+def test_commits_that_skipped_holders_survive_f_lost_disks_and_a_takeover(new_run: FaultRun) -> None:
+    """The skipped holders are killed too, so they never receive the PREPAREs in their sockets."""
+    new_run.start_cluster("--encrypt", "--set", "timing.eviction_timeout_ms=60000")
+    new_run.start_recorder()
+    cluster, fault_limit = new_run.cluster, new_run.cluster.parameters["f"]
+    holders = list_recorded_row_holders(cluster)
+    erased_holders, skipped_holders = holders[:fault_limit], holders[-(fault_limit // 2) :]
+    leaders = cluster.list_nodes(state="leader")
+    with new_run.measure_load("skipped holders") as load:
+        load.mark_event("pause")
+        eviction_count = cluster.sum_group_counters("evictions")
+        cluster.pause_nodes(skipped_holders)
+        new_run.recorder.wait_for_progress()
+        assert cluster.sum_group_counters("evictions") < eviction_count + len(skipped_holders)
+        load.mark_event("takeover")
+        cluster.kill_nodes(leaders + erased_holders + skipped_holders)
+        cluster.erase_disks(erased_holders)
+        cluster.start_nodes(leaders + erased_holders + skipped_holders)
+    new_run.check_promises()
+
+
+def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun) -> None:
+    """A reader pauses with the leader, and so sends it lookups after the successor has committed writes.
+
+    The first leader's clock stops. The second one's runs, but a majority of its witnesses pause with it.
+    """
+    new_run.start_cluster("--encrypt")
+    cluster = new_run.cluster
+    coordinators = cluster.list_nodes(role="coordinator", group=0)
+    cluster.kill_nodes(coordinators)
+    cluster.start_nodes(coordinators, env=os.environ | STOPPED_CLOCK_VARIABLES)
+    new_run.start_recorder()
+    reader = new_run.recorder.start_reader("--clients", 8)
+    for stops_clock in (True, False):
+        with new_run.measure_load(f"deposed leader, stops_clock={stops_clock}") as load:
+            (leader,) = cluster.list_nodes(state="leader", group=0)
+            members = cluster.list_members()
+            load.mark_event("pause")
+            if stops_clock:
+                reader.process.send_signal(signal.SIGSTOP)
+                cluster.pause_nodes([leader], signal.SIGUSR2)
+            else:
+                witnesses = [members[position] for position in cluster.get_status()["groups"][0]["witnesses"]]
+                assert len(witnesses) == 5
+                reader.process.send_signal(signal.SIGSTOP)
+                cluster.pause_nodes([leader, *witnesses[:3]])
+            new_run.recorder.wait_for_progress()
+            load.mark_event("return")
+            reader.process.send_signal(signal.SIGCONT)
+            time.sleep(0.02)  # The reader's lookups reach the leader's sockets first.
+            cluster.resume_nodes()
+            reader.wait_for_progress()
+        cluster.wait_for_state(leader["name"], "standby")
+        cluster.wait_until_healthy()
+    new_run.check_promises()
