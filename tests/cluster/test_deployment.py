@@ -77,6 +77,15 @@ def test_plan_accepts_a_local_etcd_and_explicit_risks(tmp_path, host_list, optio
     assert (tmp_path / "cluster.toml").exists()
 
 
+def test_plan_never_replaces_a_secret(tmp_path):
+    cluster = plan_cluster(tmp_path, "a 3\nb 3\nc 1\n")
+    secret_file = cluster.directory / "secrets/node.secret"
+    secret = secret_file.read_text()
+    cluster.cluster_file.unlink()
+    assert "secrets" in cluster.get_error("plan", tmp_path / "hosts.txt")
+    assert secret_file.read_text() == secret
+
+
 def test_systemd_accepts_the_units(tmp_path):
     cluster = plan_cluster(tmp_path, "a 3\n")
     units = sorted((cluster.directory / "systemd").iterdir())

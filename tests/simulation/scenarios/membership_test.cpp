@@ -57,7 +57,11 @@ TEST_F(UnreachableHolder, IsNotEvictedWhileOnlyFailedHoldersHaveAPendingDelta) {
   EXPECT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kUnavailable);
 }
 
-TEST_F(UnreachableHolder, DelaysThePromotionOfAMemberThatCouldLackAPendingDelta) {
+// The parameter tells whether the member still counts as restarted.
+class UnreachableHolders : public UnreachableHolder, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, UnreachableHolders, testing::Bool());
+
+TEST_P(UnreachableHolders, KeepReadsFromAMemberThatCouldLackAPendingDelta) {
   start_with_layout({.code = "replica3", .layout_server_count = 7});
   get_holder(2).crash();
   wait_for_state(2, MemberState::kOut);
@@ -65,13 +69,13 @@ TEST_F(UnreachableHolder, DelaysThePromotionOfAMemberThatCouldLackAPendingDelta)
   wait_for_state(2, MemberState::kCatchingUp);
   cluster_->world.metadata.is_available = false;  // Delays the promotion.
   wait_until([&] { return get_probe_count("catch_up.finished") == 1; });
-  run_for(2 * cluster_->config.timing.get_settle_timeout());  // It then no longer counts as restarted.
+  if (!GetParam()) run_for(2 * cluster_->config.timing.get_settle_timeout());
   write_row(WriteKind::kPut, kRow);
   for (const size_t index : {0, 1}) get_holder(index).crash();
   cluster_->find_leader(0)->crash();
   cluster_->world.metadata.is_available = true;
   EXPECT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/5s)), ErrorCode::kUnavailable);
-  EXPECT_GT(get_probe_count("membership.promotion_awaits_holder"), 0);
+  EXPECT_EQ(get_probe_count("membership.promotion_awaits_holder") == 0, GetParam());
 }
 
 TEST_F(UnreachableHolder, IsReplacedOnlyByAMemberThatHasEveryCommit) {

@@ -112,6 +112,30 @@ TEST_F(StaggeredFailure, OneSlowMemberRejoinsAndStays) {
   EXPECT_EQ(get_eviction_count(), 1);
 }
 
+TEST_F(StaggeredFailure, ALateMemberIsNotEvictedWithFFailedOnes) {
+  schedule_faults(&Node::crash, 0ms);
+  const PendingCall write = start_write(WriteKind::kPut, {kRow});
+  run_for(100ms);
+  cluster_->servers[1].pause();
+  run_for(220ms);
+  cluster_->servers[1].resume();
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  run_for(3s);
+  EXPECT_EQ(get_eviction_count(), kFaultCount);
+}
+
+TEST_F(StaggeredFailure, ALateSyncOfThePrimaryEvictsNobody) {
+  cluster_->servers[get_plain_server(kRow)].get_disk().stall_jobs(480ms);
+  write_row(WriteKind::kPut, kRow);
+  run_for(3s);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(StaggeredFailure, AWriteOutlastsAStallOfAllItsHolders) {
+  for (const Position holder : get_holders(kRow)) cluster_->servers[holder].get_disk().stall_jobs(2s);
+  EXPECT_LT(measure_call([&] { write_row(WriteKind::kPut, kRow); }), 3s);
+}
+
 TEST_F(StaggeredFailure, SlowMembersRejoinAlthoughASlowerOneCannot) {
   for (ServerId server = 100; server < 120; ++server) set_delay(cluster_->servers[server], 25ms);
   for (Duration delay = 25ms; delay <= 150ms; delay += 25ms, run_for(300ms)) {

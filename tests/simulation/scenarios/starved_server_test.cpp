@@ -56,8 +56,12 @@ TEST_F(StarvedServer, BuildsNoQueueOfCopyReads) {
   EXPECT_GT(cluster_->find_leader(0)->get_status().copy_reads, 5000);
 }
 
-TEST_F(StarvedServer, KeepsAShortQueueWhilePausedMostOfTheTime) {
-  start_group(/*hot_copy_bytes=*/0);
+// The parameter is hot_copy_bytes.
+class PausedServer : public StarvedServer, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, PausedServer, testing::Values(0, Limits{}.hot_copy_bytes));
+
+TEST_P(PausedServer, KeepsAShortQueueWhilePausedMostOfTheTime) {
+  start_group(GetParam());
   const ServerId server = get_plain_server(kRow);
   // No member is slower than the others, so heartbeat round trips do not show which one is overloaded.
   for (ServerId id = 0; id < cluster_->servers.size(); ++id) starvation_->start_pauses(id, 0.8, 30ms);

@@ -57,7 +57,7 @@ void FaultInjector::pause_node() {
   // Safety needs the leader's clock only if a majority of the witnesses can fail.
   const bool stops_clock = mode_ == FaultMode::kSurvivable &&
                            cluster_.layout->get_parameters().fault_limit <= 2 &&
-                           node.get_name().starts_with("coordinator");
+                           node.get_name().starts_with("coordinator") && random_.draw_boolean(0.7);
   stops_clock ? node.pause_with_clock() : node.pause();
 }
 

@@ -45,6 +45,20 @@ TEST_F(TlsSessionTest, ExportsKeysPerConnectionAndDirection) {
   EXPECT_NE(keys.outgoing.secret, second.initiator.export_keys().outgoing.secret);
 }
 
+TEST_F(TlsSessionTest, BothEndsRefuseTheFlightsOfAnEarlierHandshake) {
+  std::vector<Buffer> flights;
+  TlsPair earlier(initiator_, acceptor_);
+  ASSERT_TRUE(earlier.run_handshake([&](Buffer& flight) { flights.push_back(flight); }).ok());
+  TlsPair later(initiator_, acceptor_);
+  const auto receive_flight = [](TlsSession& session, Bytes flight) {
+    return session.advance_handshake(flight);
+  };
+  ASSERT_TRUE(receive_flight(later.acceptor, flights.at(0)).ok());
+  EXPECT_FALSE(receive_flight(later.acceptor, flights.at(2)).ok());
+  ASSERT_TRUE(receive_flight(later.initiator, {}).ok());
+  EXPECT_FALSE(receive_flight(later.initiator, flights.at(1)).ok());
+}
+
 TEST_F(TlsSessionTest, RecordsHideTheirContentAndDetectChangesAndReplays) {
   const Buffer plaintext(64, std::byte{'x'});
   Buffer buffer(1000);

@@ -60,6 +60,7 @@ TEST_F(PosixStoreTest, TheLargestTableIsSparseAndUsesABoundedNumberOfFiles) {
   options.max_open_files = 2;
   reopen_store();
   EXPECT_LT(measure_disk_bytes(), 64U << 10U);
+  EXPECT_LE(std::filesystem::file_size(directory_ / "reserve"), 576U << 10U);
   store->create_table(kLargeShape);
   const std::vector<StripeId> stripes = {0, uint64_t{1} << 31U, uint64_t{1} << 35U,
                                          kLargeShape.stripe_count - 1};
