@@ -36,3 +36,37 @@ without it, dropping the staging table and repeating the command would have skip
 
 The first version used plain puts. A process that was paused, and continued after a second run had finished, could then overwrite
 newer updates with one batch. Each row is now a compare-and-set from version 0, and a mismatch means that it is already restored.
+
+## The snapshot of an export
+
+| who frees it | verdict |
+|---|---|
+| The exporter alone | A SIGKILL leaves a snapshot that grows and blocks restores |
+| The import registry, by connection | Its state is lost with group 0's leader, and an export runs for hours |
+| **A lease in the catalog entry** | Chosen. A renewal names the entry's generation, so 512 parts cause about as many etcd writes as one |
+
+Parts that join a shared snapshot whenever they start could all succeed with different snapshots, which the user would learn at the
+restore. So each part waits until all hold the same one.
+
+A reader is refused a temporary snapshot, which pauses writes and fills disks. A degraded cluster cannot take one, and that is when
+an export is needed most. So a plain export warns and goes on as in release 0.3, and only backups insist.
+
+The first command-line version never took a snapshot: CLI11 sets a flag's `std::optional<bool>` to false when the flag is absent. The
+test with a concurrent writer read 8 in the first row and 12 in the second.
+
+## Incremental backups
+
+Rows are compared by version. No row becomes unwritten between two snapshots, since a restore cannot go back past an existing one.
+
+Applying an increment to a table in place was rejected: readers would see half of it, and nothing shows that the table still equals the
+base. The importer merges the chain by binary search instead, which keeps the bulk import for dense tables. A corrupt id could hide a
+changed row from that search, so a miss verifies the rows on both sides.
+
+Putting an optimizer state also writes its row, so a part puts a row before its states. States have no compare-and-set, so the part reads
+their versions first. A process that is paused between those two calls until a repeated import has finished can still overwrite one batch
+of states.
+
+## Builds for the upgrade test
+
+A second full build would double CI's compile time. The stand-ins compile only the patched schemas and their mappings, or one file for the
+wire version, and link the rest. They found that `cluster restart` reported incompatible nodes as down, and that a refused coordinator logged nothing.

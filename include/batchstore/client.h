@@ -70,6 +70,7 @@ class Operation {
 struct TableInfo {
   std::string name;
   TableOptions options;
+  bool is_snapshot = false;
 };
 
 // Each row is linearizable; a call on several rows is not atomic. Row buffers hold ids.size() rows, in the

@@ -3,7 +3,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-_InfoFields = tuple[str, int, int, str, str, int, float]
+_InfoFields = tuple[str, int, int, str, str, int, float, bool]
 _Request = tuple[Any, ...]
 _ProgressCallback = Callable[[int, int], object]
 
@@ -70,6 +70,8 @@ class Table:
         is_written_only: bool,
         part_index: int,
         part_count: int,
+        base_snapshot: str,
+        uses_snapshot: bool | None,
         on_progress: _ProgressCallback,
         /,
     ) -> None: ...

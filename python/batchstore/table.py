@@ -10,6 +10,7 @@ from batchstore import _native
 from batchstore._arguments import (
     PathLike,
     check_text,
+    check_type,
     convert_path,
     convert_timeout,
     convert_unsigned,
@@ -40,6 +41,7 @@ class TableInfo:
     unwritten_rows: str
     initial_seed: int
     initial_scale: float
+    is_snapshot: bool = False
 
 
 class VersionedRows(NamedTuple):
@@ -202,12 +204,19 @@ class Table:
         written_only: bool = False,
         part_index: int = 0,
         part_count: int = 1,
+        since: str = "",
+        snapshot: bool | None = None,
         progress: bool | ProgressCallback = True,
     ) -> None:
         """Replaces `path` atomically with a .safetensors or .npy file. `progress` is as in import_table.
 
-        With `written_only`, the file is a backup, or one of its `part_count` parts: the table's options and
-        its written rows with their ids, from which import_table creates an equal table.
+        With `written_only`, the file is a backup, or one of its `part_count` parts: the table's options,
+        written rows and optimizer states, from which import_table creates an equal table. With `since`, it
+        has only the rows that changed after the snapshot of that name.
+
+        The rows come from a temporary snapshot, which needs the administrator's secret and all parts running
+        together. `snapshot=False` takes none. If the cluster cannot take one, a backup or `snapshot=True`
+        fails, and any other export prints a warning.
         """
         on_progress = convert_progress(progress, f"exporting {self.name!r}")
         self._get_native_table().export_file(
@@ -216,6 +225,8 @@ class Table:
             bool(written_only),
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
+            check_text("since", since),
+            None if snapshot is None else check_type("snapshot", snapshot, bool),
             on_progress,
         )
 

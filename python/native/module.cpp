@@ -56,9 +56,10 @@ void bind_enums(nb::module_& module) {
 // The fields of batchstore.TableInfo, in order.
 nb::tuple convert_info(const TableInfo& info) {
   const TableOptions& options = info.options;
-  return nb::make_tuple(
-      info.name, options.row_count, options.dimension, nb::cast(options.data_type).attr("name"),
-      nb::cast(options.unwritten_rows).attr("name"), options.initial_seed, options.initial_scale);
+  return nb::make_tuple(info.name, options.row_count, options.dimension,
+                        nb::cast(options.data_type).attr("name"),
+                        nb::cast(options.unwritten_rows).attr("name"), options.initial_seed,
+                        options.initial_scale, info.is_snapshot);
 }
 
 // The fields of batchstore.Statistics, in order.
@@ -159,13 +160,16 @@ Table import_table(const Client& client, const std::string& name, const std::vec
 }
 
 void export_file(const Table& table, const Path& path, const std::string& tensor_name, bool is_written_only,
-                 uint32_t part_index, uint32_t part_count, const nb::callable& on_progress) {
+                 uint32_t part_index, uint32_t part_count, const std::string& base_snapshot,
+                 std::optional<bool> uses_snapshot, const nb::callable& on_progress) {
   check_status(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return export_table(table, path,
                         {.tensor_name = tensor_name,
                          .on_progress = record_progress,
                          .is_written_only = is_written_only,
-                         .part = {part_index, part_count}});
+                         .part = {part_index, part_count},
+                         .base_snapshot = base_snapshot,
+                         .uses_snapshot = uses_snapshot});
   }));
 }
 
@@ -217,7 +221,8 @@ void bind_classes(nb::module_& module) {
       .def("get_creation_id", &Table::get_creation_id)
       .def("open_optimizer_state", &open_optimizer_state)
       .def("drop_optimizer_state", &drop_optimizer_state)
-      .def("export_file", &export_file);
+      .def("export_file", &export_file, required, required, required, required, required, required, nullable,
+           required);
   nb::class_<OptimizerStep>(module, "OptimizerStep")
       .def(nb::init<OptimizerKind, double, double, double, double, double, uint64_t, bool>());
   nb::class_<Client>(module, "Client")

@@ -37,6 +37,7 @@ nlohmann::ordered_json describe_table(const TableInfo& table) {
     description["initial_seed"] = options.initial_seed;
     description["initial_scale"] = options.initial_scale;
   }
+  if (table.is_snapshot) description["is_snapshot"] = true;
   return description;
 }
 
@@ -50,16 +51,15 @@ void run_list(TableArguments& arguments) {
   }
   constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {}\n";
   fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", "NAME");
-  for (const auto& [name, options] : tables) {
+  for (const auto& [name, options, is_snapshot] : tables) {
     fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
-               name);
+               is_snapshot ? name + "  (snapshot)" : name);
   }
 }
 
 void run_describe(TableArguments& arguments) {
   const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
-  nlohmann::ordered_json description = describe_table(table.get_info());
-  if (table.is_snapshot()) description["is_snapshot"] = true;
+  const nlohmann::ordered_json description = describe_table(table.get_info());
   if (arguments.prints_json) return fmt::print("{}\n", description.dump());
   for (const auto& [key, value] : description.items()) {
     fmt::print("{:<15} {}\n", key, value.is_string() ? value.get<std::string>() : value.dump());

@@ -104,7 +104,17 @@ void add_export_command(CLI::App& app) {
   command.add_option("--tensor", arguments->options.tensor_name, "Tensor name in a .safetensors file");
   command.add_flag("--raw", arguments->is_raw, "Write little-endian rows without a header");
   command.add_flag("--written-only", arguments->options.is_written_only,
-                   "Write a backup: the table's options, and its written rows with their ids");
+                   "Write a backup: the table's options, written rows and optimizer states");
+  command.add_option("--since", arguments->options.base_snapshot,
+                     "Back up only the rows that changed since this snapshot");
+  command.add_flag_callback(
+      "--snapshot", [arguments] { arguments->options.uses_snapshot = true; },
+      "Fail if the cluster cannot take a temporary snapshot");
+  command
+      .add_flag_callback(
+          "--no-snapshot", [arguments] { arguments->options.uses_snapshot = false; },
+          "Take no snapshot, so that rows may be from different instants")
+      ->excludes("--snapshot");
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_export(*arguments); });
 }

@@ -119,7 +119,9 @@ void CatalogCall::begin_confirmation() {
       !is_published(request_.table.state) &&
       (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop ||
        (request_.action == CatalogAction::kSeal && request_.table.is_snapshot()));
-  if (request_.action == CatalogAction::kList || is_invisible) return finish({});
+  if (request_.action == CatalogAction::kList || request_.action == CatalogAction::kUpdateLease ||
+      is_invisible)
+    return finish({});
   const size_t group_count =
       get_active_group_count(context_.config, context_.layout->get_parameters(), catalog_.group_count);
   for (GroupId group = 0; group < std::min(group_count, groups_.size()); ++group)

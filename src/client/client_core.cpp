@@ -124,9 +124,13 @@ CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, 
 CallId ClientCore::change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
                                    Duration deadline,
                                    absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
-  return state_->start_call<client::SnapshotCall>(
-      get_required_role(action), deadline, action,
-      TableSpec{.id = table.id, .name = name, .creation_id = table.creation_id}, std::move(on_complete));
+  return state_->start_call<client::SnapshotCall>(get_required_role(action), deadline, action,
+                                                  TableSpec{.id = table.id,
+                                                            .name = name,
+                                                            .creation_id = table.creation_id,
+                                                            .lease_milliseconds = table.lease_milliseconds,
+                                                            .lease_states = table.lease_states},
+                                                  std::move(on_complete));
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,

@@ -48,7 +48,8 @@ class ClientCore final : public PeerReader {
 
   CallId update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
-  // `action` is kCreateSnapshot, which yields the snapshot `name` of `table`, or kBeginRestore.
+  // `action` is kCreateSnapshot, which yields the snapshot `name` of `table`, or kBeginRestore. A new
+  // snapshot takes the lease fields of `table`.
   CallId change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
                          Duration deadline, absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
 

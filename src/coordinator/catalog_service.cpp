@@ -82,7 +82,10 @@ void CatalogService::drop_import(TableId table) {
   const auto entry = std::ranges::find(catalog_.tables, table, &TableSpec::id);
   if (entry == catalog_.tables.end()) return;
   handle_request({.action = CatalogAction::kDrop,
-                  .table = {.id = table, .state = TableState::kImporting, .creation_id = entry->creation_id},
+                  .table = {.id = table,
+                            .state = TableState::kImporting,
+                            .creation_id = entry->creation_id,
+                            .generation = entry->generation},
                   .change_id = environment_.runtime.generate_random()},
                  [](const CatalogReply&) {});
 }

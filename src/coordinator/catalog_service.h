@@ -34,7 +34,7 @@ class CatalogService {
   // While the store is down, kList yields the cached catalog, which is current only if this coordinator still
   // leads. `on_reply` may run inside the call.
   void handle_request(const CatalogRequest& request, ReplyCallback on_reply);
-  // Makes one attempt to drop `table`, unless it has been published.
+  // Makes one attempt to drop `table`, unless it has been published or, if temporary, renewed.
   void drop_import(TableId table);
 
  private:

@@ -84,6 +84,11 @@ void Leader::run_tick() {
     spdlog::warn("abandoning the unfinished snapshot with table id {}", snapshot);
     context_.catalog.drop_import(snapshot);
   }
+  for (const TableId snapshot :
+       snapshot_reaper_.list_expired_snapshots(context_.catalog.get_catalog(), context_.get_time())) {
+    spdlog::warn("dropping the expired snapshot with table id {}", snapshot);
+    context_.catalog.drop_import(snapshot);
+  }
   const uint64_t tick = slice_index_ / slice_count_;
   if (tick % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
   if ((tick + 1) % kTicksPerViewCheck == 0 || writer_.get_phase() == ViewWriter::Phase::kInDoubt) {

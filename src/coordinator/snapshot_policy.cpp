@@ -4,6 +4,7 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxWritePause = std::chrono::seconds(1);
+constexpr Duration kPublicationTimeout = std::chrono::minutes(1);
 
 bool is_in_catalog(const Catalog& catalog, TableId id) {
   return std::ranges::count(catalog.tables, id, &TableSpec::id) != 0;
@@ -100,6 +101,23 @@ std::vector<TableId> SnapshotReaper::list_abandoned_snapshots(const Catalog& cat
     if (now < drop_time) continue;
     snapshots.push_back(table.id);
     drop_time = now + kMaxWritePause;
+  }
+  return snapshots;
+}
+
+std::vector<TableId> SnapshotReaper::list_expired_snapshots(const Catalog& catalog, Duration now) {
+  const auto previous = std::exchange(expiry_times_, {});
+  std::vector<TableId> snapshots;
+  for (const TableSpec& table : catalog.tables) {
+    const bool is_unfinished = table.state == TableState::kCut && table.parent_id == 0;
+    if (!table.is_temporary() && !is_unfinished) continue;
+    const Duration lifetime =
+        table.is_temporary() ? std::chrono::milliseconds(table.lease_milliseconds) : kPublicationTimeout;
+    const std::pair key(table.id, table.generation);
+    const auto entry = previous.find(key);
+    const bool is_running = entry != previous.end() && now < entry->second;
+    expiry_times_[key] = is_running ? entry->second : now + lifetime;
+    if (entry != previous.end() && !is_running) snapshots.push_back(table.id);
   }
   return snapshots;
 }

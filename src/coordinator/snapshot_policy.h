@@ -30,15 +30,19 @@ bool has_new_cut(const GroupView& view);
 // Returns the last epoch in which a table was switched to a snapshot, or 0.
 Epoch find_restore_epoch(const GroupView& view);
 
-// Finds the unpublished snapshots that a leader must drop.
+// Finds the snapshots that a leader must drop.
 class SnapshotReaper {
  public:
   // Returns those that have paused their table for too long, and those that an earlier leader has cut but not
   // finalized: a recovery may have committed a version from before the cut after later ones. Repeats each at
   // intervals.
   std::vector<TableId> list_abandoned_snapshots(const Catalog& catalog, const GroupView& view, Duration now);
+  // Returns the temporary snapshots whose entries have not changed for a lease duration, and the sealed ones
+  // that their creator has not published in time. Repeats each after the same duration.
+  std::vector<TableId> list_expired_snapshots(const Catalog& catalog, Duration now);
 
  private:
+  std::map<std::pair<TableId, uint64_t>, Duration> expiry_times_;  // By id and generation.
   std::map<TableId, Duration> drop_times_;
 };
 

@@ -64,6 +64,7 @@ CatalogReply create_table(Catalog& catalog, TableSpec table, uint32_t group_coun
   table.shard_groups = assign_shards(catalog.next_table_id, group_count);
   table.placement_id = table.parent_id = 0;
   table.source_id = table.restore_source_id = 0;
+  table.lease_milliseconds = 0;
   table.extents.clear();
   return add_table(catalog, std::move(table));
 }
@@ -164,6 +165,8 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       return begin_restore(catalog, request.table);
     case CatalogAction::kFinishRestore:
       return finish_restore(catalog, request.table);
+    case CatalogAction::kUpdateLease:
+      return update_lease(catalog, request.table);
     case CatalogAction::kAddGroups:
       if (request.group_count > group_count) {
         catalog.group_count = request.group_count;
@@ -172,7 +175,7 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       return make_reply(ReplyCode::kOk);
     case CatalogAction::kResize:
     case CatalogAction::kRename:
-      if (table == catalog.tables.end() || !is_published(table->state))
+      if (table == catalog.tables.end() || !is_published(table->state) || table->is_temporary())
         return make_reply(ReplyCode::kUnknownTable, "the table was dropped");
       if (table->parent_id != 0)
         return make_reply(ReplyCode::kInvalidArgument,
@@ -187,7 +190,8 @@ CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint3
       }
       // A request that names an unfinished import must not drop the table if it has been published since.
       if (table != catalog.tables.end() &&
-          (request.table.state != TableState::kImporting || !is_published(table->state))) {
+          (request.table.state != TableState::kImporting || !is_published(table->state) ||
+           (table->is_temporary() && table->generation == request.table.generation))) {
         erase_table(catalog, table->id);
         ++catalog.generation;
       }

@@ -79,6 +79,8 @@ CatalogReply create_snapshot(Catalog& catalog, const TableSpec& request) {
     snapshot.state = TableState::kCutting;
     if (snapshot.parent_id == 0) {
       snapshot.name = request.name;
+      snapshot.lease_milliseconds = request.lease_milliseconds;
+      snapshot.lease_states = request.lease_states;
     } else {
       snapshot.parent_id = snapshots.front().id;
     }
@@ -109,12 +111,17 @@ CatalogReply begin_restore(Catalog& catalog, const TableSpec& request) {
   if (snapshot == catalog.tables.end()) {
     return refuse_change(ReplyCode::kUnknownTable, "snapshot \"{}\" does not exist", request.name);
   }
-  if (snapshot->source_id != table->id) {
+  if (snapshot->source_id != table->id || snapshot->is_temporary()) {
     return refuse_change(ReplyCode::kInvalidArgument, "\"{}\" is not a snapshot of table \"{}\"",
                          request.name, table->name);
   }
   for (const TableSpec& other : catalog.tables) {
     if (other.source_id != table->id || other.id <= snapshot->id) continue;
+    if (other.is_temporary()) {
+      return refuse_change(ReplyCode::kInvalidArgument,
+                           "table \"{}\" is being exported; wait for that, or drop \"{}\" to cancel it",
+                           table->name, other.name);
+    }
     return refuse_change(ReplyCode::kInvalidArgument,
                          "only the newest snapshot of table \"{}\" can be restored; drop \"{}\" first",
                          table->name, other.name);
@@ -134,6 +141,24 @@ CatalogReply finish_restore(Catalog& catalog, const TableSpec& request) {
   return {};
 }
 
+CatalogReply update_lease(Catalog& catalog, const TableSpec& request) {
+  const auto snapshot = std::ranges::find_if(
+      catalog.tables, [&](const TableSpec& other) { return is_same_table(other, request); });
+  if (snapshot == catalog.tables.end()) return {};
+  if (!snapshot->is_temporary() || snapshot->lease_states.size() != request.lease_states.size()) {
+    return refuse_change(ReplyCode::kInvalidArgument, "\"{}\" is not a temporary snapshot with {} parts",
+                         snapshot->name, request.lease_states.size());
+  }
+  std::vector<LeaseState> states = request.lease_states;
+  std::ranges::transform(states, snapshot->lease_states, states.begin(), std::ranges::max);
+  // Of the parts that renew one generation, only the first changes the catalog.
+  if (states == snapshot->lease_states && request.generation != snapshot->generation) return {};
+  snapshot->lease_states = states;
+  snapshot->generation = ++catalog.generation;
+  if (std::ranges::count(states, LeaseState::kHeld) == 0) catalog.tables.erase(snapshot);
+  return {};
+}
+
 CatalogReply check_snapshot_references(const Catalog& previous, Catalog& catalog) {
   const auto is_removed = [&](TableId id) { return id != 0 && find_spec(catalog, id) == nullptr; };
   std::vector<TableId> orphan_ids;
@@ -142,7 +167,8 @@ CatalogReply check_snapshot_references(const Catalog& previous, Catalog& catalog
     if (is_removed(table.restore_source_id))
       return refuse_during_restore(previous, *find_spec(previous, named_id));
     if (!is_removed(table.source_id) && !is_removed(table.parent_id)) continue;
-    if (is_published(table.state) && !is_removed(table.parent_id)) {
+    if (is_published(table.state) && !is_removed(table.parent_id) &&
+        !find_spec(previous, named_id)->is_temporary()) {
       const TableSpec& snapshot = *find_spec(previous, named_id);
       return refuse_change(ReplyCode::kInvalidArgument,
                            "snapshot \"{}\" shares the rows{} of table \"{}\"; drop the snapshot first",

@@ -42,6 +42,9 @@ struct TableExtent {
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableExtent);
 
+// Of one process that shares a temporary snapshot. It only increases.
+enum class LeaseState : uint8_t { kAwaited, kHeld, kReleased };
+
 struct TableSpec {
   TableId id = 0;
   std::string name;
@@ -63,10 +66,15 @@ struct TableSpec {
   TableId source_id = 0;            // Nonzero for a snapshot of that table.
   TableId restore_source_id = 0;    // Nonzero until every group has restored this table from that snapshot.
   uint64_t restore_generation = 0;  // Of the catalog in which the last restore began.
+  // Nonzero for a temporary snapshot, which is dropped when this entry has not changed for so long, when none
+  // of lease_states is kHeld, or with its table.
+  uint32_t lease_milliseconds = 0;
+  std::vector<LeaseState> lease_states;
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
   bool is_snapshot() const { return source_id != 0; }
+  bool is_temporary() const { return lease_milliseconds != 0; }
   // Returns the table id that the hashes of the rows cover.
   TableId get_hash_id() const { return is_snapshot() ? source_id : id; }
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }

@@ -53,8 +53,10 @@ enum class CatalogAction : uint8_t {
   // that name. ImportRegistry drops an unfinished import that no process runs.
   kCreate,
   kPublish,  // Uses id: kSealed becomes kImported.
-  kDrop,     // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table.
-  kSeal,     // Uses id: kImporting becomes kSealed.
+  // Uses id. Succeeds if the table is gone. With state kImporting, spares a published table, except a
+  // temporary snapshot whose entry still has the request's generation.
+  kDrop,
+  kSeal,  // Uses id: kImporting becomes kSealed.
   // Uses parent_id, optimizer and creation_id. Succeeds if that state table exists. kDrop of the parent drops
   // it.
   kCreateOptimizerState,
@@ -65,6 +67,9 @@ enum class CatalogAction : uint8_t {
   kCreateSnapshot,
   kBeginRestore,
   kFinishRestore,  // Uses restore_generation.
+  // Uses id. Raises a temporary snapshot's lease_states to the request's, and renews its lease if generation
+  // is current.
+  kUpdateLease,
 };
 
 // A late copy of these changes nothing: each only advances one table, which it names by identity, or the
@@ -72,7 +77,8 @@ enum class CatalogAction : uint8_t {
 constexpr bool is_idempotent(CatalogAction action) {
   return action == CatalogAction::kList || action == CatalogAction::kSeal ||
          action == CatalogAction::kPublish || action == CatalogAction::kDrop ||
-         action == CatalogAction::kAddGroups || action == CatalogAction::kFinishRestore;
+         action == CatalogAction::kAddGroups || action == CatalogAction::kFinishRestore ||
+         action == CatalogAction::kUpdateLease;
 }
 
 // Any group's leader answers. All copies of a request together take effect at most once, however late they

@@ -1,10 +1,12 @@
 #include "tensor_file/backup_format.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "common/bytes.h"
 #include "common/check.h"
 #include "protocol/import_part_messages.h"
+#include "protocol/row_update.h"
 #include "protocol/row_values.h"
 #include "tensor_file/bounded_json.h"
 #include "tensor_file/tensor_layout.h"
@@ -13,9 +15,32 @@ namespace batchstore {
 namespace {
 
 constexpr int kBackupVersion = 1;
-constexpr uint64_t kBackupJsonBytes = 1024 - sizeof(uint64_t);
+constexpr uint64_t kHeaderBytesPerSection = 1024;
+
+std::string get_tensor_prefix(OptimizerKind optimizer) {
+  return optimizer == OptimizerKind::kSgd ? "" : fmt::format("{}.", get_optimizer_name(optimizer));
+}
+
+bool has_valid_sections(const std::vector<BackupSection>& sections) {
+  return !sections.empty() && sections.front().optimizer == OptimizerKind::kSgd &&
+         sections.back().optimizer <= OptimizerKind::kAdam &&
+         std::ranges::adjacent_find(sections, std::greater_equal(), &BackupSection::optimizer) ==
+             sections.end();
+}
 
 }  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupSection, optimizer, is_incremental, row_count, checksum_sum)
+
+std::string get_rows_tensor_name(OptimizerKind optimizer) { return get_tensor_prefix(optimizer) + "rows"; }
+
+std::string get_keys_tensor_name(OptimizerKind optimizer) {
+  return get_tensor_prefix(optimizer) + "ids_and_checksums";
+}
+
+TableOptions get_section_options(const TableOptions& table, OptimizerKind optimizer) {
+  return optimizer == OptimizerKind::kSgd ? table : get_state_options(table, optimizer);
+}
 
 std::string format_backup_header(const BackupHeader& header) {
   const TableOptions& options = header.options;
@@ -29,22 +54,31 @@ std::string format_backup_header(const BackupHeader& header) {
                                    {"creation_id", header.creation_id},
                                    {"part_index", header.part.index},
                                    {"part_count", header.part.count},
-                                   {"written_rows", header.written_row_count},
-                                   {"checksum_sum", header.checksum_sum}};
-  const uint64_t row_count = header.written_row_count;
-  const uint64_t keys_offset = row_count * get_row_bytes(options);
+                                   {"base_creation_id", header.base_creation_id},
+                                   {"table_hash", hash_backup_table(header)},
+                                   {"sections", header.sections}};
   nlohmann::json tensors;
   tensors["__metadata__"][kBackupMetadataKey] = metadata.dump();
-  tensors[kBackupRowsTensor] = {{"dtype", get_element_type(options.data_type).safetensors_code},
-                                {"shape", {row_count, options.dimension}},
-                                {"data_offsets", {0, keys_offset}}};
-  tensors[kBackupKeysTensor] = {{"dtype", "I64"},
-                                {"shape", {row_count, 2}},
-                                {"data_offsets", {keys_offset, keys_offset + row_count * sizeof(BackupKey)}}};
+  uint64_t offset = 0;
+  const auto add_tensor = [&](const std::string& name, uint64_t row_count, const TableOptions& shape) {
+    const uint64_t start_offset = std::exchange(offset, offset + row_count * get_row_bytes(shape));
+    tensors[name] = {{"dtype", get_element_type(shape.data_type).safetensors_code},
+                     {"shape", {row_count, shape.dimension}},
+                     {"data_offsets", {start_offset, offset}}};
+  };
+  for (const BackupSection& section : header.sections) {
+    add_tensor(get_rows_tensor_name(section.optimizer), section.row_count,
+               get_section_options(options, section.optimizer));
+  }
+  for (const BackupSection& section : header.sections) {
+    add_tensor(get_keys_tensor_name(section.optimizer), section.row_count,
+               {.dimension = 2, .data_type = DataType::kInt64});
+  }
+  const uint64_t json_bytes = header.sections.size() * kHeaderBytesPerSection - sizeof(uint64_t);
   std::string text = tensors.dump();
-  BATCHSTORE_CHECK(text.size() <= kBackupJsonBytes);
-  text.resize(kBackupJsonBytes, ' ');
-  return std::string(reinterpret_cast<const char*>(&kBackupJsonBytes), sizeof kBackupJsonBytes) + text;
+  BATCHSTORE_CHECK(text.size() <= json_bytes);
+  text.resize(json_bytes, ' ');
+  return std::string(reinterpret_cast<const char*>(&json_bytes), sizeof json_bytes) + text;
 }
 
 absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text) try {
@@ -63,10 +97,12 @@ absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text) try {
                                   .initial_seed = metadata.at("initial_seed"),
                                   .initial_scale = metadata.at("initial_scale")},
                       .creation_id = metadata.at("creation_id"),
+                      .base_creation_id = metadata.at("base_creation_id"),
                       .part = {metadata.at("part_index"), metadata.at("part_count")},
-                      .written_row_count = metadata.at("written_rows"),
-                      .checksum_sum = metadata.at("checksum_sum")};
+                      .sections = metadata.at("sections")};
   BATCHSTORE_RETURN_IF_ERROR(validate_table("backup", header.options));
+  if (!has_valid_sections(header.sections) || metadata.at("table_hash") != hash_backup_table(header))
+    return make_invalid_argument("the backup's metadata is corrupt");
   if (is_valid_part(header.part)) return header;
   return make_invalid_argument("the backup's part {}/{} is invalid", header.part.index, header.part.count);
 } catch (const nlohmann::json::exception& error) {
@@ -75,19 +111,24 @@ absl::StatusOr<BackupHeader> parse_backup_metadata(std::string_view text) try {
 
 uint64_t hash_backup_table(const BackupHeader& header) {
   const TableOptions& options = header.options;
-  const uint64_t fields[] = {options.row_count,
-                             options.dimension,
-                             static_cast<uint64_t>(options.data_type),
-                             static_cast<uint64_t>(options.unwritten_rows),
-                             options.initial_seed,
-                             std::bit_cast<uint32_t>(options.initial_scale),
-                             header.creation_id,
-                             header.part.count};
+  std::vector<uint64_t> fields = {options.row_count,
+                                  options.dimension,
+                                  static_cast<uint64_t>(options.data_type),
+                                  static_cast<uint64_t>(options.unwritten_rows),
+                                  options.initial_seed,
+                                  std::bit_cast<uint32_t>(options.initial_scale),
+                                  header.creation_id,
+                                  header.base_creation_id,
+                                  header.part.count};
+  for (const BackupSection& section : header.sections) {
+    fields.push_back(static_cast<uint64_t>(section.optimizer));
+    fields.push_back(section.is_incremental ? 1 : 0);
+  }
   return hash_bytes(std::as_bytes(std::span(fields)));
 }
 
-uint64_t compute_row_checksum(uint64_t table_hash, uint64_t id, Bytes row) {
-  const uint64_t fields[] = {table_hash, id, hash_bytes(row)};
+uint64_t compute_row_checksum(uint64_t section_hash, uint64_t id, Bytes row) {
+  const uint64_t fields[] = {section_hash, id, hash_bytes(row)};
   return hash_bytes(std::as_bytes(std::span(fields)));
 }
 

@@ -1,34 +1,43 @@
-// Reads the files of one backup as one sequence of verified rows, in the order of their ids.
+// Reads a full backup and the incremental ones after it as one table with its optimizer states.
 #pragma once
 
-#include "tensor_file/backup_format.h"
-#include "tensor_file/shard_set.h"
+#include <map>
+
+#include "tensor_file/backup_layer.h"
 
 namespace batchstore {
 
 bool is_backup_file(const std::filesystem::path& path);
 
-class BackupReader {
+// The written rows of a table or an optimizer state. Its methods for reading are thread-safe.
+class BackupRows {
  public:
-  // Requires each part of the backup exactly once, in any order.
-  absl::Status open_files(std::span<const std::filesystem::path> paths);
+  // Adds one section of a backup, which must be newer than those added before.
+  absl::Status add_layer(std::span<const BackupFile> parts, size_t section_index);
 
-  const TableOptions& get_table_options() const { return options_; }
-  uint64_t get_written_row_count() const { return end_indexes_.back(); }
-  // Equal for copies of the same backup.
-  uint64_t get_content_hash() const { return content_hash_; }
-
-  // Fills `row` with the written row at `index`, and returns its id. Thread-safe.
-  absl::StatusOr<uint64_t> read_row(uint64_t index, MutableBytes row);
+  // An id has one entry in each layer that has its row.
+  uint64_t count_entries() const;
+  // Whether the oldest layer has every id below `row_count`.
+  bool is_dense(uint64_t row_count) const { return layers_.back().get_row_count() == row_count; }
+  // Verifies the entry at `index`, and returns its id.
+  absl::StatusOr<uint64_t> read_id(uint64_t index);
+  // Fills `row` with the newest content of `id`. Returns false if the row is unwritten.
+  absl::StatusOr<bool> find_row(uint64_t id, MutableBytes row);
 
  private:
-  TableOptions options_;
-  uint64_t table_hash_ = 0;
-  uint64_t content_hash_ = 0;
-  std::vector<std::filesystem::path> paths_;  // By part, like end_indexes_.
-  std::vector<uint64_t> end_indexes_;
-  ShardSet rows_;
-  ShardSet keys_;
+  std::deque<BackupLayer> layers_;  // Newest first.
+  size_t row_bytes_ = 0;
 };
+
+struct Backup {
+  BackupRows& get_rows() { return sections.at(OptimizerKind::kSgd); }
+
+  TableOptions options;
+  uint64_t content_hash = 0;                     // Equal for copies of the same files.
+  std::map<OptimizerKind, BackupRows> sections;  // By BackupSection::optimizer.
+};
+
+// Requires each part of each backup of one chain exactly once, in any order.
+absl::Status open_backup_files(std::span<const std::filesystem::path> paths, Backup& backup);
 
 }  // namespace batchstore

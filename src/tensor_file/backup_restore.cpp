@@ -1,6 +1,7 @@
 #include "tensor_file/backup_restore.h"
 
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "common/bytes.h"
@@ -20,23 +21,78 @@ struct PartProgress {
   uint64_t row_count = 0;
 };
 
-// Puts the rows into a staging table, which part 0 renames once the progress table shows every part complete.
-// Both tables have names that every part and every later attempt derives, so an attempt resumes the last one.
-class SparseRestore {
+// Writes only unwritten rows, so a process that was paused until after the restore overwrites no update.
+Status put_unwritten_rows(const Table& table, std::span<const int64_t> ids, Bytes rows) {
+  const size_t row_bytes = get_row_bytes(table.get_info().options);
+  std::vector<Operation> writes;
+  for (const int64_t id : ids) {
+    writes.push_back(table.compare_and_set_async(id, 0, rows.subspan(writes.size() * row_bytes, row_bytes)));
+  }
+  Status result;
+  for (const Operation& write : writes) {
+    if (Status status = write.wait(); result.ok() && status.code != ErrorCode::kVersionMismatch)
+      result = std::move(status);
+  }
+  return result;
+}
+
+// An optimizer state has no compare-and-set, so the check and the write are separate calls.
+Status put_unwritten_states(const Table& state, std::span<const int64_t> ids, Bytes rows) {
+  const size_t row_bytes = get_row_bytes(state.get_info().options);
+  Buffer unwritten_rows(rows.size());
+  std::vector<uint64_t> versions(ids.size());
+  if (Status status = state.get(ids, unwritten_rows, {.versions = versions}); !status.ok()) return status;
+  unwritten_rows.clear();
+  std::vector<int64_t> unwritten_ids;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (versions[index] != 0) continue;
+    unwritten_ids.push_back(ids[index]);
+    std::ranges::copy(rows.subspan(index * row_bytes, row_bytes), std::back_inserter(unwritten_rows));
+  }
+  return state.put(unwritten_ids, unwritten_rows);
+}
+
+Result<Table> import_dense_rows(const Client& client, const std::string& name, Backup& backup,
+                                const ImportOptions& options) {
+  const RowSource source{.read_row =
+                             [&](uint64_t id, MutableBytes row) {
+                               return convert_file_status(backup.get_rows().find_row(id, row).status());
+                             },
+                         .on_progress =
+                             [&](uint64_t sent_count) {
+                               return !options.on_progress ||
+                                      options.on_progress(sent_count, backup.options.row_count);
+                             },
+                         .is_thread_safe = true,
+                         .source_id = backup.content_hash};
+  return client.import_table(name, backup.options, source, options.part, options.if_exists);
+}
+
+// Puts the rows and optimizer states into a staging table, which part 0 renames once the progress table shows
+// every part complete. Both tables have names that every part and every later attempt derives, so an attempt
+// resumes the last one.
+class StagedRestore {
  public:
-  SparseRestore(const Client& client, const std::string& name, BackupReader& backup,
-                const ImportOptions& options)
+  StagedRestore(const Client& client, const std::string& name, Backup& backup, const ImportOptions& options)
       : client_(client),
         name_(name),
         backup_(backup),
         options_(options),
-        staging_name_(fmt::format("restore-{:016x}",
-                                  hash_bytes(std::as_bytes(std::span(name))) + backup.get_content_hash())),
-        progress_name_(staging_name_ + "-progress") {}
+        staging_name_(
+            fmt::format("restore-{:016x}", hash_bytes(std::as_bytes(std::span(name))) + backup.content_hash)),
+        progress_name_(staging_name_ + "-progress") {
+    for (auto& [optimizer, rows] : backup.sections) {
+      // A row with an optimizer state is written, so the table's entries cover those of the states.
+      if ((optimizer == OptimizerKind::kSgd) == is_dense_) continue;
+      id_sources_.push_back(&rows);
+      entry_count_ += rows.count_entries();
+    }
+  }
 
   Result<Table> restore_table() {
     if (Status status = open_tables(); !status.ok()) return status;
-    Status status = put_own_rows();
+    Status status = open_sections();
+    if (status.ok()) status = put_own_rows();
     if (status.ok()) status = wait_for_parts();
     if (status.ok() && options_.part.index == 0) status = client_.drop_table(progress_name_);
     if (status.ok() && options_.part.index == 0)
@@ -56,13 +112,33 @@ class SparseRestore {
     return table.get_status();
   }
 
+  Status open_staging_table() {
+    if (!is_dense_) return open_or_create_table(staging_name_, backup_.options, staging_);
+    Result<Table> table = client_.open_table(staging_name_);
+    if (table.get_status().code == ErrorCode::kNotFound)
+      table = import_dense_rows(client_, staging_name_, backup_, options_);
+    if (table.ok()) staging_ = *table;
+    return table.get_status();
+  }
+
+  Status open_sections() {
+    for (const auto& [optimizer, rows] : backup_.sections) {
+      const Result<Table> table =
+          optimizer == OptimizerKind::kSgd ? *staging_ : staging_->open_optimizer_state(optimizer);
+      if (!table.ok()) return table.get_status();
+      max_row_bytes_ = std::max<size_t>(max_row_bytes_, get_row_bytes(table->get_info().options));
+      if (optimizer != OptimizerKind::kSgd || !is_dense_) targets_.emplace(optimizer, *table);
+    }
+    return {};
+  }
+
   Status open_tables() {
     Status status = client_.open_table(name_).get_status();
     if (status.ok() && options_.if_exists == IfExists::kFail) {
       return {ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name_)};
     }
     if (!status.ok() && status.code != ErrorCode::kNotFound) return status;
-    status = open_or_create_table(staging_name_, backup_.get_table_options(), staging_);
+    status = open_staging_table();
     if (status.ok())
       status = open_or_create_table(progress_name_, {options_.part.count, 2, DataType::kInt64}, progress_);
     if (!status.ok() || progress_->get_info().options.row_count == options_.part.count) return status;
@@ -74,7 +150,7 @@ class SparseRestore {
   }
 
   uint64_t get_start_index(uint32_t part_index) const {
-    return get_part_start(backup_.get_written_row_count(), part_index, options_.part.count);
+    return get_part_start(entry_count_, part_index, options_.part.count);
   }
 
   Status put_own_rows() {
@@ -83,7 +159,7 @@ class SparseRestore {
     const MutableBytes progress_row = std::as_writable_bytes(std::span(&progress, 1));
     Status status = progress_->get({&progress_id, 1}, progress_row);
     if (progress.staging_id != staging_->get_creation_id()) progress = {staging_->get_creation_id()};
-    BatchSizer sizer(get_row_bytes(backup_.get_table_options()));
+    BatchSizer sizer(max_row_bytes_);
     while (status.ok()) {
       status = progress_->put({&progress_id, 1}, progress_row);
       const uint64_t index = get_start_index(options_.part.index) + progress.row_count;
@@ -99,28 +175,35 @@ class SparseRestore {
     return status;
   }
 
-  // Writes only unwritten rows, so a process that was paused until after the restore overwrites no update.
+  absl::StatusOr<uint64_t> read_id(uint64_t index) {
+    auto source = id_sources_.begin();
+    for (; index >= (*source)->count_entries(); ++source) index -= (*source)->count_entries();
+    return (*source)->read_id(index);
+  }
+
   Status put_rows(uint64_t first_index, size_t row_count) {
-    const size_t row_bytes = get_row_bytes(backup_.get_table_options());
-    Buffer rows(row_count * row_bytes);
-    std::vector<int64_t> ids;
+    std::set<uint64_t> entry_ids;
     for (size_t index = 0; index < row_count; ++index) {
-      const auto id =
-          backup_.read_row(first_index + index, MutableBytes(rows).subspan(index * row_bytes, row_bytes));
+      const absl::StatusOr<uint64_t> id = read_id(first_index + index);
       if (!id.ok()) return convert_file_status(id.status());
-      ids.push_back(static_cast<int64_t>(*id));
+      entry_ids.insert(*id);
     }
-    std::vector<Operation> writes;
-    for (const int64_t id : ids) {
-      const Bytes row = Bytes(rows).subspan(writes.size() * row_bytes, row_bytes);
-      writes.push_back(staging_->compare_and_set_async(id, 0, row));
+    for (const auto& [optimizer, table] : targets_) {
+      Buffer row(get_row_bytes(table.get_info().options));
+      Buffer rows;
+      std::vector<int64_t> ids;
+      for (const uint64_t id : entry_ids) {
+        const absl::StatusOr<bool> is_found = backup_.sections.at(optimizer).find_row(id, row);
+        if (!is_found.ok()) return convert_file_status(is_found.status());
+        if (!*is_found) continue;
+        ids.push_back(static_cast<int64_t>(id));
+        rows.insert(rows.end(), row.begin(), row.end());
+      }
+      Status status = optimizer == OptimizerKind::kSgd ? put_unwritten_rows(table, ids, rows)
+                                                       : put_unwritten_states(table, ids, rows);
+      if (!status.ok()) return status;
     }
-    Status result;
-    for (const Operation& write : writes) {
-      if (Status status = write.wait(); result.ok() && status.code != ErrorCode::kVersionMismatch)
-        result = std::move(status);
-    }
-    return result;
+    return {};
   }
 
   Status poll_progress() {
@@ -140,7 +223,7 @@ class SparseRestore {
       progress_time_ = steady_clock::now();
     restored_row_count_ = row_count;
     started_part_count_ = parts.size();
-    if (!options_.on_progress || options_.on_progress(row_count, backup_.get_written_row_count())) return {};
+    if (!options_.on_progress || options_.on_progress(row_count, entry_count_)) return {};
     return {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", name_)};
   }
 
@@ -158,7 +241,7 @@ class SparseRestore {
       if (status.code == ErrorCode::kNotFound && options_.part.index != 0) {
         if (is_table_published()) return {};
       } else if (!status.ok() || (options_.part.index == 0 && started_part_count_ == options_.part.count &&
-                                  restored_row_count_ == backup_.get_written_row_count())) {
+                                  restored_row_count_ == entry_count_)) {
         return status;
       }
     }
@@ -170,12 +253,19 @@ class SparseRestore {
 
   const Client& client_;
   const std::string& name_;
-  BackupReader& backup_;
+  Backup& backup_;
   const ImportOptions& options_;
   std::string staging_name_;
   std::string progress_name_;
   std::optional<Table> staging_;
   std::optional<Table> progress_;
+  const bool is_dense_ =
+      backup_.get_rows().is_dense(backup_.options.row_count);  // The rows are imported in bulk.
+  std::vector<BackupRows*> id_sources_;                        // The parts share the entries of these.
+  uint64_t entry_count_ = 0;
+  std::map<OptimizerKind, Table>
+      targets_;  // The table precedes its states, since putting a state writes the row.
+  size_t max_row_bytes_ = 0;
   uint64_t restored_row_count_ = 0;  // By all parts.
   size_t started_part_count_ = 0;
   steady_clock::time_point progress_time_;
@@ -186,27 +276,17 @@ class SparseRestore {
 
 Result<Table> restore_backup(const Client& client, const std::string& name,
                              std::span<const std::filesystem::path> paths, const ImportOptions& options) {
-  BackupReader backup;
-  absl::Status status = backup.open_files(paths);
-  if (status.ok()) status = validate_table(name, backup.get_table_options());
+  Backup backup;
+  absl::Status status = open_backup_files(paths, backup);
+  if (status.ok()) status = validate_table(name, backup.options);
   if (options.selection.data_type || options.selection.raw_dimension != 0) {
     status.Update(make_invalid_argument("a backup records its dtype and shape; omit --dtype and --shape"));
   }
   status.Update(validate_part(options.part));
   if (!status.ok()) return convert_file_status(status);
-  const uint64_t row_count = backup.get_written_row_count();
-  if (row_count != backup.get_table_options().row_count)
-    return SparseRestore(client, name, backup, options).restore_table();
-  const RowSource source{
-      .read_row = [&](uint64_t id,
-                      MutableBytes row) { return convert_file_status(backup.read_row(id, row).status()); },
-      .on_progress =
-          [&](uint64_t sent_count) {
-            return !options.on_progress || options.on_progress(sent_count, row_count);
-          },
-      .is_thread_safe = true,
-      .source_id = backup.get_content_hash()};
-  return client.import_table(name, backup.get_table_options(), source, options.part, options.if_exists);
+  if (backup.sections.size() == 1 && backup.get_rows().is_dense(backup.options.row_count))
+    return import_dense_rows(client, name, backup, options);
+  return StagedRestore(client, name, backup, options).restore_table();
 }
 
 }  // namespace batchstore

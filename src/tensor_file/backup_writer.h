@@ -8,12 +8,12 @@ namespace batchstore {
 
 class BackupWriter {
  public:
-  // The writer fills in the header's written_row_count and checksum_sum.
-  explicit BackupWriter(const BackupHeader& header) : header_(header) {}
+  // The writer fills in each section's row_count and checksum_sum.
+  explicit BackupWriter(BackupHeader header) : header_(std::move(header)) {}
 
   absl::Status open_file(const std::filesystem::path& path);
-  // Skips the rows of version 0. Overwrites `rows`.
-  absl::Status append_rows(std::span<const int64_t> ids, MutableBytes rows,
+  // Skips the rows of version 0. Overwrites `rows`. `section_index` must not decrease.
+  absl::Status append_rows(size_t section_index, std::span<const int64_t> ids, MutableBytes rows,
                            std::span<const uint64_t> versions);
   absl::Status commit_file();
 

@@ -95,8 +95,9 @@ absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tens
   const std::string backup_metadata =
       backup != metadata.end() && backup->is_string() ? backup->get<std::string>() : "";
   header.erase(kMetadataKey);
-  if (!backup_metadata.empty()) {  // The last tensor shows a truncation, whichever is selected.
-    BATCHSTORE_RETURN_IF_ERROR(parse_entry(header[kBackupKeysTensor], data_start, file.size()).status());
+  if (!backup_metadata.empty()) {  // The keys follow all rows, so they show a truncation.
+    BATCHSTORE_RETURN_IF_ERROR(
+        parse_entry(header[get_keys_tensor_name(OptimizerKind::kSgd)], data_start, file.size()).status());
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const auto entry, find_tensor(header, tensor_name));
   BATCHSTORE_ASSIGN_OR_RETURN(TensorLayout layout, parse_entry(*entry, data_start, file.size()));

@@ -5,6 +5,7 @@
 #include "protocol/import_part_messages.h"
 #include "tensor_file/backup_writer.h"
 #include "tensor_file/batch_sizer.h"
+#include "tensor_file/export_source.h"
 #include "tensor_file/npy_format.h"
 #include "tensor_file/output_file.h"
 #include "tensor_file/safetensors_format.h"
@@ -22,31 +23,78 @@ struct Lookup {
   std::vector<int64_t> ids;
   Buffer rows;
   std::vector<uint64_t> versions;  // For a backup.
+  Buffer base_rows;
+  std::vector<uint64_t> base_versions;  // Of those `ids` that the base snapshot has.
   Clock::time_point start_time;
-  std::optional<Operation> operation;
+  std::vector<Operation> operations;  // Those whose result has not been taken.
 };
+
+absl::Status validate_export_options(const std::filesystem::path& path, const ExportOptions& options) {
+  if (!options.is_written_only) {
+    if (options.part.index == 0 && options.part.count == 1 && options.base_snapshot.empty())
+      return choose_output_format(path, options.format).status();
+    return make_invalid_argument("--part and --since require --written-only");
+  }
+  if (find_format_by_extension(path) != FileFormat::kSafetensors) {
+    return make_invalid_argument("{}: a backup of the written rows must be named .safetensors",
+                                 path.string());
+  }
+  if (options.format || !options.tensor_name.empty() || !options.ids_path.empty()) {
+    return make_invalid_argument("--written-only excludes --raw, --tensor and --ids");
+  }
+  if (!options.base_snapshot.empty() && !options.uses_snapshot.value_or(true))
+    return make_invalid_argument("--since excludes --no-snapshot");
+  return validate_part(options.part);
+}
+
+size_t get_source_row_bytes(const SourceTable& source) {
+  return get_row_bytes(source.table.get_info().options);
+}
+
+void start_base_lookup(const Table& base, Lookup& lookup) {
+  const TableOptions& options = base.get_info().options;
+  const std::span ids(lookup.ids.begin(),
+                      std::ranges::lower_bound(lookup.ids, static_cast<int64_t>(options.row_count)));
+  lookup.base_rows.resize(ids.size() * get_row_bytes(options));
+  lookup.base_versions.resize(ids.size());
+  lookup.operations.push_back(base.get_async(ids, lookup.base_rows, {.versions = lookup.base_versions}));
+}
+
+// Gives version 0 to the rows that have not changed since the base snapshot.
+void clear_unchanged_versions(Lookup& lookup) {
+  for (size_t index = 0; index < lookup.base_versions.size(); ++index) {
+    if (lookup.versions[index] == lookup.base_versions[index]) lookup.versions[index] = 0;
+  }
+  lookup.base_versions.clear();
+}
 
 // Keeps several lookups in flight while it writes the oldest.
 class Exporter {
  public:
-  Exporter(const Table& table, const ExportOptions& options) : table_(table), options_(options) {}
+  Exporter(const std::vector<SourceTable>& sources, const std::string& table_name,
+           const ExportOptions& options)
+      : sources_(sources), table_name_(table_name), options_(options) {}
   Exporter(const Exporter&) = delete;
   Exporter& operator=(const Exporter&) = delete;
   ~Exporter() {
-    for (const Lookup& lookup : lookups_) lookup.operation->cancel();
+    for (const Lookup& lookup : lookups_) {
+      for (const Operation& operation : lookup.operations) operation.cancel();
+    }
   }
 
   Status export_rows(const std::filesystem::path& path) {
     absl::Status status = options_.is_written_only ? open_backup(path) : open_matrix(path);
-    while (status.ok() && written_row_count_ < row_count_) {
-      if (lookups_.size() < kMaxLookupsInFlight && requested_row_count_ < row_count_) {
+    while (status.ok() && written_row_count_ < get_total_row_count()) {
+      if (lookups_.size() < kMaxLookupsInFlight && requested_row_count_ < get_total_row_count()) {
         status = start_lookup();
         continue;
       }
       if (!report_progress()) return {ErrorCode::kCancelled, "the export was cancelled"};
-      const std::optional<Status> result = lookups_.front().operation->wait_for(kProgressInterval);
+      std::vector<Operation>& operations = lookups_.front().operations;
+      const std::optional<Status> result = operations.back().wait_for(kProgressInterval);
       if (result && !result->ok() && !(backup_ && result->code == ErrorCode::kUnwrittenRow)) return *result;
-      if (result) status = write_oldest_lookup();
+      if (result) operations.pop_back();
+      if (operations.empty()) status = write_oldest_lookup();
     }
     if (status.ok()) status = backup_ ? backup_->commit_file() : output_.commit_file();
     if (status.ok()) report_progress();
@@ -54,8 +102,10 @@ class Exporter {
   }
 
  private:
+  uint64_t get_total_row_count() const { return row_count_ * sources_.size(); }
+
   bool report_progress() const {
-    return !options_.on_progress || options_.on_progress(written_row_count_, row_count_);
+    return !options_.on_progress || options_.on_progress(written_row_count_, get_total_row_count());
   }
 
   // Checks every id first, so that a bad one fails before any row is read.
@@ -72,28 +122,23 @@ class Exporter {
   }
 
   absl::Status open_backup(const std::filesystem::path& path) {
-    if (find_format_by_extension(path) != FileFormat::kSafetensors) {
-      return make_invalid_argument("{}: a backup of the written rows must be named .safetensors",
-                                   path.string());
-    }
-    if (options_.format || !options_.tensor_name.empty() || !options_.ids_path.empty()) {
-      return make_invalid_argument("--written-only excludes --raw, --tensor and --ids");
-    }
     const ImportPart part = options_.part;
-    BATCHSTORE_RETURN_IF_ERROR(validate_part(part));
     first_id_ = get_part_start(shape_.row_count, part.index, part.count);
     row_count_ = get_part_start(shape_.row_count, part.index + 1, part.count) - first_id_;
-    return backup_.emplace(BackupHeader{shape_, table_.get_creation_id(), part}).open_file(path);
+    const SourceTable& rows = sources_.front();
+    BackupHeader header{shape_, rows.table.get_creation_id(), rows.base ? rows.base->get_creation_id() : 0,
+                        part};
+    for (const SourceTable& source : sources_)
+      header.sections.push_back({source.optimizer, source.base.has_value()});
+    return backup_.emplace(std::move(header)).open_file(path);
   }
 
   absl::Status open_matrix(const std::filesystem::path& path) {
-    if (options_.part.index != 0 || options_.part.count != 1)
-      return make_invalid_argument("--part requires --written-only");
     BATCHSTORE_RETURN_IF_ERROR(open_ids());
     BATCHSTORE_ASSIGN_OR_RETURN(const FileFormat format, choose_output_format(path, options_.format));
     std::string header;
     if (format == FileFormat::kSafetensors) {
-      const std::string& name = options_.tensor_name.empty() ? table_.get_info().name : options_.tensor_name;
+      const std::string& name = options_.tensor_name.empty() ? table_name_ : options_.tensor_name;
       BATCHSTORE_ASSIGN_OR_RETURN(
           header, make_safetensors_header(name, shape_.data_type, row_count_, shape_.dimension));
     } else if (!options_.tensor_name.empty()) {
@@ -108,17 +153,21 @@ class Exporter {
 
   absl::Status start_lookup() {
     Lookup lookup = std::move(unused_lookup_);
-    lookup.ids.resize(std::min(sizer_.get_row_count(), row_count_ - requested_row_count_));
-    lookup.rows.resize(lookup.ids.size() * get_row_bytes(shape_));
+    const SourceTable& source = sources_[requested_row_count_ / row_count_];
+    const uint64_t first_index = requested_row_count_ % row_count_;
+    lookup.ids.resize(std::min(sizer_.get_row_count(), row_count_ - first_index));
+    lookup.rows.resize(lookup.ids.size() * get_source_row_bytes(source));
     if (backup_) lookup.versions.resize(lookup.ids.size());
     if (ids_reader_) {
-      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(requested_row_count_, lookup.ids, shape_.row_count));
+      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(first_index, lookup.ids, shape_.row_count));
     } else {
-      std::iota(lookup.ids.begin(), lookup.ids.end(), first_id_ + requested_row_count_);
+      std::iota(lookup.ids.begin(), lookup.ids.end(), first_id_ + first_index);
     }
     requested_row_count_ += lookup.ids.size();
     lookup.start_time = Clock::now();
-    lookup.operation = table_.get_async(lookup.ids, lookup.rows, {.versions = lookup.versions});
+    lookup.operations.push_back(
+        source.table.get_async(lookup.ids, lookup.rows, {.versions = lookup.versions}));
+    if (source.base) start_base_lookup(*source.base, lookup);
     lookups_.push_back(std::move(lookup));
     return absl::OkStatus();
   }
@@ -128,20 +177,24 @@ class Exporter {
     lookups_.pop_front();
     const size_t row_count = unused_lookup_.ids.size();
     sizer_.record_completion(row_count, unused_lookup_.start_time);
+    const size_t source_index = written_row_count_ / row_count_;
     written_row_count_ += row_count;
+    clear_unchanged_versions(unused_lookup_);
     if (backup_)
-      return backup_->append_rows(unused_lookup_.ids, unused_lookup_.rows, unused_lookup_.versions);
+      return backup_->append_rows(source_index, unused_lookup_.ids, unused_lookup_.rows,
+                                  unused_lookup_.versions);
     return output_.append_bytes(unused_lookup_.rows);
   }
 
-  const Table& table_;
+  const std::vector<SourceTable>& sources_;
+  const std::string& table_name_;
   const ExportOptions& options_;
-  const TableOptions& shape_ = table_.get_info().options;
+  const TableOptions& shape_ = sources_.front().table.get_info().options;
   uint64_t first_id_ = 0;
-  uint64_t row_count_ = shape_.row_count;
+  uint64_t row_count_ = shape_.row_count;  // Per source.
   uint64_t requested_row_count_ = 0;
   uint64_t written_row_count_ = 0;
-  BatchSizer sizer_{get_row_bytes(shape_)};
+  BatchSizer sizer_{get_source_row_bytes(std::ranges::max(sources_, {}, get_source_row_bytes))};
   std::optional<TensorReader> ids_reader_;
   OutputFile output_;
   std::optional<BackupWriter> backup_;  // If set, output_ is unused.
@@ -152,8 +205,17 @@ class Exporter {
 }  // namespace
 
 Status export_table(const Table& table, const std::filesystem::path& path, const ExportOptions& options) {
-  if (Status status = table.refresh_info(); !status.ok()) return status;
-  return Exporter(table, options).export_rows(path);
+  if (const absl::Status status = validate_export_options(path, options); !status.ok())
+    return convert_file_status(status);
+  ExportSource source(table, options);
+  const Result<std::vector<SourceTable>> tables = source.open_tables();
+  if (!tables.ok()) return tables.get_status();
+  const std::string& name = table.get_info().name;
+  Status status = Exporter(*tables, name, options).export_rows(path);
+  if (status.code == ErrorCode::kNotFound)
+    status.message =
+        fmt::format("table '{}' or a snapshot of it was dropped during the export: {}", name, status.message);
+  return status;
 }
 
 }  // namespace batchstore

@@ -22,8 +22,8 @@ struct ImportOptions {
 };
 
 // Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before
-// anything is sent, and the table appears only when it is complete. The files of a backup, in any order,
-// give the table that was exported.
+// anything is sent, and the table appears only when it is complete. The files of a full backup and the
+// incremental ones after it, in any order, give the table that was exported.
 Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options = {});
 
@@ -34,6 +34,12 @@ struct ExportOptions {
   ProgressCallback on_progress;      // Optional.
   bool is_written_only = false;  // Writes a backup: the table's options, and its written rows with their ids.
   ImportPart part;               // For a backup: the share of the ids that this file covers.
+  std::string
+      base_snapshot;  // For a backup: it has only the rows that changed since the snapshot of this name.
+  // Whether a table that is no snapshot is read through a temporary one, which needs the administrator's
+  // secret. By default it is, but if the cluster cannot take one, an export other than a backup prints a
+  // warning and goes on.
+  std::optional<bool> uses_snapshot;
 };
 
 // Replaces `path` atomically and durably. After a failure, `path` is unchanged.

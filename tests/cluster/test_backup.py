@@ -23,7 +23,7 @@ def target_cluster(start_module_cluster):
 def provide_client(cluster):
     with batchstore.connect(cluster.cluster_file) as client:
         yield client
-        for info in client.list_tables():
+        for info in sorted(client.list_tables(), key=lambda info: not info.is_snapshot):
             client.drop_table(info.name)
 
 
@@ -45,10 +45,14 @@ def create_table(client, written_row_count, name="items", **options):
     return table
 
 
-def export_parts(table, directory, part_count):
+def export_parts(table, directory, part_count, **options):
     paths = [directory / f"{table.name}-{index}.safetensors" for index in range(part_count)]
-    for index, path in enumerate(paths):
-        table.export(path, written_only=True, part_index=index, part_count=part_count)
+
+    def export_part(index):
+        table.export(paths[index], written_only=True, part_index=index, part_count=part_count, **options)
+
+    with ThreadPoolExecutor(part_count) as pool:
+        list(pool.map(export_part, range(part_count)))
     return paths
 
 
@@ -66,9 +70,10 @@ def test_parts_restore_an_equal_table(source, target, tmp_path, written_row_coun
         source, written_row_count, unwritten_rows="random", initial_seed=2**64 - 1, initial_scale=0.3
     )
     paths = [tmp_path / f"{index}.safetensors" for index in range(4)]
+    table.create_snapshot("saved")
     for index, path in enumerate(paths):
         run_batchstore(
-            "export", "--cluster", source.cluster_file, "items", path, "--written-only", f"--part={index}/4"
+            "export", "--cluster", source.cluster_file, "saved", path, "--written-only", f"--part={index}/4"
         )
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) == 4 * 1024 + written_row_count * (6 + 16)
     command = ("import", "--cluster", target.cluster_file, "copy", *reversed(paths))
@@ -156,3 +161,82 @@ def test_backup_options_are_checked(source, tmp_path):
         with pytest.raises(batchstore.InvalidArgumentError, match=cause):
             table.export(tmp_path / name, **options)
     assert not list(tmp_path.iterdir())
+
+
+def assert_tables_equal(table, expected):
+    ids = np.arange(expected.row_count)
+    assert table.row_count == expected.row_count
+    rows, expected_rows = table.get_versioned(ids), expected.get_versioned(ids)
+    np.testing.assert_array_equal(rows.rows, expected_rows.rows)
+    np.testing.assert_array_equal(rows.written, expected_rows.written)
+
+
+def put_random_rows(table, ids):
+    table.put(ids, np.random.default_rng().random((len(ids), table.dim)))
+
+
+def list_exported_ids(paths, prefix=""):
+    keys = [safetensors.numpy.load_file(path)[f"{prefix}ids_and_checksums"] for path in paths]
+    return np.concatenate(keys)[:, 0].tolist()
+
+
+@pytest.mark.parametrize(("written_row_count", "added_row_count"), [(200, 50), (ROW_COUNT, 0)])
+def test_incremental_backups_restore_rows_and_optimizer_states(
+    source, target, tmp_path, written_row_count, added_row_count
+):
+    table = create_table(source, written_row_count, unwritten_rows="random")
+    for kind in ("adam", "row_wise_adagrad"):
+        put_random_rows(table.open_optimizer_state(kind), [1, 2, 2000])
+    full = export_parts(table.create_snapshot("first"), tmp_path, 2)
+
+    table.resize(ROW_COUNT + added_row_count)
+    put_random_rows(table, [0, 7, table.row_count - 1])
+    put_random_rows(table.open_optimizer_state("adam"), [2, 1500])
+    put_random_rows(table.open_optimizer_state("adagrad"), [9])
+    second = export_parts(table.create_snapshot("second"), tmp_path, 3, since="first")
+    assert list_exported_ids(second) == [0, 2, 7, 9, 1500, table.row_count - 1]
+    assert list_exported_ids(second, "adam.") == [2, 1500]
+
+    put_random_rows(table, [11])
+    table.restore_snapshot("second")
+    put_random_rows(table, [7, 8])
+    third = export_parts(table, tmp_path, 2, since="second")
+    assert list_exported_ids(third) == [7, 8]
+
+    command = ("import", "--cluster", target.cluster_file, "copy")
+    for paths in (second, full + third):
+        assert "base is missing" in get_error(*command, *paths)
+    assert_tables_equal(target.import_table("copy", full), source.open_table("first"))
+    command = (*command, *third, *full, *second, "--replace")
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda index: run_batchstore(*command, f"--part={index}/2"), range(2)))
+    copy = target.open_table("copy")
+    assert target.list_tables() == [replace(table.info, name="copy")]
+    assert_tables_equal(copy, table)
+    for kind in ("adam", "adagrad", "row_wise_adagrad"):
+        assert_tables_equal(copy.open_optimizer_state(kind), table.open_optimizer_state(kind))
+
+
+def test_corrupt_id_in_an_incremental_backup_hides_no_change(source, target, tmp_path):
+    table = source.create_table("items", 8, 2)
+    put_random_rows(table, range(8))
+    full = export_parts(table.create_snapshot("first"), tmp_path, 1)
+    put_random_rows(table, [5])
+    (path,) = export_parts(table, tmp_path, 1, since="first")
+    content = bytearray(path.read_bytes())
+    content[-15] = 1  # The id becomes 261, which no lookup finds.
+    path.write_bytes(content)
+    with pytest.raises(batchstore.InvalidArgumentError, match="is corrupt"):
+        target.import_table("copy", [*full, path])
+
+
+def test_base_must_be_an_older_snapshot_of_the_table(source, tmp_path):
+    table = create_table(source, 1)
+    create_table(source, 1, "other").create_snapshot("unrelated")
+    older = table.create_snapshot("older")
+    table.create_snapshot("newer")
+    for name in ("items", "unrelated", "older", "newer"):
+        with pytest.raises(batchstore.InvalidArgumentError, match="not an older snapshot"):
+            export_parts(older, tmp_path, 1, since=name)
+    with pytest.raises(batchstore.NotFoundError):
+        export_parts(older, tmp_path, 1, since="missing")

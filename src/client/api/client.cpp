@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "client/api/catalog_access.h"
 #include "client/api/row_calls.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -7,26 +8,11 @@
 namespace batchstore {
 namespace {
 
+using client::make_table;
+using client::update_catalog;
+
 // The socket work of an import takes twice the CPU time of its encoding.
 constexpr uint32_t kImportIoThreadCount = 4;
-
-// Returns the published tables after the action.
-Result<std::vector<TableSpec>> update_catalog(const Client::State& client, CatalogAction action,
-                                              const TableSpec& table) {
-  std::vector<TableSpec> tables;
-  const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-    return core.update_catalog(
-        action, table, deadline,
-        [&tables, on_complete = std::move(on_complete)](Result<Catalog> catalog) mutable {
-          if (catalog.ok()) tables = std::move(catalog->tables);
-          on_complete(catalog.get_status());
-        });
-  };
-  Status status = client.thread->run_call(client.options.timeout, start_call);
-  if (!status.ok()) return status;
-  std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
-  return tables;
-}
 
 Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const std::string& name) {
   if (!tables.ok()) return tables.get_status();
@@ -36,38 +22,17 @@ Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const
   return *table;
 }
 
-Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
-                         const TableSpec* parent = nullptr, bool follows_name = false) {
-  if (!spec.ok()) return spec.get_status();
-  return Table(std::make_shared<Table::State>(
-      Table::State{client, std::make_shared<client::TableBinding>(*spec, parent, follows_name)}));
-}
-
 Status update_binding(const Table::State& table, CatalogAction action, const TableSpec& request) {
   const Result<std::vector<TableSpec>> tables = update_catalog(*table.client, action, request);
   return tables.ok() ? table.binding->update_entry(*tables) : tables.get_status();
 }
 
 Result<TableSpec> change_snapshot(const Table::State& table, CatalogAction action, const std::string& name) {
-  const Duration timeout =
-      table.client->thread->is_current_thread() ? Duration{} : table.client->options.timeout;
-  if (!table.client->write_queue.wait_for_writes(0, timeout)) {
-    return Status{ErrorCode::kTimeout, "timed out behind the client's queued writes"};
-  }
+  if (Status status = client::wait_for_write_queue(*table.client); !status.ok()) return status;
   if (Status status = client::check_writable(*table.binding); !status.ok()) return status;
   if (Status status = Client(table.client).flush(); !status.ok()) return status;
-  TableSpec result;
-  const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-    return core.change_snapshot(
-        action, *table.binding->get_spec(), name, deadline,
-        [&result, on_complete = std::move(on_complete)](Result<TableSpec> spec) mutable {
-          if (spec.ok()) result = std::move(*spec);
-          on_complete(spec.get_status());
-        });
-  };
-  if (Status status = table.client->thread->run_call(table.client->options.timeout, start_call); !status.ok())
-    return status;
-  return result;
+  return client::run_snapshot_call(*table.client, action, *table.binding->get_spec(), name,
+                                   table.client->options.timeout);
 }
 
 Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables, const TableSpec& parent,
@@ -172,7 +137,8 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
   if (!tables.ok()) return tables.get_status();
   std::vector<TableInfo> infos;
   for (const TableSpec& table : *tables) {
-    if (table.parent_id == 0) infos.push_back({table.name, table.options});
+    if (table.parent_id == 0 && !table.is_temporary())
+      infos.push_back({table.name, table.options, table.is_snapshot()});
   }
   std::ranges::sort(infos, {}, &TableInfo::name);
   return infos;

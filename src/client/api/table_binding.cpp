@@ -19,7 +19,7 @@ void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
     table.name = fmt::format("{}.{}", parent->name, get_optimizer_name(table.optimizer));
     parent_ = std::make_shared<const TableSpec>(*parent);
   }
-  infos_.push_back({table.name, table.options});
+  infos_.push_back({table.name, table.options, table.is_snapshot()});
   spec_ = std::make_shared<const TableSpec>(std::move(table));
 }
 

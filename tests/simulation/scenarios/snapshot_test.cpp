@@ -242,6 +242,16 @@ TEST_P(HealthySnapshots, ResumeWritesIfTheirCreatorCrashes) {
   EXPECT_EQ(cluster_.get_catalog().tables.size(), 1);
 }
 
+TEST_P(HealthySnapshots, AreDroppedIfTheirCreatorCrashesAfterTheSeal) {
+  reader_.get_core().change_snapshot(CatalogAction::kCreateSnapshot, table_, "lost", get_deadline(reader_),
+                                     [](const Result<TableSpec>&) {});
+  ASSERT_TRUE(events_.run_until(
+      [&] { return cluster_.get_catalog().tables.back().state == TableState::kCut; }, kCallTimeout));
+  reader_.crash();
+  events_.run_for(62s);
+  EXPECT_EQ(cluster_.get_catalog().tables.size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, HealthySnapshots, testing::Range<uint64_t>(0, 5));
 
 }  // namespace

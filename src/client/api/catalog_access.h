@@ -1,0 +1,20 @@
+// Blocking calls on the catalog, from which the public API is built.
+#pragma once
+
+#include "client/api/handle_states.h"
+
+namespace batchstore::client {
+
+// Returns the published tables after the action.
+Result<std::vector<TableSpec>> update_catalog(const Client::State& client, CatalogAction action,
+                                              const TableSpec& table);
+// Waits for ClientCore::change_snapshot.
+Result<TableSpec> run_snapshot_call(const Client::State& client, CatalogAction action, const TableSpec& table,
+                                    const std::string& name, Duration timeout);
+// `parent` is null unless `spec` is an optimizer's state.
+Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
+                         const TableSpec* parent = nullptr, bool follows_name = false);
+// Waits for the client's queued writes, and leaves their errors to Client::flush.
+Status wait_for_write_queue(Client::State& client);
+
+}  // namespace batchstore::client
