@@ -46,10 +46,21 @@ void Repairer::start_batches() {
 
 void Repairer::start_batch(const TableEntry& table) {
   Batch selected{.table = table.spec.id};
+  bool has_installed_symbol = false;
   for (auto stripe = waiting_.lower_bound(cursor_); stripe != waiting_.end() &&
                                                     stripe->table == selected.table &&
                                                     selected.stripes.size() < kBatchStripeCount;) {
     cursor_.stripe = stripe->stripe + 1;
+    if (table.spec.is_snapshot() && stripe->stripe >= table.placement.get_stripe_count()) {
+      // Its table has grown since. No read can decode this stripe, whose rows were all unwritten.
+      BATCHSTORE_PROBE("server.snapshot_stripe_zeroed");
+      Buffer symbol;
+      copy_symbol(table, {}, symbol);
+      replica_.install_symbol(table, stripe->stripe, symbol);
+      stripe = waiting_.erase(stripe);
+      has_installed_symbol = true;
+      continue;
+    }
     if (context_.get_own_slots(table, stripe->stripe).empty()) {  // Requested for an earlier position.
       stripe = waiting_.erase(stripe);
       continue;
@@ -62,6 +73,7 @@ void Repairer::start_batch(const TableEntry& table) {
     selected.remaining.insert(stripe->stripe);
     stripe = waiting_.erase(stripe);
   }
+  if (has_installed_symbol && on_progress) on_progress();
   if (selected.stripes.empty()) return;
   const auto batch = batches_.insert(batches_.end(), std::move(selected));
   batch->call = peer_reader_.decode_symbols(

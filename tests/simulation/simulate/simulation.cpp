@@ -56,8 +56,8 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   }
   spdlog::info("checking rows and symbols");
   ClientNode& client = cluster.clients[random.draw_index(cluster.clients.size())];
-  if (!cluster.wait_until_in_sync(kRecoveryTimeout) || !check_all_rows(cluster, client) ||
-      !workload.check_writes_succeed()) {
+  if (!cluster.wait_until_in_sync(kRecoveryTimeout) || !workload.check_snapshots(client) ||
+      !check_all_rows(cluster, client) || !workload.check_writes_succeed()) {
     return false;
   }
   faults.restart_corrupted_servers();

@@ -32,6 +32,9 @@ Workload::Workload(SimulatedCluster& cluster)
                         .max_think_time = think_time,
                         .reads_hot_rows = true});
   }
+  if (random_.draw_boolean(0.4)) {
+    workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .manages_snapshots = true});
+  }
 }
 
 void Workload::add_target(const TableSpec& spec) {
@@ -60,6 +63,7 @@ void Workload::start_workers(const WorkloadOptions& options) {
 
 void Workload::schedule_call(Worker& worker) {
   worker.call = 0;
+  worker.table = nullptr;
   worker.is_active = is_running_;
   if (!is_running_) return;
   // Mostly short think times, which make requests to one row race, and some long ones.
@@ -69,7 +73,13 @@ void Workload::schedule_call(Worker& worker) {
     Target& target = targets_[random_.draw_index(targets_.size())];
     const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
     if (worker.manages_tables) return start_table_change(worker, timeout);
-    if (is_dropped && random_.draw_boolean(0.9)) return schedule_call(worker);
+    if (worker.manages_snapshots) {
+      return snapshots_.start_step(*worker.client, *target.table, timeout,
+                                   [this, &worker](const Status&) { schedule_call(worker); });
+    }
+    if (snapshots_.is_restoring(*target.table) || (is_dropped && random_.draw_boolean(0.9)))
+      return schedule_call(worker);
+    worker.table = target.table;
     random_.draw_boolean(worker.write_probability) ? start_write(worker, target, timeout)
                                                    : start_read(worker, target, timeout);
   });

@@ -1,8 +1,8 @@
-// Closed-loop workers that read and write hot rows and hot stripes, and one that creates, imports and drops
-// tables.
+// Closed-loop workers that read and write hot rows and hot stripes, one that creates, imports and drops
+// tables, and one that uses snapshots.
 #pragma once
 
-#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/simulate/snapshot_workload.h"
 
 namespace batchstore::simulation {
 
@@ -26,6 +26,7 @@ class Workload {
   bool stop_workers();
   // Writes once to hot rows of each table. Each write must succeed.
   bool check_writes_succeed();
+  bool check_snapshots(ClientNode& client) { return snapshots_.check_snapshots(client); }
 
   std::pair<GroupId, PositionSet> draw_hot_row_holders();
   // Abandons the client's calls, and empties its cache.
@@ -41,6 +42,8 @@ class Workload {
     bool is_active = false;
     CallId call = 0;
     bool reads_hot_rows = false;  // Often enough that they get hot copies.
+    bool manages_snapshots = false;
+    const RecordedTable* table = nullptr;  // Of the read or write in progress.
   };
   struct Target {
     RecordedTable* table = nullptr;
@@ -67,6 +70,9 @@ class Workload {
   bool is_running_ = false;
   std::deque<Worker> workers_;
   std::deque<Target> targets_;
+  SnapshotWorkload snapshots_{cluster_, [this](const RecordedTable& table) {
+                                return std::ranges::count(workers_, &table, &Worker::table) != 0;
+                              }};
   std::vector<TableId> dropped_tables_;
   uint32_t table_name_count_ = 0;
 };

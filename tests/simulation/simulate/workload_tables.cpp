@@ -114,7 +114,7 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
-    if (is_published(spec.state)) add_target_once(spec);
+    if (is_published(spec.state) && !spec.is_snapshot()) add_target_once(spec);
   }
 }
 
