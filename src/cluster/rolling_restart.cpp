@@ -33,6 +33,11 @@ std::deque<Node> order_restarts(const ClusterStatus& status, const std::vector<N
 
 // Servers that are down or drained do not return by themselves, so waiting for them is futile.
 absl::Status check_restart_possible(const ClusterStatus& status, uint32_t limit) {
+  for (const NodeStatus& node : status.nodes) {
+    // The node has no wire version in common with this release.
+    if (absl::IsFailedPrecondition(node.reply.status()) && node.node.role != NodeRole::kEtcd)
+      return add_error_context(node.node.get_name(), node.reply.status());
+  }
   for (GroupId group = 0; group < status.groups.size(); ++group) {
     const auto absent_count = std::ranges::count_if(status.groups[group].members, [&](ServerId server) {
       return status.nodes[server].state == NodeState::kDown || status.nodes[server].is_drained;

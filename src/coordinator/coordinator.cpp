@@ -78,6 +78,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     const bool had_replied = links_.get_link(*server).has_replied;
     if (had_replied) {
       spdlog::info("lost {}: {}", environment_.config.servers[*server].name, std::string(cause.message()));
+    } else if (absl::IsFailedPrecondition(cause) && std::exchange(last_refusal_, cause) != cause) {
+      spdlog::error("{} refused the connection: {}", environment_.config.servers[*server].name,
+                    std::string(cause.message()));
     }
     links_.close_link(*server);
     if (is_leader()) leader_->handle_server_disconnect(*server);
@@ -135,6 +138,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   CoordinatorEnvironment environment_;
   CoordinatorStatus status_;
+  absl::Status last_refusal_;
   ServerLinks links_{environment_, *this};
   LeaderAnnouncer announcer_{environment_.network, links_.get_topology()};
   CatalogService catalog_{environment_, status_};

@@ -15,6 +15,7 @@ import tomllib
 SOURCE_ROOT = Path(__file__).resolve().parents[2]
 # Each directory's build target. The quick ones come first.
 SCRIPTED_TESTS = {
+    "unit/metadata": "metadata_test",
     "unit/coordinator": "coordinator_test",
     "unit/server": "server_test",
     "simulation/scenarios": "scenarios_test",

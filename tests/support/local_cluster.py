@@ -22,10 +22,10 @@ Json = dict[str, Any]
 
 
 def run_batchstore(
-    *arguments: object, check: bool = True, **options: Any
+    *arguments: object, check: bool = True, program: Path = EXECUTABLE, **options: Any
 ) -> subprocess.CompletedProcess[str]:
-    """Runs the executable with captured output. With `check`, asserts that it succeeds."""
-    command = [str(argument) for argument in (EXECUTABLE, *arguments)]
+    """Runs `program` with captured output. With `check`, asserts that it succeeds."""
+    command = [str(argument) for argument in (program, *arguments)]
     result = subprocess.run(
         command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, **options
     )

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-from support.local_cluster import Json, run_batchstore
+from support.local_cluster import EXECUTABLE, Json, run_batchstore
 
 
 def import_random_table(cluster_file: Path, name: str = "items", row_count: int = 600) -> np.ndarray:
@@ -27,7 +27,13 @@ def assert_table_equals(cluster_file: Path, expected_rows: np.ndarray, name: str
     np.testing.assert_array_equal(np.load(path), expected_rows)
 
 
-def run_bench(cluster_file: Path, rate: int = 1000, seconds: float = 1, update_rate: int = 20) -> Json:
+def run_bench(
+    cluster_file: Path,
+    rate: int = 1000,
+    seconds: float = 1,
+    update_rate: int = 20,
+    program: Path = EXECUTABLE,
+) -> Json:
     """Runs verified lookups and updates with the cache off, and asserts that no row was wrong or stale."""
     result: subprocess.CompletedProcess[str] = run_batchstore(
         *(
@@ -45,6 +51,7 @@ def run_bench(cluster_file: Path, rate: int = 1000, seconds: float = 1, update_r
         *("--zipf", 1.1, "--rate", rate, "--batch", 8, "--workers", 2, "--seconds", seconds),
         *("--update-rate", update_rate),
         check=False,
+        program=program,
     )
     assert result.stdout, result.stderr
     report = json.loads(result.stdout)
@@ -53,16 +60,16 @@ def run_bench(cluster_file: Path, rate: int = 1000, seconds: float = 1, update_r
 
 
 @contextmanager
-def assert_no_failed_lookup(cluster_file: Path) -> Iterator[None]:
+def assert_no_failed_lookup(cluster_file: Path, program: Path = EXECUTABLE) -> Iterator[None]:
     """Repeats run_bench for as long as the block runs."""
-    reports = [run_bench(cluster_file, seconds=0.2)]
+    reports = [run_bench(cluster_file, seconds=0.2, program=program)]
     errors: list[Exception] = []
     is_finished = threading.Event()
 
     def repeat_bench() -> None:
         try:
             while not is_finished.is_set():
-                reports.append(run_bench(cluster_file, seconds=3))
+                reports.append(run_bench(cluster_file, seconds=3, program=program))
         except Exception as error:
             errors.append(error)
 
