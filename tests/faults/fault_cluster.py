@@ -12,7 +12,9 @@ from pathlib import Path
 from fault_scale import READ_BUDGET, SCALE
 from support.local_cluster import COMMAND_TIMEOUT_SECONDS, Cluster, Json, run_batchstore, wait_until
 
-CRASH_PATTERN = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
+CRASH_PATTERN = re.compile(
+    r".*(Sanitizer|runtime error:|check failed|invariant violated|terminate called).*", re.IGNORECASE
+)
 
 
 class FaultCluster(Cluster):

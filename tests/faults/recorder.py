@@ -36,7 +36,7 @@ def read_complete_lines(path: Path, offset: int = 0) -> bytes:
 
 
 class Reader:
-    """A process that records reads of the Recorder's tables. Its odd clients share the Recorder's cache."""
+    """A process that records reads of the Recorder's tables. By default, they share a cache."""
 
     def __init__(self, cluster: FaultCluster, index: int, options: tuple[object, ...]) -> None:
         self.history_file = cluster.directory / f"reader-{index}.jsonl"

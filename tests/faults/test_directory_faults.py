@@ -17,13 +17,8 @@ FREQUENT_CHECKPOINTS = (
     "--set",
     "limits.checkpoint_log_bytes=65536",
 )
-OLD_FILE_PATTERNS = (
-    ["symbols-*"],
-    ["checkpoint", "log-*"],
-    ["log-0", "symbols-*"],
-    ["checkpoint"],
-    ["log-*"],
-)
+OLD_FILE_PATTERNS = (["symbols-*"], ["checkpoint", "log-*"], ["log-0", "symbols-*"], ["checkpoint"])
+PAGE_BYTES = 4096
 
 
 def copy_files(source: Path, destination: Path, patterns: list[str]) -> None:
@@ -35,6 +30,16 @@ def copy_files(source: Path, destination: Path, patterns: list[str]) -> None:
 def get_directories(node: Json) -> tuple[Path, Path]:
     """Returns the node's data directory, and one beside it."""
     return Path(node["data_dir"]), Path(node["data_dir"] + ".saved")
+
+
+def restore_old_pages(node: Json) -> None:
+    """Undoes the writes to every second page of the symbol files."""
+    data_directory, saved_directory = get_directories(node)
+    for old_file in saved_directory.glob("symbols-*"):
+        old_content = old_file.read_bytes()
+        with (data_directory / old_file.name).open("r+b") as file:
+            for offset in range(0, len(old_content), 2 * PAGE_BYTES):
+                os.pwrite(file.fileno(), old_content[offset : offset + PAGE_BYTES], offset)
 
 
 def test_mixed_old_and_new_files_on_f_disks_are_detected(new_run: FaultRun) -> None:
@@ -54,7 +59,8 @@ def test_mixed_old_and_new_files_on_f_disks_are_detected(new_run: FaultRun) -> N
         cluster.start_nodes(servers)
         cluster.wait_until_healthy()
         cluster.kill_nodes(cluster.refresh_nodes(servers))
-        for node, patterns in zip(servers, itertools.cycle(OLD_FILE_PATTERNS)):
+        restore_old_pages(servers[0])
+        for node, patterns in zip(servers[1:], itertools.cycle(OLD_FILE_PATTERNS)):
             copy_files(*reversed(get_directories(node)), patterns)
         cluster.start_nodes(servers)
     new_run.wait_for_recovery()

@@ -6,7 +6,7 @@ import time
 
 from bench_load import list_recorded_row_holders
 from fault_run import FaultRun
-from support.local_cluster import EXECUTABLE
+from support.local_cluster import EXECUTABLE, wait_until
 
 STOPPED_CLOCK_VARIABLES = {
     "LD_PRELOAD": str(EXECUTABLE.with_name("libstopped_clock.so")),
@@ -36,36 +36,41 @@ def test_commits_that_skipped_holders_survive_f_lost_disks_and_a_takeover(new_ru
 
 
 def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun) -> None:
-    """A reader pauses with the leader, and so sends it lookups after the successor has committed writes.
+    """A reader pauses with the leader, and sends it lookups after the successor has committed writes.
 
     The first leader's clock stops. The second one's runs, but a majority of its witnesses pause with it.
     """
     new_run.start_cluster("--encrypt")
-    cluster = new_run.cluster
+    cluster, environment = new_run.cluster, os.environ | STOPPED_CLOCK_VARIABLES
     coordinators = cluster.list_nodes(role="coordinator", group=0)
     cluster.kill_nodes(coordinators)
-    cluster.start_nodes(coordinators, env=os.environ | STOPPED_CLOCK_VARIABLES)
+    cluster.start_nodes(coordinators, env=environment)
     new_run.start_recorder()
-    reader = new_run.recorder.start_reader("--clients", 8)
     for stops_clock in (True, False):
+        reader = new_run.recorder.start_reader("--clients", 16, "--cache-name", "reader")
         with new_run.measure_load(f"deposed leader, stops_clock={stops_clock}") as load:
             (leader,) = cluster.list_nodes(state="leader", group=0)
-            members = cluster.list_members()
+            standbys, members = cluster.list_nodes(state="standby", group=0), cluster.list_members()
+            witnesses = [members[position] for position in cluster.get_status()["groups"][0]["witnesses"]]
+            assert len(witnesses) == 5
+            reader.process.send_signal(signal.SIGSTOP)
+            # A restarted standby does not announce its election to the reader.
+            cluster.kill_nodes(standbys)
+            cluster.start_nodes(standbys, env=environment)
+            standbys = cluster.refresh_nodes(standbys)
             load.mark_event("pause")
-            if stops_clock:
-                reader.process.send_signal(signal.SIGSTOP)
-                cluster.pause_nodes([leader], signal.SIGUSR2)
-            else:
-                witnesses = [members[position] for position in cluster.get_status()["groups"][0]["witnesses"]]
-                assert len(witnesses) == 5
-                reader.process.send_signal(signal.SIGSTOP)
-                cluster.pause_nodes([leader, *witnesses[:3]])
+            cluster.pause_nodes([leader], signal.SIGUSR2 if stops_clock else signal.SIGSTOP)
+            cluster.pause_nodes([] if stops_clock else witnesses[:3])
             new_run.recorder.wait_for_progress()
             load.mark_event("return")
+            cluster.pause_nodes(standbys)
             reader.process.send_signal(signal.SIGCONT)
-            time.sleep(0.02)  # The reader's lookups reach the leader's sockets first.
+            time.sleep(0.05)  # The reader's lookups reach the leader's sockets.
+            os.kill(leader["pid"], signal.SIGCONT)
+            time.sleep(0.02)
             cluster.resume_nodes()
             reader.wait_for_progress()
-        cluster.wait_for_state(leader["name"], "standby")
+        reader.kill()
+        wait_until(lambda: cluster.list_nodes(state="standby", group=0), "the group has one leader")
         cluster.wait_until_healthy()
     new_run.check_promises()

@@ -42,6 +42,7 @@ void add_record_command(CLI::App& app, WorkloadOptions& options) {
   command.add_option("--burst-size", options.burst_size, "Repeats of a hot row in one lookup");
   command.add_option("--read-back-count", options.read_back_count, "Repeats of each row in the final read");
   command.add_option("--seed", options.seed, "Seed of the calls");
+  command.add_option("--cache-name", options.cache_name, "Recorders with equal names share their cache");
   command.add_flag("--read-only", options.is_read_only, "Only read the tables of a running recorder");
   command.callback([&options] { exit_on_error(record_workload(options)); });
 }

@@ -82,7 +82,8 @@ void generate_calls(const std::stop_token& stop, const WorkloadOptions& options,
 ClientOptions make_client_options(const WorkloadOptions& options, bool has_cache, bool deduplicates) {
   return {.cache_bytes = has_cache ? ClientOptions().cache_bytes : 0,
           .deduplicate = deduplicates,
-          .timeout = std::chrono::seconds(options.timeout_seconds)};
+          .timeout = std::chrono::seconds(options.timeout_seconds),
+          .cache_name = options.cache_name};
 }
 
 void record_until_signal(const WorkloadOptions& options, const sigset_t& signals, Recording& recording) {

@@ -20,6 +20,7 @@ struct WorkloadOptions {
   uint32_t burst_size = 1;       // Repeats of one hot row in a quarter of client 0's lookups.
   uint32_t read_back_count = 1;  // Repeats of each row in the final read. With t, it uses disjoint sets.
   uint64_t seed = 1;
+  std::string cache_name = "default";
   // Only reads the tables of another recorder, whose history is needed to check this one's.
   bool is_read_only = false;
 };
