@@ -1,6 +1,7 @@
 """Data directories that mix old and new files, lack a file, or are not mounted yet."""
 
 import itertools
+import os
 import shutil
 import subprocess
 import time
