@@ -400,3 +400,75 @@ repeat them.
 | Power loss on all nodes, restarted 2.6 s later (3 runs, one with a host's disks erased) | 5.3 to 8.2 s | 4.5 to 5.0 s |
 
 The 1.07 s case has since been shortened. It takes 0.69 s in simulation, and was not repeated on separate machines.
+
+## The check of the quorum protocol
+
+A checker that wrote none of the code ran this after the protocol, the store, the metadata and the transport had been rewritten.
+
+### Promises that no recorded history checked
+
+| promise | before | now |
+|---|---|---|
+| A commit that skipped w holders survives f lost disks | simulator | `test_quorum_faults.py` |
+| A deposed leader answers nothing, whatever its clock does | simulator | the same, with a preloaded library that stops the clock |
+| Mixed files, late mounts and missing logs lose nothing | simulator | `test_directory_faults.py` |
+| A write that full disks refuse has no effect; exhausted descriptors stop no node | no concurrent real clients | `test_resource_faults.py` |
+| An old or lost etcd, an added spare and a rotation fail no call | no history | `test_metadata_faults.py` |
+| Hot copies and a cache of several processes are linearizable | simulator | `test_cache_faults.py`, with read-only recorders whose histories are merged |
+| A snapshot has one instant; a row and its optimizer state change together | no real faults | `test_snapshot_faults.py` |
+| Large writes and SGD steps apply once | at most 3 rows per write | every scenario |
+
+Real processes still do not check partitions, lost unsynced writes, P5, queued writes under faults, `follow_name`, or a restore that overlaps writes.
+
+**The snapshot check.** Adagrad with epsilon 2^60 and a learning rate of -2^60 adds exactly 1 to an element and to its state. Each trainer
+has its own column and a known sequence of rows, so a snapshot shows which steps it contains. The latest start of an included step must precede
+the earliest end of an excluded one, within the call's interval.
+
+**Two checks had a gap.** The final read could be served by hot copies, and so leave recovery sets unread; it now changes the catalog first. The crash
+pattern did not match `invariant violated`, so a node that aborted and was then restarted by the test went unnoticed.
+
+### Do the new tests detect anything?
+
+Seven bugs of `mutations.toml` were planted in a scratch copy, with one quick-scale run of one test each.
+
+| planted bug | test | result |
+|---|---|---|
+| `skip_copy_version_update` | hot copies | stale read |
+| `skip_cached_item_validation` | host cache | stale read |
+| `trust_the_lease_alone` | deposed leader | **Passed at first**, probably because the reader followed the successor's announcement or found its shared cache invalidated. With a restarted standby and a separate cache: stale read |
+| `unpin_without_lagging_members` | skipped holders | the leader's invariant fails |
+| `demote_the_last_old_disks` | late mounts | never healthy again |
+| `accept_stale_slot` | mixed files | Not detected. The small tables have each index page beside its slot, so the page check probably fires first |
+| `cover_rows_with_skipped_holders` | skipped holders | Not detected. It needs a skipped holder that neither restarts nor receives its PREPAREs, that is, a partition |
+
+### Findings
+
+| # | symptom | outcome |
+|---|---|---|
+| 24 | A server at its limit of client connections also refuses `cluster status`, which then counts it as down and names the limit. Connected clients are served. | Open. The new test first waited for a healthy status there; it now waits for the recorded clients, and checks the status afterwards. |
+| 25 | A write whose primary was killed, and whose retry met a full disk, ended with an unknown outcome long before its timeout. | The answer is true. The promise now lists the case, and only the full-disk test accepts it. |
+| 26 | If etcd and all servers start on empty directories, they form an empty cluster. After the directories return, a running client's handle keeps failing with `kNotFound` until that client opens the table again. | Open. No row is lost. |
+| 27 | With old copies of all disks and a current etcd, reads are stale. | Beyond P1's limit. The current disks were accepted when they returned. |
+
+### Replaced tests
+
+| change | verdict |
+|---|---|
+| `staggered_failure`: latency tests | Stricter: 24 faults instead of 12, and 350 ms instead of 400 to 1,500 ms. |
+| `staggered_failure`: ten tests of the straggler rules deleted | The rules are gone, but four tests also required that a late member stays, and one that a write outlasts stalled holders. **Restored** as three scenarios. |
+| `partition`: two hosts a side instead of one | As strict. The old input now requires no eviction and 100 ms. |
+| `membership`: a wait added before the write | **It dropped the restarted holder; restored** as a parameter. That read is refused too. |
+| `membership`: the member is promoted; an aborted write replaces a roll-forward | As strict. Holders keep pending deltas now, and the test requires the folded symbol. |
+| `restart`: a crash loop need not be evicted; the lease is reported, not awaited | As strict. Write latency is bounded instead, and `Confirmation` checks the wait. |
+| `takeover`: the lease release test deleted | That message no longer exists. The other bound fell by 100 ms. |
+| `failure_detection`, `exactly_once`, `bounds`, `old_copy`, `read_path`, `catalog_change` | As strict. They count evictions instead of epochs, and one roll-forward instead of none. |
+| `starved_server`: hot copies turned off | Needed for the rate test. **The queue bound lost the default setting; restored.** |
+| Simulator: a paused coordinator's clock always stopped, if f <= 2 in the survivable mode | **Lost the running clock there; now 30% of those pauses.** The three added optional probes are new ones. |
+| `TOLERANT_TIMING` sets the lag timeout | **Paused servers could resume before their eviction; the f-server test now waits for it.** |
+| A full disk no longer stops its server | Stricter: it must restart while full. |
+| `RecoveryRule`, disk check, `DeltaChain`, `WriteHistory`, catalog | Moved to `GroupStateTest`, `DeltaLedgerTest` and `unit/metadata`, or replaced with their rule. |
+| Storage | As strict; a removed file is now a damaged store, with its own test. **The size bound excluded the reserve; it has its own now.** |
+| Handshake and secrets | **Replay of a handshake, and never replacing a secret, had no successor; restored.** Both hold. |
+| Fuzzers: trailing bytes, Protocol Buffers and some TLS header bytes are accepted | Weaker, as the formats require. |
+| The missing-library message of the Python package | Deleted with that code. |
+| Caches, client writes, bench, access, deployment, metadata backup | As strict. |
