@@ -43,3 +43,4 @@ with power losses of leaders, and empty and old disks, passed; CI runs 30.
 With snapshots in the random workload, 5 of the first 300 seeds failed. After a table had grown, a repair marked the snapshot's symbol of an added
 stripe as lost. No decode accepts a stripe beyond the snapshot's end, so the server never finished its catch-up. Such a symbol is now set to zeros.
 Writing that workload also showed that a snapshot whose creator died after the seal was never dropped.
+Afterwards 2,000 seeds passed, and each of the five planted snapshot bugs failed within 40.

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 from support.local_cluster import EXECUTABLE, get_error, run_batchstore, wait_until
-from support.table_commands import make_matrix
+from support.table_commands import drop_all_tables, make_matrix
 
 ROW_COUNT = 3001
 
@@ -23,8 +23,7 @@ def target_cluster(start_module_cluster):
 def provide_client(cluster):
     with batchstore.connect(cluster.cluster_file) as client:
         yield client
-        for info in sorted(client.list_tables(), key=lambda info: not info.is_snapshot):
-            client.drop_table(info.name)
+        drop_all_tables(client)
 
 
 @pytest.fixture

@@ -9,6 +9,7 @@ import batchstore
 import numpy as np
 import pytest
 from support.local_cluster import EXECUTABLE, get_error, run_batchstore, wait_until
+from support.table_commands import drop_all_tables
 
 ROW_COUNT = 2000
 WRITTEN_IDS = [0, ROW_COUNT // 2, ROW_COUNT - 1]
@@ -18,8 +19,7 @@ WRITTEN_IDS = [0, ROW_COUNT // 2, ROW_COUNT - 1]
 def client(shared_cluster):
     with batchstore.connect(shared_cluster.cluster_file) as client:
         yield client
-        for info in sorted(client.list_tables(), key=lambda info: not info.is_snapshot):
-            client.drop_table(info.name)
+        drop_all_tables(client)
 
 
 @pytest.fixture
@@ -65,6 +65,13 @@ def test_export_has_the_rows_of_one_instant(client, live_table, tmp_path):
         table.export(path)
         assert_one_instant(np.load(path))
         assert (np.load(path) >= acknowledged_rows).all()
+
+
+def test_optimizer_state_is_exported_through_a_snapshot_of_its_table(live_table, tmp_path):
+    state = live_table.open_optimizer_state("adam")
+    state.put([3], [[1, 2]])
+    state.export(tmp_path / "state.npy", snapshot=True)
+    np.testing.assert_array_equal(np.load(tmp_path / "state.npy"), state.get(range(ROW_COUNT)))
 
 
 def test_parts_share_one_instant(client, live_table, tmp_path):

@@ -18,6 +18,11 @@ def save_array(path: Path, array: Any) -> Path:
     return path
 
 
+def drop_all_tables(client: Any) -> None:
+    for info in sorted(client.list_tables(), key=lambda info: not info.is_snapshot):
+        client.drop_table(info.name)
+
+
 class Commands:
     """Runs commands on one table of a cluster."""
 
