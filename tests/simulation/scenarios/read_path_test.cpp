@@ -177,6 +177,27 @@ TEST_F(DeposedLeader, CannotFenceAServerAgain) {
   EXPECT_GT(get_probe_count("server.old_fence_refused"), 0);
 }
 
+TEST_F(DeposedLeader, LeavesNoServerThatPreparesInItsTerm) {
+  const Epoch old_epoch = cluster_->get_view(0).epoch;
+  write_row(WriteKind::kPut, kRow, 1);
+  const Epoch new_epoch = cluster_->get_view(0).epoch;
+  std::vector<bool> durable_flags;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    PrepareReply reply;
+    if (info.destination == "operator" && decode_message(info.frame, reply))
+      durable_flags.push_back(reply.is_durable);
+    return FrameAction::kDeliver;
+  });
+  for (const Epoch epoch : {old_epoch, new_epoch}) {
+    const Buffer unit = wire::encode(DeltaUnit{.sequence = 1, .epoch = epoch});
+    cluster_->message_client.send(cluster_->config.servers[0].address,
+                                  Prepare{make_stamp(new_epoch + 1, 0), {unit}});
+    run_for(100ms);
+  }
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(durable_flags, (std::vector{false, true}));
+}
+
 TEST_F(DeposedLeader, CausesNoStaleReadAfterAPause) {
   leader_->pause();
   write_row(WriteKind::kPut, kRow, 1);

@@ -55,6 +55,17 @@ TEST_F(GroupStateTest, KeepsToTheLowerWOfAViewInDoubt) {
   EXPECT_EQ(commit_write(make_range(0, 13)), CommitDecision::kCommitted);
 }
 
+TEST_F(GroupStateTest, NeedsTheWitnessesOfAViewInDoubt) {
+  add_reports(make_range(0, 14));
+  GroupView proposed = group_.view;
+  proposed.witnesses = make_range(5, 10);
+  group_.begin_view_write(proposed);
+  for (const Position position : make_range(0, 3)) group_.quorum.record_reply(position, 1, kNow);
+  EXPECT_EQ(group_.quorum.get_confirmed_sequence(), 0);
+  for (const Position position : make_range(5, 8)) group_.quorum.record_reply(position, 1, kNow);
+  EXPECT_EQ(group_.quorum.get_confirmed_sequence(), 1);
+}
+
 TEST_F(GroupStateTest, CommitsNothingFromASettledEpoch) {
   add_reports(make_range(0, 14));
   ++group_.view.epoch;
