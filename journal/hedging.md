@@ -49,3 +49,12 @@ That case still misses the 10 ms bound: each client must discover each short pau
 ## Cost
 
 On a machine that was short of CPU time, with 7 servers and no read budget, 4 to 6 hedges started per 100 symbols read with no fault injected.
+
+## Overload of the CPUs
+
+The scale model needs about 20 of one machine's 32 hardware threads. With 12 taken by other processes, the offered 150,000 rows/s fell to
+75,000 with a p99 of 8.0 s. Reads that queued for more than 250 ms counted as lost datagrams and were sent again over TCP, 127,000 hedges
+started, and a row cost 1.14 tokens instead of 0.75. A read that counted as lost gave no latency sample, so the timeout could not grow.
+With that sample: 90,000 rows/s, 6.0 s, 102,000 hedges and 1.05 tokens. One run of 6 s each.
+
+Hedges still spend their whole allowance in this state. Earning allowance only from hedges that win was not tried.

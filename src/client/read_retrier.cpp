@@ -120,6 +120,8 @@ void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
       continue;
     BATCHSTORE_PROBE("client.retried_lost_datagram");
     servers_.get_server_link(read.source.server).report_datagram_loss();
+    // The read may be queued, not lost. Without this sample the timeout would never outgrow the queue.
+    hedging_.record_attempt(batch.get_reads().size(), now - batch.get_round_time(read));
     retry_attempt(batch, batch.get_attempt(read), ReadFailure::kLost);
   }
 }
