@@ -17,7 +17,7 @@ from reporting.results import Result
 
 INTERVAL_SECONDS = 0.1  # Of bench's timeline.
 LATENCY_BOUND_MS = 100
-SET_UP_SECONDS = 10
+SET_UP_SECONDS = 20
 FAULT_DELAY_SECONDS = 1
 
 
