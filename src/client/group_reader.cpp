@@ -96,7 +96,7 @@ void GroupReader::schedule_admission() {
 bool GroupReader::is_plan_late() const {
   constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
   return !pending_plans_.empty() &&
-         context_.runtime.get_time() - pending_plans_.front().send_time >
+         std::max(context_.runtime.get_time() - pending_plans_.front().send_time, last_plan_latency_) >
              round_duration_ + kPromptPlanTime + 2 * base_plan_latency_.value_or(Duration{});
 }
 
@@ -197,6 +197,7 @@ bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
     cache_view = pending->cache_view;
     const Duration latency = context_.runtime.get_time() - pending->send_time;
     if (!frame.empty()) base_plan_latency_ = std::min(base_plan_latency_.value_or(latency), latency);
+    last_plan_latency_ = latency;
     pending_plans_.erase(pending);
   }
   schedule_admission();

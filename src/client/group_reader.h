@@ -35,8 +35,8 @@ class GroupReader {
     cache::ChangeView cache_view;
   };
 
-  // While a plan is late, new requests wait for it and then leave in one packet. A leader's cost is per
-  // packet, so its load falls as its latency rises.
+  // While a plan is late, or the last one was, new requests wait for the pending ones and then leave in one
+  // packet. A leader's cost is per packet, so its load falls as its latency rises.
   bool is_plan_late() const;
   void schedule_admission();
   void run_admission();
@@ -73,6 +73,7 @@ class GroupReader {
   std::deque<BatchId> queued_batches_;
   std::deque<PendingPlan> pending_plans_;      // In the order sent.
   std::optional<Duration> base_plan_latency_;  // The lowest so far.
+  Duration last_plan_latency_{};
   // Kept only for the capacity of their vectors.
   PlanRequest plan_request_;
   PlanReply plan_reply_;

@@ -7,6 +7,8 @@ constexpr size_t kMaxWaitingBytes = size_t{32} << 20U;
 constexpr size_t kRequestOverheadBytes = 1024;
 // Limits overlapping probes to 10,000 messages per second.
 constexpr Duration kProbeIntervalPerTarget = std::chrono::microseconds(100);
+// More probes would shorten a confirmation by less than a quarter.
+constexpr int kProbesPerRoundTrip = 4;
 
 }  // namespace
 
@@ -36,7 +38,11 @@ void TermConfirmer::send_probe() {
   const Duration now = context_.get_time();
   const PositionSet targets = group_.quorum.choose_probe_targets(group_.responsive, now);
   probed_sequence_ = take_sequence();
-  next_probe_time_ = now + kProbeIntervalPerTarget * targets.size();
+  const Duration longest_wait = requests_.empty()
+                                    ? Duration{}
+                                    : now + context_.get_timing().lease_duration - requests_.front().deadline;
+  next_probe_time_ =
+      now + std::max<Duration>(kProbeIntervalPerTarget * targets.size(), longest_wait / kProbesPerRoundTrip);
   for (const Position position : targets& group_.responsive) {
     context_.send(group_.sessions[position].connection, TermProbe{group_.view.term, probed_sequence_});
   }

@@ -13,6 +13,10 @@ constexpr uint32_t kMinTrackedCount = 2;
 constexpr uint32_t kMaxUnansweredLoads = 16;
 constexpr Round kFailedHostRounds = 128;
 constexpr Round kMaxUnconfirmedRounds = 1024;
+// A load takes a round trip, and requests arrive in bursts of about that length. So copies are trimmed only
+// once in this many round trips, by their row's peak count in that time.
+constexpr uint32_t kRoundTripsPerTrim = 16;
+constexpr uint32_t kMaxTrimIntervalRounds = 1024;
 // Commits are rare, so their count loses only this share per half-life. Each adds twice as much.
 constexpr float kCommitDecay = 0.125F;
 
@@ -49,6 +53,9 @@ void CopyDirectory::decay_counts(Round round) {
   const auto half_lives =
       static_cast<uint32_t>(std::min<Round>(round / kHalfLifeRounds - round_ / kHalfLifeRounds, 31));
   sketch_.shift_counts(half_lives);
+  const bool is_trim_due = round >= next_trim_round_;
+  if (is_trim_due)
+    next_trim_round_ = round + std::min(kRoundTripsPerTrim * round_trip_rounds_, kMaxTrimIntervalRounds);
   for (Host& host : hosts_) host.copy_count = 0;
   for (auto& [key, row] : rows_) {
     row.count = sketch_.get_count(RequestSketch::hash_row(key));
@@ -56,13 +63,18 @@ void CopyDirectory::decay_counts(Round round) {
     std::erase_if(row.copies, [&](const HotCopy& copy) {
       return !copy.is_confirmed && copy.ready_round + kMaxUnconfirmedRounds < round;
     });
+    row.peak_count = std::max(row.peak_count, row.count);
     // Twice what the count before this halving called for, so that its noise causes no reloads.
     const ptrdiff_t excess_count =
-        std::ssize(row.copies) - static_cast<ptrdiff_t>(4 * row.count / kCountPerCopy);
-    if (excess_count > 0) row.copies.erase(row.copies.begin(), row.copies.begin() + excess_count);
+        std::ssize(row.copies) - static_cast<ptrdiff_t>(4 * row.peak_count / kCountPerCopy);
+    if (is_trim_due) row.peak_count = 0;
+    if (is_trim_due && excess_count > 0)
+      row.copies.erase(row.copies.begin(), row.copies.begin() + excess_count);
     for (const HotCopy& copy : row.copies) ++hosts_[copy.host].copy_count;
   }
-  absl::erase_if(rows_, [](const auto& entry) { return entry.second.count < kMinTrackedCount; });
+  absl::erase_if(rows_, [](const auto& entry) {
+    return entry.second.count < kMinTrackedCount && entry.second.copies.empty();
+  });
 }
 
 void CopyDirectory::record_commit(const RowKey& key, Version version) {

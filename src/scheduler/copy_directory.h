@@ -31,8 +31,9 @@ struct HotRow {
   // a copy with this id and at least this version is fresh.
   CopyId id = 0;
   Version version = 0;
-  uint32_t count = 0;      // From the sketch, at the last request.
-  float commit_count = 0;  // Decays more slowly than `count`, but is on the same scale.
+  uint32_t count = 0;       // From the sketch, at the last request.
+  uint32_t peak_count = 0;  // The highest `count` after a halving since the copies were last trimmed.
+  float commit_count = 0;   // Decays more slowly than `count`, but is on the same scale.
   Round next_load_round = 0;
   std::vector<HotCopy> copies;  // Oldest first.
 
@@ -61,6 +62,7 @@ class CopyDirectory {
   // Returns how many copies `host` has, or nullopt if its recent loads have failed or are unanswered.
   std::optional<uint32_t> get_copy_count(CopyHost host) const;
   size_t count_copies() const;
+  void set_round_trip(uint32_t round_count) { round_trip_rounds_ = round_count; }
 
  private:
   struct Host {
@@ -78,6 +80,8 @@ class CopyDirectory {
   std::vector<Host> hosts_;
   uint64_t next_id_;
   Round round_ = 0;
+  Round next_trim_round_{};
+  uint32_t round_trip_rounds_ = 0;
 };
 
 }  // namespace batchstore

@@ -16,12 +16,19 @@ constexpr Round kRebalanceRetryRounds = 8;
 constexpr float kCountPerRequiredCopy = 48;  // Two copies per request per round.
 constexpr float kTargetReadsPerLoad = 32;
 constexpr float kMinReadsPerLoad = 3;
+constexpr float kMinRoundTripsPerVersion = 8;
 
 // Each commit discards the copies outside the holders. So a row gets few enough of them that each serves many
-// reads per load, unless its request rate needs more.
-bool may_copy_outside_holders(const HotRow& row) {
+// reads per load, unless its request rate needs more. A load takes a round trip, so a row whose versions last
+// only a few gets none if its holders suffice.
+bool may_copy_outside_holders(const HotRow& row, uint32_t round_trip_rounds) {
   if (row.commit_count == 0) return true;
   const auto count = static_cast<float>(row.count);
+  const float rounds_per_version = 2.0F * static_cast<float>(kHalfLifeRounds) / row.commit_count;
+  if (rounds_per_version < kMinRoundTripsPerVersion * static_cast<float>(round_trip_rounds) &&
+      count <= kCountPerRequiredCopy * static_cast<float>(row.holders.size())) {
+    return false;
+  }
   const float reads_per_version = count / row.commit_count;
   const float limit = std::clamp(count / kCountPerRequiredCopy, reads_per_version / kTargetReadsPerLoad,
                                  reads_per_version / kMinReadsPerLoad);
@@ -109,7 +116,7 @@ std::optional<CopyHost> CopyPlanner::choose_new_host(const Calendar& calendar, H
     return std::nullopt;
   const bool is_due = row.count >= source_count * kCountPerCopy;
   const uint32_t min_gain = is_due ? 0 : kMinRebalanceGainRounds;
-  const bool allows_any_host = may_copy_outside_holders(row);
+  const bool allows_any_host = may_copy_outside_holders(row, round_trip_rounds_);
   std::optional<CopyHost> best_host;
   uint32_t best_score = UINT32_MAX;
   for (int draw = 0; draw < kHostDrawCount; ++draw) {

@@ -27,7 +27,10 @@ class CopyPlanner {
   AuxiliaryCalendar& get_auxiliary_calendar() { return auxiliary_; }
   // Discards the copies on `down`. Those on `slow` stay, but are not read.
   void set_down_positions(const PositionSet& down, const PositionSet& slow);
-  void set_round_trip(uint32_t round_count) { round_trip_rounds_ = round_count; }
+  void set_round_trip(uint32_t round_count) {
+    round_trip_rounds_ = round_count;
+    directory_.set_round_trip(round_count);
+  }
 
   // Scans a bounded sample of the copies that `job` does not exclude. Leaves CopyRead::request 0.
   std::optional<CopyRead> find_earliest_copy(const Calendar& calendar, const HotRow& row, const PlanJob& job);

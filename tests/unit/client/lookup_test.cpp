@@ -219,6 +219,23 @@ TEST_F(Lookup, HoldsNewPlanRequestsWhileOneIsLate) {
   EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 2);
 }
 
+TEST_F(Lookup, HoldsNewPlanRequestsAfterALatePlanUntilOneIsPrompt) {
+  start_client({.cache_bytes = 0}, 500);
+  for (const Duration latency : {0ms, 10ms}) {
+    start_lookup({kRow});
+    const auto plan = take_message<PlanRequest>();
+    run_for(latency);
+    answer_reads(answer_plan(plan));
+  }
+  start_lookup({kRow});
+  const auto prompt_plan = take_message<PlanRequest>();
+  start_lookup({kRow + 1});
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  answer_reads(answer_plan(prompt_plan));
+  start_lookup({kRow + 2});
+  EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 2);
+}
+
 TEST_F(Lookup, DecodesASymbolOnlyFromSourcesAtEqualVersions) {
   start_client();
   const std::vector<StripeId> stripes = {placement_.locate_row(kRow).stripe};

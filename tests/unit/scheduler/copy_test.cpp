@@ -44,6 +44,26 @@ TEST(AuxiliaryCalendar, ADelayedLoanFreesNoGrantedRound) {
   EXPECT_THAT(rounds, ElementsAre(1041, 1046));
 }
 
+TEST(CopyLoads, StayOnSufficientHoldersIfAVersionLastsFewRoundTrips) {
+  const std::shared_ptr<const Layout> layout = make_layout("simplex15,simplex15", 0).value();
+  const auto count_outside_hosts = [&](uint32_t round_trip_rounds, uint32_t request_count) {
+    CopyPlanner planner(layout->get_parameters(), /*seed=*/1);
+    planner.set_round_trip(round_trip_rounds);
+    const Calendar calendar(layout->get_parameters().position_count);
+    int outside_count = 0;
+    for (int draw = 0; draw < 20; ++draw) {
+      HotRow row{.holders = layout->get_holders(0, 0)};
+      row.count = request_count;
+      row.commit_count = 2;  // One commit per 64 rounds.
+      outside_count += row.is_holder(planner.choose_new_host(calendar, row, 0).value()) ? 0 : 1;
+    }
+    return outside_count;
+  };
+  EXPECT_GT(count_outside_hosts(1, 500), 0);
+  EXPECT_EQ(count_outside_hosts(50, 500), 0);
+  EXPECT_GT(count_outside_hosts(50, 5000), 0);
+}
+
 TEST(CopyLoads, NeverDelayAGuaranteedBatch) {
   const std::shared_ptr<const Layout> layout = make_layout("simplex15,simplex15", 0).value();
   RoundScheduler scheduler(layout, {});
