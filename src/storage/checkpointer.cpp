@@ -111,23 +111,25 @@ void Checkpointer::start_checkpoint() {
   stagger_factor_ = waiters_.empty() && !needs_compaction_ ? 1 : draw_stagger_factor();
   last_start_time_ = store_.runtime.get_time();
   CapturedState state = capture_state(store_.observer, store_.index);
-  imported_bytes_ = 0;
+  const bool has_imports = std::exchange(imported_bytes_, 0) != 0;
   last_size_ = state.size;
   const bool is_compaction = std::exchange(needs_compaction_, false);
   if (is_compaction) {
     BATCHSTORE_PROBE("storage.compaction");
     store_.log.truncate_obsolete_file();
   }
+  const LogStart log_start = store_.log.start_generation();
   store_.buffer.run_after_flush(
-      [this, state = std::move(state), log_start = store_.log.start_generation()]() mutable {
+      [this, state = std::move(state), log_start]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
         BATCHSTORE_RETURN_IF_ERROR(
             write_checkpoint(store_.directory, kNextCheckpointName, std::move(state.batches), log_start));
         stored_pending_bytes_ = state.size.pending_bytes;
         return absl::OkStatus();
       },
-      [this, is_compaction, waiters = std::exchange(waiters_, {})]() mutable {
+      [this, is_compaction, has_imports, log_start, waiters = std::exchange(waiters_, {})]() mutable {
         if (is_compaction) store_.log.truncate_obsolete_file();
+        if (has_imports) store_.log.append_entry(RequireCheckpointEntry{log_start.position.generation});
         is_running_ = false;
         for (Callback& on_durable : waiters) store_.log.sync(std::move(on_durable));
         schedule_if_due();

@@ -70,6 +70,11 @@ struct MovePageEntry {
   BATCHSTORE_FIELDS(table, bucket, page_offset, page)
 };
 
+// Follows a checkpoint with imported symbols, which no log contains.
+struct RequireCheckpointEntry {
+  uint64_t generation = 0;
+};
+
 // Only in checkpoints: a BucketSummary. The sets are from encode_stripe_set.
 struct BucketEntry {
   TableId table = 0;
@@ -114,6 +119,6 @@ struct BucketEntryV1 {
 // The index of an alternative is its type byte on disk.
 using LogEntry = std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1,
                               LoseTagsEntry, BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry,
-                              PackedSizeEntry, LoseSymbolEntry>;
+                              PackedSizeEntry, LoseSymbolEntry, RequireCheckpointEntry>;
 
 }  // namespace batchstore::storage

@@ -20,6 +20,7 @@ class Replayer {
     BATCHSTORE_RETURN_IF_ERROR(add_file_name(checkpoint.status(), kCheckpointName));
     BATCHSTORE_RETURN_IF_ERROR(find_missing_files());
     LogPosition position = checkpoint->log_start.position;
+    checkpoint_generation_ = position.generation;
     for (int count = 0; count < 2 && checkpoint->log_start.batch_alignment != 0;
          ++count, ++position.generation) {
       BATCHSTORE_RETURN_IF_ERROR(
@@ -107,6 +108,11 @@ class Replayer {
       if (const TableIndex* table = find_intact_table(write->table))
         last_batch_writes_.runs.push_back(table->make_run(*write));
       if (!write->record.empty()) replay_record_(write->record);
+    } else if (const auto* required = std::get_if<RequireCheckpointEntry>(&entry)) {
+      if (required->generation > checkpoint_generation_) {
+        return absl::DataLossError(fmt::format("the log needs a checkpoint of generation {}, but found {}",
+                                               required->generation, checkpoint_generation_));
+      }
     }
     return absl::OkStatus();
   }
@@ -131,6 +137,7 @@ class Replayer {
   StoreIndex& index_;
   absl::FunctionRef<void(Bytes)> replay_record_;
   absl::btree_map<uint64_t, std::string> missing_files_;  // One name for each table instance.
+  uint64_t checkpoint_generation_ = 0;
   BatchLocation last_batch_;
   WriteBatch last_batch_writes_;
 };

@@ -96,6 +96,18 @@ TEST_F(StoreRecoveryTest, ACheckpointThatIsOlderThanTheLogIsDamage) {
   }
 }
 
+TEST_F(StoreRecoveryTest, ACheckpointFromBeforeASyncedImportIsDamage) {
+  ASSERT_TRUE(reopen_store().ok());
+  const Buffer old_checkpoint = read_file("checkpoint", 0, 2 * kBlockBytes);
+  TableShape shape = kShape;
+  ++shape.id;
+  store->create_table(shape);
+  ASSERT_TRUE(import_symbols(shape, 0, {1, 2}));
+  ASSERT_TRUE(wait_for([&](Callback on_durable) { store->sync_imports(shape.id, std::move(on_durable)); }));
+  write_file("checkpoint", 0, old_checkpoint);
+  expect_empty_replacement();
+}
+
 // Each record id names the stripe that was written with it, so the records define the expected symbols.
 TEST(MixedCopyTest, EverySymbolMatchesTheReplayedRecordsOrIsCorrupt) {
   constexpr uint64_t kStripeCount = 24;
