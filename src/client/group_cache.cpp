@@ -20,12 +20,13 @@ cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
 
 }  // namespace
 
-GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, MissHandler on_miss)
+GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging,
+                       WaitEndHandler on_wait_end)
     : context_(context),
       cache_(context.cache.get()),
       group_(group),
       hedging_(hedging),
-      on_miss_(std::move(on_miss)),
+      on_wait_end_(std::move(on_wait_end)),
       poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
 
 bool GroupCache::contains_part(const ReadPart& part) const {
@@ -172,7 +173,7 @@ void GroupCache::poll_waiters() {
     ReadPart& part = *entry->second.part;
     std::vector<CachedTarget>& waiters = entry->second.waiters;
     std::vector<ReadTarget*> missed_targets;
-    std::erase_if(waiters, [&](CachedTarget& waiter) {
+    const size_t ended_count = std::erase_if(waiters, [&](CachedTarget& waiter) {
       // In this order, because the reader stores the row before it releases the claim.
       const bool is_expected = now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.claim, now);
       if (try_read_row(part, waiter)) {
@@ -183,10 +184,8 @@ void GroupCache::poll_waiters() {
       if (!is_expected) missed_targets.push_back(waiter.target);
       return !is_expected;
     });
-    if (!missed_targets.empty()) {
-      BATCHSTORE_PROBE("client.shared_read_failed");
-      on_miss_(part, missed_targets);
-    }
+    if (!missed_targets.empty()) BATCHSTORE_PROBE("client.shared_read_failed");
+    if (ended_count != 0) on_wait_end_(part, missed_targets);
     waiter_count += std::ssize(waiters);
     entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
   }

@@ -12,10 +12,10 @@ namespace batchstore::client {
 // Without a cache, no method has any effect.
 class GroupCache {
  public:
-  // Receives the targets that waited for another lookup's read in vain.
-  using MissHandler = absl::AnyInvocable<void(ReadPart&, std::span<ReadTarget* const>)>;
+  // Called when targets stop waiting for another lookup's read, with those that did not get their row.
+  using WaitEndHandler = absl::AnyInvocable<void(ReadPart&, std::span<ReadTarget* const>)>;
 
-  GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, MissHandler on_miss);
+  GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, WaitEndHandler on_wait_end);
 
   bool contains_part(const ReadPart& part) const;
   void remove_part(const ReadPart& part);
@@ -56,7 +56,7 @@ class GroupCache {
   cache::HostCache* cache_;  // Null without a cache.
   GroupId group_;
   const HedgePolicy& hedging_;
-  MissHandler on_miss_;
+  WaitEndHandler on_wait_end_;
   absl::btree_map<CallId, PartWaiters> waiters_;
   Duration last_join_time_{};
   std::unique_ptr<Timer> poll_timer_;

@@ -43,7 +43,10 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       hedging_(context.config, context.layout->get_parameters()),
       suspects_(context.layout->get_parameters()),
       cache_(context, group, hedging_,
-             [this](ReadPart& part, std::span<ReadTarget* const> targets) { queue_targets(part, targets); }),
+             [this](ReadPart& part, std::span<ReadTarget* const> targets) {
+               queue_targets(part, targets);
+               schedule_admission();  // Delivered rows no longer count against the part's window.
+             }),
       batches_(window_, context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
       retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
       admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}

@@ -67,6 +67,12 @@ TEST_F(SharedCache, UpdateCostsOneReadPerHostAndNoSecondPlanRequest) {
   EXPECT_EQ(cluster_->find_leader(0)->get_status().plan_requests - initial_count, 7);
 }
 
+TEST_F(SharedCache, ALargeLookupContinuesAfterAWindowOfSharedReads) {
+  ids_.resize(500);
+  std::iota(ids_.begin(), ids_.end(), 0);
+  EXPECT_LT(read_in_lock_step(), 2 * ids_.size());
+}
+
 TEST_F(SharedCache, HostsDoNotShare) {
   read_in_lock_step();
   ClientNode& remote = cluster_->add_client();
