@@ -118,3 +118,19 @@ Release build on a busy 32-core machine. A small seed takes about 0.23 CPU-secon
 | `--seed 4300001 --count 200 --layout simplex15,simplex15` | 6066b38 | None failed. |
 | `--seed 4200001 --count 600 --layout simplex15,simplex15 --mode survivable` | 6066b38 | None failed. |
 | `check_mutations.py --seeds 400` | 8129f2a | All 46 planted bugs were found: 24 by a seed, and 22 only by a scripted test. |
+
+## 100,000 seeds of the quorum protocol
+
+Seeds 1,005,000 to 1,104,999 ran at ab12592 on 20 machines; two machines were stopped shortly before their last seeds. About 30 failed,
+after 10,000 earlier seeds had passed.
+
+| seed | symptom | cause and fix |
+|---|---|---|
+| 1070482, and about 15 more | Wrong bytes in an imported table | A copy of a disk had the checkpoint from before an import and the log from after it. Imports are not logged, so the table was complete but empty. The log now names the checkpoint that it needs. |
+| 1009330, 1014142 | A snapshot of two groups was not of one instant | A new leader rolled writes forward during the pause, before the other group had its cut. A cut is now final only after the seal, so a takeover abandons the snapshot. |
+| 1092096 | A row returned to a version that a restore had voided | An old disk saw the second of two restores before it rejoined, and kept the deltas that the first had voided. |
+| 1040057, after the first fix | A row stayed unreadable | The leader announced a voided commit to a returning holder. |
+| 1033220 | A row stayed closed, and two servers never caught up | A lost delta is abandoned by the next view, and nothing caused one. |
+| 1040953 | A lookup hung | Rows that another process read for it did not reopen its window. |
+| 1103520 | A round was granted twice | A drained member became a spare while it had grants. |
+| 1026048 and others, 1098417 | A write failed after the faults had ended | Errors of the simulator: it matched an outdated message, and did not wait for the next measurement of free space. |

@@ -34,8 +34,9 @@ void CopyService::observe_servers(Round round, Round round_trip_rounds) {
     const bool is_usable = link.has_replied && link.probe_reply.is_ready &&
                            link.probe_reply.request_time >= group_.start_time &&
                            link.get_silence(now) < environment_.config.timing.lag_timeout;
-    if (is_usable && !is_member_host(get_host(server)) &&
-        std::ranges::count(group_.view.drained, server) == 0) {
+    Round& free_round = free_rounds_[server];
+    if (is_member_host(get_host(server))) free_round = round + Calendar::kMaxOffset + 1;
+    if (is_usable && round >= free_round && std::ranges::count(group_.view.drained, server) == 0) {
       spares.push_back(server);
     }
   }

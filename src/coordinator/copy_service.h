@@ -42,6 +42,8 @@ class CopyService {
   LendingService lending_{environment_, group_, scheduler_, status_};
   OutgoingLinks foreign_links_;                              // To the servers of other groups.
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
+  // Earlier rounds of a former member may have been granted for its position.
+  absl::flat_hash_map<ServerId, Round> free_rounds_;
   uint64_t catalog_generation_ = 0;
   Epoch restore_epoch_ = 0;
 };

@@ -121,15 +121,27 @@ std::vector<CommitEntry> RowRecovery::decide_rows(std::span<const RowClass> cove
   return std::move(recovery.commits);
 }
 
+bool RowRecovery::is_lost(const RollForward& roll_forward, const PositionSet& holders,
+                          const Reporters& reporters, uint32_t skip_limit) const {
+  return !roll_forward.copies.intersects(reporters.current) && is_covered(holders, reporters, skip_limit);
+}
+
+bool RowRecovery::has_lost_deltas(const GroupView& view, const TableDirectory& tables) const {
+  if (roll_forwards_.empty()) return false;
+  const Reporters reporters = classify_reporters(view);
+  return std::ranges::any_of(roll_forwards_, [&](const auto& entry) {
+    return is_lost(entry.second, tables.get_holders(entry.first), reporters, view.skip_limit);
+  });
+}
+
 void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirectory& tables) {
   mark_old_disks(view);
   const Reporters reporters = classify_reporters(view);
   absl::erase_if(roll_forwards_, [&](const auto& entry) {
     const PositionSet holders = tables.get_holders(entry.first);  // Empty if the table has been dropped.
-    const bool is_lost =
-        !entry.second.copies.intersects(reporters.current) && is_covered(holders, reporters, view.skip_limit);
-    if (is_lost) BATCHSTORE_PROBE("recovery.lost_delta_abandoned");
-    return is_lost || holders.empty();
+    if (!is_lost(entry.second, holders, reporters, view.skip_limit)) return holders.empty();
+    BATCHSTORE_PROBE("recovery.lost_delta_abandoned");
+    return true;
   });
 }
 

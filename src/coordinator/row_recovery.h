@@ -31,6 +31,7 @@ class RowRecovery {
   // Opens the undecided rows whose delta no member has, if the reports show that it was not acknowledged.
   // Call only at the start of an epoch, so that later deltas are prepared in a higher one than it.
   void abandon_lost_deltas(const GroupView& view, const TableDirectory& tables);
+  bool has_lost_deltas(const GroupView& view, const TableDirectory& tables) const;
   // Gives each roll-forward a source among `joined`, outside `lagging` if possible.
   void assign_sources(const PositionSet& joined, const PositionSet& lagging, const TableDirectory& tables);
   void add_copies(const RowKey& row, const PositionSet& copies);
@@ -66,6 +67,8 @@ class RowRecovery {
 
   void mark_old_disks(const GroupView& view);
   Reporters classify_reporters(const GroupView& view) const;
+  bool is_lost(const RollForward& roll_forward, const PositionSet& holders, const Reporters& reporters,
+               uint32_t skip_limit) const;
   bool is_covered(const PositionSet& holders, const Reporters& reporters, uint32_t skip_limit) const;
   std::vector<CommitEntry> decide_rows(std::span<const RowClass> covered, const PositionSet& sources,
                                        const TableDirectory& tables);

@@ -20,7 +20,10 @@ void update_snapshot_cuts(const Catalog& catalog, const CutConditions& condition
   std::erase_if(view.snapshot_cuts,
                 [&](const SnapshotCut& cut) { return !is_in_catalog(catalog, cut.snapshot); });
   for (SnapshotCut& cut : view.snapshot_cuts) {
-    cut.is_final |= cut.epoch >= view.term && cut.epoch <= conditions.stable_epoch;
+    // A takeover before the seal must abandon the snapshot, because its roll-forwards ignore the pause.
+    const bool is_sealed =
+        std::ranges::find(catalog.tables, cut.snapshot, &TableSpec::id)->state != TableState::kCutting;
+    cut.is_final |= is_sealed && cut.epoch >= view.term && cut.epoch <= conditions.stable_epoch;
   }
   for (const TableSpec& table : catalog.tables) {
     if (!table.is_snapshot() || view.find_snapshot_cut(table.id) != nullptr) continue;

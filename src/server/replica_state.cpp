@@ -91,10 +91,11 @@ void ReplicaState::apply_record(const ViewRecord& record) {
 
 void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) {
   for (const RestoreCut& cut : view_.restore_cuts) {
-    if (!cut.is_final || cut.end_epoch <= previous.epoch) continue;
-    unfinished_restores_.push_back(cut);
-    // A server that was out may have missed an earlier restore. Its catch-up finds the versions that are not
-    // void.
+    const bool is_new = cut.end_epoch > previous.epoch;
+    if (!cut.is_final || !(is_new || has_rejoined)) continue;
+    if (is_new) unfinished_restores_.push_back(cut);
+    // A server that was out may have missed an earlier restore, and an old disk sees this cut before it
+    // rejoins. Its catch-up finds the versions that are not void.
     ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
       return row.table == cut.table && (has_rejoined || get_stamp_epoch(delta.version) >= cut.first_epoch) &&
              get_stamp_epoch(delta.version) < cut.end_epoch;

@@ -230,6 +230,26 @@ TEST_P(HealthySnapshots, PauseWritesBrieflyAndStoreOnlyChangedSymbols) {
   EXPECT_GE(count_symbols(), symbol_count);
 }
 
+TEST_P(HealthySnapshots, AnOldDiskFoldsNoDeltaThatTheFirstOfTwoRestoresVoided) {
+  const auto create_snapshot = [&] {
+    snapshots_.emplace_back(*change_snapshot(CatalogAction::kCreateSnapshot, "empty"), Rows(kRowCount));
+  };
+  ServerNode& server = cluster_.servers[0];
+  create_snapshot();
+  start_writes();
+  old_disk_ = server.get_disk().take_snapshot();
+  stop_writes();
+  ASSERT_NO_FATAL_FAILURE(restore_newest_snapshot());
+  drop_newest_snapshot();
+  create_snapshot();
+  ASSERT_NO_FATAL_FAILURE(restore_newest_snapshot());
+  server.crash();
+  server.get_disk().restore_snapshot(old_disk_);
+  server.start();
+  events_.run_for(3s);
+  check_without_each_server();
+}
+
 TEST_P(HealthySnapshots, ResumeWritesIfTheirCreatorCrashes) {
   reader_.get_core().change_snapshot(CatalogAction::kCreateSnapshot, table_, "lost", get_deadline(reader_),
                                      [](const Result<TableSpec>&) {});

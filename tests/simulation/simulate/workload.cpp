@@ -163,8 +163,13 @@ bool Workload::check_writes_succeed() {
     // may not reach back to the client's commit index. The reply updates both, so a second write must
     // succeed.
     if (status.code == ErrorCode::kOutcomeUnknown &&
-        status.message.ends_with("no longer remembers the request") &&
+        status.message.ends_with("no longer has the request id") &&
         cluster_.config.limits.deduplication_capacity < Limits{}.deduplication_capacity) {
+      status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
+    }
+    if (status.code == ErrorCode::kDiskFull) {
+      cluster_.world.events.run_for(
+          std::chrono::seconds(2));  // Servers measure their free space once per second.
       status = cluster_.run_call<Status>(start_put, 2 * kRecoveryTimeout);
     }
     if (!status.ok()) cluster_.monitor.report_violation("a write failed without faults: " + status.message);

@@ -110,12 +110,28 @@ TEST_F(GroupStateTest, HasThePrimaryRollForwardUnlessItLags) {
   EXPECT_NE(group_.recovery.get_roll_forwards().at(kRow).source.value(), primary);
 }
 
+TEST_F(GroupStateTest, AnnouncesNoVoidCommitToAReturningHolder) {
+  add_reports(make_range(0, 14));
+  GroupView view = group_.view;
+  for (const bool is_restored : {false, true}) {
+    CommitLog commits(16, /*change_log_id=*/1);
+    view.members[0].state = MemberState::kUnreachable;
+    commits.start_epoch(view, group_.tables);
+    commits.advance_stable_index(commits.append_commit({kRow, 0, kOldVersion}, make_range(0, 14)));
+    view.members[0] = {.state = MemberState::kInSync, .reachable_epoch = ++view.epoch};
+    view.restore_cuts = {{.table = 1, .first_epoch = 4, .end_epoch = view.epoch, .is_final = is_restored}};
+    commits.start_epoch(view, group_.tables);
+    EXPECT_EQ(commits.get_unstable_count(), is_restored ? 0 : 1);
+  }
+}
+
 TEST_F(GroupStateTest, AbandonsALostDeltaInTheNextEpoch) {
   add_reports(make_range(0, 1), make_pending_report());
   add_reports(make_range(1, 14));
+  EXPECT_FALSE(group_.recovery.has_lost_deltas(group_.view, group_.tables));
   group_.end_session(0);
   group_.advance_recovery(kNow);
-  EXPECT_TRUE(is_row_closed());
+  EXPECT_TRUE(is_row_closed() && group_.recovery.has_lost_deltas(group_.view, group_.tables));
   ++group_.view.epoch;
   install_view(group_.view);
   EXPECT_FALSE(is_row_closed());
