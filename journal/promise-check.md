@@ -418,7 +418,7 @@ A checker that wrote none of the code ran this after the protocol, the store, th
 | A snapshot has one instant; a row and its optimizer state change together | no real faults | `test_snapshot_faults.py` |
 | Large writes and SGD steps apply once | at most 3 rows per write | every scenario |
 
-Real processes still do not check partitions, lost unsynced writes, P5, queued writes under faults, `follow_name`, or a restore that overlaps writes.
+`tests/faults` still does not check partitions, lost unsynced writes, P5, queued writes under faults, `follow_name`, or a restore that overlaps writes.
 
 **The snapshot check.** Adagrad with epsilon 2^60 and a learning rate of -2^60 adds exactly 1 to an element and to its state. Each trainer
 has its own column and a known sequence of rows, so a snapshot shows which steps it contains. The latest start of an included step must precede
@@ -449,6 +449,33 @@ Seven bugs of `mutations.toml` were planted in a scratch copy, with one quick-sc
 | 25 | A write whose primary was killed, and whose retry met a full disk, ended with an unknown outcome long before its timeout. | The answer is true. The promise now lists the case, and only the full-disk test accepts it. |
 | 26 | If etcd and all servers start on empty directories, they form an empty cluster. After the directories return, a running client's handle keeps failing with `kNotFound` until that client opens the table again. | Open. No row is lost. |
 | 27 | With old copies of all disks and a current etcd, reads are stale. | Beyond P1's limit. The current disks were accepted when they returned. |
+| 28 | **At full scale, 8 of 12 loads fell seconds behind before any fault.** | Open; see below. |
+
+### Runs
+
+No run had a wrong or stale row, a lost write or a budget violation.
+
+**Quick scale.** All 52 tests passed. The 11 new ones take about 80 s in sequence. They have not run under a sanitizer.
+
+**Random faults with the default timing**, from a scratch test: 16 runs of 70 s on `simplex7`, `simplex15`, `simplex7,simplex7` and `replica3`, half of them
+encrypted. 572 rounds killed, paused or erased up to f servers, and killed or paused leaders, during training, snapshots, resizes and restores. Eight
+runs added exports, and restores that overlapped writes.
+
+**Full scale**, with the release build of eab73f1 on one 32-core VM, once each. 12 tests passed, with 925,700 recorded row operations: f servers killed
+and paused, leaders killed and paused, an old or lost etcd, and all quorum, snapshot, cache and directory tests. The crash of all nodes was interrupted
+for lack of time, after both its loads had verified. The others did not run.
+
+| load of 150,000 rows/s | count | median p99 before the fault | hedged reads | tokens per row | client CPU time |
+|---|---:|---|---|---|---|
+| Kept up; 24 servers then paused | 2 | 18 and 44 ms | 2,000 and 21,000 | 0.74 and 0.75 | 31 and 40 s |
+| Before a crash of all nodes | 2 | 54 and 469 ms | | | |
+| Fell behind (the last three columns cover 7) | 8 | 3.3 to 15.3 s | 97,000 to 181,000 | 0.92 to 1.20 | 63 to 86 s |
+
+Release 0.3.0 had 41 to 121 ms. The lookups of the first 100 ms already took seconds, so the cold start is the probable trigger; whether
+hedges sustain the backlog or only follow it is unknown. One test evicted 81 healthy servers. In 7 of the 8, the fault came after the last scheduled lookup,
+so it met at most the backlog and the recorder's load. Where the load kept up, pausing 24 servers cost at most 0.55 s for a lookup and 0.59 s for a write.
+After a crash of all nodes, the worst lookups took 22 and 27 s, against 10 to 11 s in 0.3.0. The two releases were not run alternately, and the recorder now
+writes more rows.
 
 ### Replaced tests
 
