@@ -449,11 +449,11 @@ Seven bugs of `mutations.toml` were planted in a scratch copy, with one quick-sc
 | 25 | A write whose primary was killed, and whose retry met a full disk, ended with an unknown outcome long before its timeout. | The answer is true. The promise now lists the case, and only the full-disk test accepts it. |
 | 26 | If etcd and all servers start on empty directories, they form an empty cluster. After the directories return, a running client's handle keeps failing with `kNotFound` until that client opens the table again. | Open. No row is lost. |
 | 27 | With old copies of all disks and a current etcd, reads are stale. | Beyond P1's limit. The current disks were accepted when they returned. |
-| 28 | **At full scale, 8 of 12 loads fell seconds behind before any fault.** | Open; see below. |
+| 28 | **At full scale, 8 of 12 loads fell seconds behind before any fault.** | See below. A [later mitigation](hedging.md) was not part of this check. |
 
 ### Runs
 
-No run had a wrong or stale row, a lost write or a budget violation.
+No run had a wrong or stale row, a lost write or a budget violation. No run included the fixes after eab73f1.
 
 **Quick scale.** All 52 tests passed. The 11 new ones take about 80 s in sequence. They have not run under a sanitizer.
 
