@@ -57,4 +57,18 @@ The scale model needs about 20 of one machine's 32 hardware threads. With 12 tak
 started, and a row cost 1.14 tokens instead of 0.75. A read that counted as lost gave no latency sample, so the timeout could not grow.
 With that sample: 90,000 rows/s, 6.0 s, 102,000 hedges and 1.05 tokens. One run of 6 s each.
 
-Hedges still spend their whole allowance in this state. Earning allowance only from hedges that win was not tried.
+Hedges still spent their whole allowance, and 7 of 9 loads of the full-scale fault tests collapsed from their first 100 ms on. A quantile
+cannot tell overload from pauses, since a tenth of the reads are late in both. The ratio of the usual latency to the lowest can. Each cell is
+one run of 6 s on a new cluster: hedges, then p50 and p99 in ms.
+
+| variant | 4 threads taken | 10 threads taken |
+|---|---|---|
+| 336c6ad | 5; 19, 37 | 859; 21, 138 |
+| before | 18,951; 6.8, 463 | 55,347; 815, 2,007 |
+| a delay that grows with that ratio, up to 4 times | 2,890; 5.9, 141 | 16,845; 274, 1,327 and 15,557; 45, 1,450 |
+| the same without hot copies | | 18,120; 39, 1,057 |
+| the same with an initial allowance of 8 of 64, which also triples the first delay | | 2,784; 12, 672 and 6,529; 27, 1,188 |
+
+The last variant made a new client wait 160 ms for a paused server, so the initial allowance became 16 with an unchanged first delay.
+The tables above were measured with 64 and without the ratio. The p99 is that of the first two seconds, after which every run had 12 to 75 ms.
+**The cause of that slow start is not known.** It is not hot copies, and OpenSSL has 3% of the profile of the first second.

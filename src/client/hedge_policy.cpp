@@ -11,6 +11,10 @@ constexpr int kMinHedgeRounds = 4;
 // Unlike a mean, a quantile ignores the paused servers, as long as they get fewer reads than it leaves out.
 constexpr double kLatencyQuantile = 0.8;
 constexpr double kDelayFactor = 1.5;
+// If most reads take many times the lowest latency, they are queueing, and hedges would lengthen the queues.
+// So above this multiple of it, the delay grows with the square of the latency.
+constexpr int kUncongestedLatencyFactor = 3;
+constexpr double kMaxCongestion = 4;
 // The relative change of the quantile for a batch of one read.
 constexpr double kQuantileStep = 0.25;
 constexpr Duration kMinQuantile = std::chrono::microseconds(100);
@@ -21,7 +25,8 @@ constexpr Duration kMinDeferrableLatency = 2 * kMaxDatagramDeferral;
 // In tokens. The refill by time lets a stalled client make progress.
 constexpr double kAllowancePerToken = 0.125;
 constexpr double kAllowancePerSecond = 20;
-constexpr double kInitialAllowance = 64;
+// Low, because the workers of a job start together, and their first reads are all slow.
+constexpr double kInitialAllowance = 16;
 constexpr double kMaxAllowance = 1024;
 // The delay grows to this multiple as the allowance runs out, which saves it for the longest pauses.
 constexpr double kEmptyAllowanceFactor = 4;
@@ -44,8 +49,13 @@ size_t HedgePolicy::get_size_class(size_t read_count) {
 }
 
 Duration HedgePolicy::get_hedge_delay(size_t read_count) const {
+  const LatencyEstimate& estimate = estimates_[get_size_class(read_count)];
+  const double congestion =
+      std::chrono::duration<double>(std::min(estimate.attempt_quantile, estimate.attempt_mean)) /
+      (kUncongestedLatencyFactor * std::max(base_latency_, min_delay_));
   const Duration delay = std::max(
-      scale_duration(estimates_[get_size_class(read_count)].attempt_quantile, kDelayFactor), min_delay_);
+      scale_duration(estimate.attempt_quantile, kDelayFactor * std::clamp(congestion, 1.0, kMaxCongestion)),
+      min_delay_);
   const double shortage = std::clamp(1 - allowance_ / kInitialAllowance, 0.0, 1.0);
   return scale_duration(delay, 1 + (kEmptyAllowanceFactor - 1) * shortage);
 }
@@ -60,6 +70,9 @@ Urgency HedgePolicy::get_urgency(size_t read_count) const {
 // The steps up and down cancel when kLatencyQuantile of the samples are below the estimate.
 void HedgePolicy::record_attempt(size_t read_count, Duration latency) {
   const size_t size_class = get_size_class(read_count);
+  base_latency_ = std::min(base_latency_, latency);
+  Duration& mean = estimates_[size_class].attempt_mean;
+  mean += (std::clamp(latency, Duration{}, kMaxLatencySample) - mean) / 32;
   Duration& quantile = estimates_[size_class].attempt_quantile;
   const double direction = latency > quantile ? kLatencyQuantile : kLatencyQuantile - 1;
   quantile = std::clamp(scale_duration(quantile, 1 + direction * kQuantileStep / (1U << size_class)),

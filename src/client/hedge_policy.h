@@ -33,6 +33,7 @@ class HedgePolicy {
  private:
   struct LatencyEstimate {
     Duration attempt_quantile = std::chrono::milliseconds(30);
+    Duration attempt_mean{};  // Limits the effect of the quantile's high initial value.
     Duration batch_mean = std::chrono::milliseconds(10);
     Duration last_batch{};
   };
@@ -42,6 +43,7 @@ class HedgePolicy {
 
   bool has_budget_;
   Duration min_delay_;
+  Duration base_latency_ = std::chrono::seconds(1);  // The lowest of any attempt.
   size_t fault_limit_;
   std::array<LatencyEstimate, kSizeClassCount> estimates_;
   double allowance_;

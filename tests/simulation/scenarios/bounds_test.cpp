@@ -89,6 +89,7 @@ TEST_F(UnboundedState, FullReadQueueAnswersBusy) {
   // The leader plans within the queue's capacity, so only reads that accumulate can overflow it.
   server.pause();
   const PendingCall read = start_read(list_first_rows(1000));
+  start_read(list_first_rows(1000), /*client=*/1);
   run_for(60ms);
   server.resume();
   EXPECT_EQ(measure_peak(read, [&] { return server.get_status().queued_reads; }), 4);

@@ -117,6 +117,23 @@ TEST_F(Hedge, StartsWithinMillisecondsEvenAfterSlowLookups) {
   expect_rows(call);
 }
 
+TEST_F(Hedge, WaitsLongerWhileReadsAreQueueing) {
+  start_client();
+  const auto complete_lookup = [&](Duration latency) {
+    start_lookup({kRow});
+    const auto reads = answer_plan(take_message<PlanRequest>());
+    run_for(latency);
+    answer_reads(reads);
+    for (const auto& hedge : network_.take_messages<PlanRequest>()) answer_plan(hedge);
+  };
+  complete_lookup(1ms);
+  for (int index = 0; index < 100; ++index) complete_lookup(20ms);
+  complete_lookup(60ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
+  complete_lookup(200ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 1);
+}
+
 TEST_F(Hedge, IsNotSentBecauseTheClientWasPaused) {
   start_client();
   start_lookup({kRow});
