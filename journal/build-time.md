@@ -71,8 +71,11 @@ of a busy machine passed in 65 minutes (commit 2bfd3eb). The figures include a n
 scenarios under ASan and UBSan, which costs about 4 CPU-minutes. The next saving would be a unity build of the release
 preset's tests.
 
-## mold was replaced by gold
+## mold and gold were replaced by the default linker
 
 mold 1.10 linked a test program that the loader refused: "cannot apply additional memory protection after relocation". Its text
 segment ended 4 bytes before a page boundary, and mold put the 4-byte `.tbss`, and with it the start of the RELRO segment, on the
 unmapped page after it. Any program, the server included, can get that layout. lld cannot do GCC's link-time optimization.
+
+gold later loaded one member of a static library twice, and refused to link `client_test` from the release preset's objects, which hold both
+machine code and LTO data.
