@@ -106,3 +106,12 @@ libraries that it has loaded, except the C library. The price is that library up
 Paths from the operator travel in files inside the archive, never in the remote command or a unit, so there is no quoting
 to get wrong. The tests replace ssh, `systemctl`, `useradd` and `chown` with mocks, and check the units with
 `systemd-analyze verify`.
+
+## Timings of 0.3.0
+
+On one 32-core VM, `time batchstore cluster up --dir D --servers 480` takes 3.5 to 3.6 s, `status` 0.14 to 0.17 s and
+`down` 0.5 to 0.6 s (three runs, while other jobs loaded the machine).
+
+On one loaded 32-core VM with 480 servers, `cluster restart --parallel 24` restarted all 485 nodes in 22 s. Meanwhile
+`bench --rows 5000 --cache-bytes 0 --zipf 1.1 --rate 20000 --workers 4 --seconds 45 --update-rate 50` saw no failed
+lookup or write; its p99 was 242 ms and its slowest batch 518 ms (one run).

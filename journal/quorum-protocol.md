@@ -72,3 +72,12 @@ four times the median, less the lag timeout, with a decay of 1/64.
 | A scenario | A leader that heard no server flagged all as lagging and emptied the witness set, so its successor waited for the lease: 1,164 ms. | No view without a responsive majority, and the set never shrinks. |
 | A scenario | A standby that had lost one election waited out its retry delay before the next: 132 ms. | The delay ends when it sees a leader. |
 | A scenario | In a partition, holders fetched from peers across it, lagged, and were left out of the evicted side: 9 of 14. | Fetches prefer peers that answer. |
+
+## Real processes
+
+[Performance](../docs/performance.md#failures) has the comparison with 336c6ad. Writes beside failed servers gained what the simulator had
+predicted only while the machine had CPU time to spare. All 480 servers, the leaders and the workers share 32 hardware threads, of which the load needs
+about 20, so the backlog of a gap drains slowly. The write p99 without failures, 169 to 446 ms in the first 10 s of a cluster, did not improve
+on 150 to 268 ms. A TLS handshake costs about 2 ms of CPU time over both ends, so the 144,000 connections of 300 workers take 13 s to open.
+
+A roll-forward starts at the row's primary unless that lags, because it already has connections to the holders.
