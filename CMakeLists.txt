@@ -19,6 +19,9 @@ if(BATCHSTORE_LTO)
   # The objects also hold machine code, so that the tests link quickly.
   add_compile_options(-flto -ffat-lto-objects)
   add_link_options($<IF:$<STREQUAL:$<TARGET_PROPERTY:NAME>,batchstore>,-flto=auto,-fno-lto>)
+  # An archive's index lists libstdc++ functions that only the LTO data defines. Unless they are resolved first,
+  # a link without LTO loads a member again from a repeated archive.
+  link_libraries($<BUILD_INTERFACE:stdc++>)
 endif()
 
 include(cmake/modules.cmake)

@@ -78,4 +78,4 @@ segment ended 4 bytes before a page boundary, and mold put the 4-byte `.tbss`, a
 unmapped page after it. Any program, the server included, can get that layout. lld cannot do GCC's link-time optimization.
 
 gold later loaded one member of a static library twice, and refused to link `client_test` from the release preset's objects, which hold both
-machine code and LTO data. Blaming gold was a wrong guess: the default linker did the same. The library was on the link line twice.
+machine code and LTO data. Blaming gold was a wrong guess: the default linker did the same. The archive's index listed `std::string::_M_create`, which only the LTO data defined.
