@@ -7,8 +7,6 @@ namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
 constexpr uint32_t kMaxIdleRounds = 1024;
-// An early plan needs a second reply, so a leader with over 10,000 requests per second sends none.
-constexpr Duration kMinEarlyPlanInterval = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -58,7 +56,7 @@ bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
 }
 
 std::shared_ptr<EarlyPlan> PlanService::try_plan_early(ConnectionId connection, Bytes frame) {
-  if (!allows_early_plans_ || prepare_request(connection, frame) != ReplyCode::kOk) return nullptr;
+  if (prepare_request(connection, frame) != ReplyCode::kOk) return nullptr;
   Request& request = requests_[waiting_count_];
   if (request.message.items.empty() || request.message.is_background) return nullptr;
   ++context_.status.plan_requests;
@@ -111,10 +109,6 @@ void PlanService::refuse_waiting_requests(ReplyCode code) {
 }
 
 void PlanService::observe_group() {
-  const uint64_t total_count = context_.status.plan_requests;
-  const auto request_count =
-      static_cast<int64_t>(total_count - std::exchange(observed_request_count_, total_count));
-  allows_early_plans_ = request_count * kMinEarlyPlanInterval <= context_.get_timing().heartbeat_interval;
   lags_.observe_group(group_.readable, list_backlogs());
   if (copies_) copies_->observe_servers(get_round(context_.get_time()), lags_.get_round_trip());
 }

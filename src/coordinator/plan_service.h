@@ -22,8 +22,8 @@ class PlanService {
 
   // The term must have been confirmed since the frame arrived. Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
-  // Like handle_frame before the confirmation, for a lookup with rows to read. For any other frame, and at
-  // high request rates, it returns null, and handle_frame must follow.
+  // Like handle_frame before the confirmation, for a lookup with rows to read. For any other frame it returns
+  // null, and handle_frame must follow.
   std::shared_ptr<EarlyPlan> try_plan_early(ConnectionId connection, Bytes frame);
   // Answers the requests that are still waiting for their round with `code`.
   void refuse_waiting_requests(ReplyCode code);
@@ -70,8 +70,6 @@ class PlanService {
   std::unique_ptr<Timer> timer_;
   std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.
   size_t waiting_count_ = 0;
-  uint64_t observed_request_count_ = 0;  // CoordinatorStatus::plan_requests at the last observe_group.
-  bool allows_early_plans_ = true;
   std::vector<PlanJob*> jobs_;
   PlanReply reply_;
   ChangeService changes_{group_.commits};

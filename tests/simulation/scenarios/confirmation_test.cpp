@@ -50,21 +50,6 @@ TEST_F(Confirmation, AnUncachedLookupIsReadButNotDeliveredWithoutIt) {
   EXPECT_GT(get_probe_count("client.plan_revoked"), 0);
 }
 
-TEST_F(Confirmation, ABusyLeaderSendsOneReplyPerPlan) {
-  intercept_frames(MessageType::kPlanConfirmation, FrameAction::kDeliver);
-  const auto count_confirmations = [&](Duration lookup_interval) {
-    const size_t initial_count = intercepted_count_;
-    for (int64_t index = 0; index < 110ms / lookup_interval; ++index, run_for(lookup_interval)) {
-      start_read({index % 1000}, 1);
-    }
-    return intercepted_count_ - initial_count;
-  };
-  count_confirmations(50us);
-  EXPECT_EQ(count_confirmations(50us), 0);
-  count_confirmations(2ms);
-  EXPECT_GT(count_confirmations(2ms), 0);
-}
-
 TEST_F(Confirmation, ASuccessorWithoutTheWitnessesWaitsForTheLease) {
   separate_hosts(get_standby().get_name(), cluster_->clients[0].get_name());
   for (const Position witness : witnesses_)
