@@ -310,7 +310,9 @@ void Leader::handle_plan_request(ConnectionId connection, Bytes frame) {
   if (auto plan = is_leading() ? plans_.try_plan_early(connection, frame) : nullptr) {
     return confirmer_.confirm_term(0, [this, connection, plan = std::move(plan)](bool is_confirmed) {
       const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;
-      plans_.confirm_plan(connection, *plan, is_confirmed ? ReplyCode::kOk : refusal);
+      plan->confirmation = is_confirmed ? ReplyCode::kOk : refusal;
+      if (plan->was_sent_unconfirmed)
+        context_.send(connection, PlanConfirmation{plan->request_id, *plan->confirmation});
     });
   }
   confirmer_.confirm_term(

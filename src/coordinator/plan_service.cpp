@@ -7,8 +7,6 @@ namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
 constexpr uint32_t kMaxIdleRounds = 1024;
-// Above 10,000 plan requests per second, a leader saves packets at the cost of half a round trip.
-constexpr Duration kBusyRequestInterval = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -67,11 +65,6 @@ std::shared_ptr<EarlyPlan> PlanService::try_plan_early(ConnectionId connection, 
   return request.early_plan;
 }
 
-void PlanService::confirm_plan(ConnectionId connection, EarlyPlan& plan, ReplyCode code) {
-  plan.confirmation = code;
-  if (plan.was_sent_unconfirmed) confirmations_.add_confirmation(connection, {plan.request_id, code});
-}
-
 ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
   if (const TableEntry* entry = group_.tables.find_visible_table(table)) {
     return creation_id == 0 || has_identity(entry->spec, creation_id) ? ReplyCode::kOk
@@ -116,12 +109,6 @@ void PlanService::refuse_waiting_requests(ReplyCode code) {
 }
 
 void PlanService::observe_group() {
-  const uint64_t total_count = context_.status.plan_requests;
-  const auto request_count =
-      static_cast<int64_t>(total_count - std::exchange(observed_request_count_, total_count));
-  const bool is_busy = request_count * kBusyRequestInterval > context_.get_timing().heartbeat_interval;
-  confirmations_.set_max_delay(is_busy ? round_duration_ * static_cast<int64_t>(lags_.get_round_trip()) / 2
-                                       : Duration{});
   lags_.observe_group(group_.readable, list_backlogs());
   if (copies_) copies_->observe_servers(get_round(context_.get_time()), lags_.get_round_trip());
 }
@@ -218,9 +205,6 @@ void PlanService::send_plan(Request& request, Round round) {
   if (copies_) copies_->list_grants(job, reply_.copy_grants);
   reply_.pins.clear();
   if (!is_busy) commits.list_pins(message.table, message.items, reply_.pins);
-  // Pins apply only to symbols. Most belong to hot rows, whose CopyGrant names the version.
-  std::erase_if(reply_.pins, [&](const Pin& pin) { return reply_.set_sizes[pin.item] == 0; });
-  confirmations_.flush_connection(request.connection);
   context_.send(request.connection, reply_);
   if (round_duration_ != Duration{}) lags_.record_grants(round, reply_.grants);
   for (const CopyRead& read : job.copy_reads) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "coordinator/change_service.h"
-#include "coordinator/confirmation_queue.h"
 #include "coordinator/copy_service.h"
 #include "coordinator/group_state.h"
 #include "scheduler/round_scheduler.h"
@@ -26,8 +25,6 @@ class PlanService {
   // Like handle_frame before the confirmation, for a lookup with rows to read. For any other frame it returns
   // null, and handle_frame must follow.
   std::shared_ptr<EarlyPlan> try_plan_early(ConnectionId connection, Bytes frame);
-  // Reports the result of the term's confirmation for a plan that try_plan_early returned.
-  void confirm_plan(ConnectionId connection, EarlyPlan& plan, ReplyCode code);
   // Answers the requests that are still waiting for their round with `code`.
   void refuse_waiting_requests(ReplyCode code);
 
@@ -73,8 +70,6 @@ class PlanService {
   std::unique_ptr<Timer> timer_;
   std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.
   size_t waiting_count_ = 0;
-  ConfirmationQueue confirmations_{context_};
-  uint64_t observed_request_count_ = context_.status.plan_requests;  // At the last observe_group.
   std::vector<PlanJob*> jobs_;
   PlanReply reply_;
   ChangeService changes_{group_.commits};
