@@ -115,10 +115,9 @@ def test_local_cluster_stops_and_keeps_only_a_given_directory(tmp_path):
     assert not cluster.directory.exists()
 
 
-def test_missing_etcd_names_the_debian_package(monkeypatch, tmp_path):
-    monkeypatch.setenv("PATH", str(tmp_path))
-    with pytest.raises(batchstore.LocalClusterError, match="etcd-server"):
-        batchstore.LocalCluster()
+def test_a_failed_start_raises_with_its_cause():
+    with pytest.raises(batchstore.LocalClusterError, match="unknown_code"):
+        batchstore.LocalCluster(code="unknown_code")
 
 
 def test_copied_handle_never_reaches_a_new_table_of_its_name(client, create_table):
