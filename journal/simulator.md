@@ -121,7 +121,7 @@ Release build on a busy 32-core machine. A small seed takes about 0.23 CPU-secon
 
 ## 100,000 seeds of the quorum protocol
 
-Seeds 1,005,000 to 1,104,999 ran at ab12592 on 20 machines; two machines were stopped shortly before their last seeds. About 30 failed,
+Seeds 1,005,000 to 1,104,999 ran at ab12592 on 20 machines; two machines were stopped shortly before their last seeds. At least 32 failed,
 after 10,000 earlier seeds had passed.
 
 | seed | symptom | cause and fix |
@@ -134,3 +134,12 @@ after 10,000 earlier seeds had passed.
 | 1040953 | A lookup hung | Rows that another process read for it did not reopen its window. |
 | 1103520 | A round was granted twice | A drained member became a spare while it had grants. |
 | 1026048 and others, 1098417 | A write failed after the faults had ended | Errors of the simulator: it matched an outdated message, and did not wait for the next measurement of free space. |
+
+Seeds 2,000,000 to 2,099,999 then ran at 373ceac. None gave a wrong answer. Five failed, and **are not fixed**:
+
+| seed | symptom | what the trace shows |
+|---|---|---|
+| 2089889, 2059882 | Servers never finish their catch-up | Several servers have lost a snapshot's symbols of one stripe, and none can decode it. Probably evictions do not count the lost snapshot symbols of in-sync servers. |
+| 2092546 | Rows stay unreadable after the faults end | Two servers were evicted just after an outage, and their catch-up does not advance. |
+| 2062599 | A lookup times out with survivable faults | Its client sends nothing for the last 1.8 s. |
+| 2067725 | A write times out with survivable faults | Its primary answers BUSY, with `queued_write_bytes = 1`. |
