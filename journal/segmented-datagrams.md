@@ -37,3 +37,5 @@ each report doubled the connection's suspension, up to 64 s. A suspension now en
 CPU time at these MTUs has no figure from an idle machine. On a busy one, 7 servers were too few: nine rows per server exceed
 a datagram, so the reads used TCP. `sendmmsg`, `io_uring`, a deferral of 8 ms and encryption without a copy were prototyped, but
 have no such figure either, and were not kept.
+
+Commit c38bf4e has prototypes of `sendmmsg`, io_uring and other ciphers. The first two were not measured.
