@@ -65,10 +65,31 @@ AesGcm::AesGcm() {
 }
 
 AesGcmTag AesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const {
+  if (!source_pieces.empty()) return encrypt_pieces(parameters, text);
+  if (is_variant_enabled(kUsesOpenssl)) return openssl.encrypt_text(parameters, text);
   return transform_text(parameters, text, true);
 }
 
+AesGcmTag AesGcm::encrypt_pieces(const AesGcmParameters& parameters, MutableBytes text) const {
+  const auto& [key, nonce, associated_data] = parameters;
+  gcm_key_data expanded_key;
+  gcm_context_data context;
+  AesGcmTag tag{};
+  auto* data = reinterpret_cast<uint8_t*>(text.data());
+  functions_->gcm128_pre(key.data(), &expanded_key);
+  functions_->gcm128_init(&expanded_key, &context, nonce.data(),
+                          reinterpret_cast<const uint8_t*>(associated_data.data()), associated_data.size());
+  for (const iovec& piece : source_pieces) {
+    functions_->gcm128_enc_update(&expanded_key, &context, data, static_cast<const uint8_t*>(piece.iov_base),
+                                  piece.iov_len);
+    data += piece.iov_len;
+  }
+  functions_->gcm128_enc_finalize(&expanded_key, &context, tag.data(), tag.size());
+  return tag;
+}
+
 bool AesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const {
+  if (is_variant_enabled(kUsesOpenssl)) return openssl.decrypt_text(parameters, text, tag);
   return crypto_verify_16(transform_text(parameters, text, false).data(), tag.data()) == 0;
 }
 
@@ -78,8 +99,18 @@ AesGcmTag AesGcm::transform_text(const AesGcmParameters& parameters, MutableByte
   gcm_context_data context;
   AesGcmTag tag{};
   auto* data = reinterpret_cast<uint8_t*>(text.data());
-  functions_->gcm128_pre(key.data(), &expanded_key);
-  (encrypts ? functions_->gcm128_enc : functions_->gcm128_dec)(
+  const auto create_manager = [](auto initialize) {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    initialize(manager);
+    return manager;
+  };
+  static const IMB_MGR* sse = create_manager(init_mb_mgr_sse);
+  static const IMB_MGR* avx2 = create_manager(init_mb_mgr_avx2);
+  const IMB_MGR* functions = is_variant_enabled(kUsesAvx2)                                     ? avx2
+                             : text.size() < 512 && is_variant_enabled(kUsesSseForSmallBodies) ? sse
+                                                                                               : functions_;
+  functions->gcm128_pre(key.data(), &expanded_key);
+  (encrypts ? functions->gcm128_enc : functions->gcm128_dec)(
       &expanded_key, &context, data, data, text.size(), nonce.data(),
       reinterpret_cast<const uint8_t*>(associated_data.data()), associated_data.size(), tag.data(),
       tag.size());

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <openssl/types.h>
+#include <sys/uio.h>
 
 #include <array>
 
 #include "common/types.h"
+#include "io/experiment.h"
 
 struct IMB_MGR;  // NOLINT(readability-identifier-naming)
 
@@ -43,6 +45,9 @@ class OpensslAesGcm {
 class AesGcm {
  public:
   AesGcm();
+  AesGcmTag encrypt_pieces(const AesGcmParameters& parameters, MutableBytes text) const;
+  mutable OpensslAesGcm openssl;
+  std::span<iovec> source_pieces;
 
   AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const;
   [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const;

@@ -57,7 +57,7 @@ DatagramChannels::Channel* DatagramChannels::find_channel(ConnectionId id) {
 
 size_t DatagramChannels::get_datagram_capacity(ConnectionId id) {
   Channel* channel = find_channel(id);
-  if (channel == nullptr) return 0;
+  if (channel == nullptr || is_variant_enabled(kDisablesDatagrams)) return 0;
   if (channel->is_confirmed) return channel->capacity;
   if (!channel->endpoint.is_accepted && loop_.get_time() >= channel->next_probe_time) send_probe(*channel);
   return 0;
@@ -138,6 +138,20 @@ bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame>
   size_t size = 0;
   for (const SplitFrame& frame : frames) size += kFrameOverheadBytes + frame.size();
   if (frames.empty() || frames.size() > kMaxFramesPerSend || size > channel.capacity) return false;
+  if (is_variant_enabled(kPrefetchesBuffers)) {
+    for (size_t offset = 0; offset < frames[0].body.size(); offset += 64) {
+      __builtin_prefetch(frames[0].body.data() + offset);
+      __builtin_prefetch(outgoing_body_->get_data() + offset, 1);
+    }
+  }
+  if (channel.endpoint.is_encrypted && size > 512 && is_variant_enabled(kEncryptsOutOfPlace)) {
+    GatheredFrames gathered;
+    for (const SplitFrame& frame : frames) gathered.append_frame(frame);
+    cipher_->source_pieces = gathered.get_pieces();
+    const bool is_sent = send_body(channel, size, urgency);
+    cipher_->source_pieces = {};
+    return is_sent;
+  }
   if (channel.endpoint.is_encrypted || size > channel.max_segment_bytes) {
     std::byte* output = outgoing_body_->get_data();
     for (const SplitFrame& frame : frames) {

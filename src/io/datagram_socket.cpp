@@ -1,12 +1,15 @@
 #include "io/datagram_socket.h"
 
+#include <liburing.h>
 #include <netinet/udp.h>
 #include <sys/epoll.h>
 
 #include <array>
 #include <cstring>
 
+#include "common/check.h"
 #include "common/errors.h"
+#include "io/experiment.h"
 
 namespace batchstore {
 namespace {
@@ -38,8 +41,36 @@ absl::Status DatagramSocket::start_receiving(FileDescriptor socket, Urgency urge
   return absl::OkStatus();
 }
 
+void DatagramSocket::flush_packets() {
+  const unsigned count = std::exchange(queued_count_, 0);
+  if (!is_variant_enabled(kUsesIoUring)) {
+    sendmmsg(socket_.get(), queued_messages_.data(), count, 0);
+    return;
+  }
+  static thread_local io_uring ring;
+  static thread_local const int result = io_uring_queue_init(32, &ring, 0);
+  BATCHSTORE_CHECK(result == 0);
+  for (unsigned index = 0; index < count; ++index)
+    io_uring_prep_sendmsg(io_uring_get_sqe(&ring), socket_.get(), &queued_messages_[index].msg_hdr, 0);
+  io_uring_submit_and_wait(&ring, count);
+  io_uring_cq_advance(&ring, count);
+}
+
 bool DatagramSocket::try_send_packets(const IpAddress& destination, std::span<iovec> pieces,
                                       uint16_t packet_bytes) {
+  if (is_variant_enabled(kUsesSendmmsg | kUsesIoUring) && pieces.size() == 2 && pieces[1].iov_len <= 440) {
+    if (queued_count_ == 0) flush_timer_->set_deadline({});
+    QueuedPacket& packet = queued_packets_[queued_count_];
+    packet.destination = destination;
+    packet.piece = {packet.data.data(), 0};
+    for (const iovec& piece : pieces) {
+      std::memcpy(&packet.data[packet.piece.iov_len], piece.iov_base, piece.iov_len);
+      packet.piece.iov_len += piece.iov_len;
+    }
+    queued_messages_[queued_count_].msg_hdr = {&packet.destination, sizeof destination, &packet.piece, 1};
+    if (++queued_count_ == queued_packets_.size()) flush_packets();
+    return true;
+  }
   msghdr message{.msg_name = const_cast<IpAddress*>(&destination),
                  .msg_namelen = sizeof destination,
                  .msg_iov = pieces.data(),
@@ -67,7 +98,7 @@ void DatagramSocket::on_ready(uint32_t /*events*/) {
   const Duration now = loop_.get_time();
   const Duration delay = polling_.record_drain(now, datagram_count);
   const bool should_poll = delay != Duration{} && datagram_count < kMaxDatagramsPerTurn;
-  if (should_poll) poll_timer_->set_deadline(now + delay);
+  if (should_poll) poll_timer_->set_deadline(now + delay * (is_variant_enabled(kDoublesDeferral) ? 2 : 1));
   if (std::exchange(is_polling_, should_poll) != should_poll) {
     loop_.set_watched_events(socket_.get(), should_poll ? 0 : uint32_t{EPOLLIN}, *this);
   }

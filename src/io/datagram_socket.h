@@ -44,6 +44,16 @@ class DatagramSocket final : private DescriptorHandler {
   std::byte* read_buffer_;
   Receiver& receiver_;
   FileDescriptor socket_;
+  struct QueuedPacket {
+    IpAddress destination;
+    iovec piece;
+    std::array<std::byte, 468> data;
+  };
+  void flush_packets();
+  std::array<QueuedPacket, 32> queued_packets_;
+  std::array<mmsghdr, 32> queued_messages_;
+  unsigned queued_count_ = 0;
+  std::unique_ptr<Timer> flush_timer_ = loop_.create_flush_timer([this] { flush_packets(); });
   bool is_polling_ = false;
   PollingPolicy polling_;
   std::unique_ptr<Timer> poll_timer_;  // Null unless the datagrams are deferrable.
