@@ -9,9 +9,17 @@ function(add_child_directories parent)
   endforeach()
 endfunction()
 
-# Sets `output_variable` to the current directory's sources, prepared for a unity build if that is on.
+# Sets `output_variable` to the sources of the current directory and of its children that have no CMakeLists.txt,
+# prepared for a unity build if that is on.
 function(list_sources output_variable)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB candidates CONFIGURE_DEPENDS *.cpp */*.cpp)
+  set(sources "")
+  foreach(source ${candidates})
+    cmake_path(GET source PARENT_PATH directory)
+    if(directory STREQUAL CMAKE_CURRENT_SOURCE_DIR OR NOT EXISTS ${directory}/CMakeLists.txt)
+      list(APPEND sources ${source})
+    endif()
+  endforeach()
   if(CMAKE_UNITY_BUILD)
     list_unity_conflicts("${sources}" conflicting_sources)
     set_property(SOURCE ${conflicting_sources} PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)

@@ -6,7 +6,7 @@
 #include "bench/goodput_search.h"
 #include "bench/server_samples.h"
 #include "protocol/row_record.h"
-#include "server/delta_chain.h"
+#include "server/state/delta_chain.h"
 #include "simulated_bench.h"
 
 namespace batchstore::simulation {

@@ -3,9 +3,9 @@
 
 #include "cache/host_cache.h"
 #include "client/call.h"
-#include "client/lookup_queue.h"
+#include "client/links/topology_tracker.h"
+#include "client/read/lookup_queue.h"
 #include "client/table_context.h"
-#include "client/topology_tracker.h"
 
 namespace batchstore::client {
 

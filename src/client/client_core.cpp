@@ -2,14 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "client/catalog/snapshot_call.h"
+#include "client/catalog/table_registry.h"
 #include "client/connect_call.h"
-#include "client/decode_call.h"
-#include "client/import_call.h"
-#include "client/lookup_call.h"
-#include "client/server_router.h"
-#include "client/snapshot_call.h"
-#include "client/table_registry.h"
-#include "client/write_call.h"
+#include "client/import/import_call.h"
+#include "client/links/server_router.h"
+#include "client/read/decode_call.h"
+#include "client/read/lookup_call.h"
+#include "client/write/write_call.h"
 #include "protocol/required_role.h"
 
 namespace batchstore {

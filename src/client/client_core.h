@@ -8,7 +8,7 @@
 #include <span>
 
 #include "batchstore/client.h"
-#include "client/peer_reader.h"
+#include "client/read/peer_reader.h"
 #include "code/layout.h"
 #include "config/cluster_config.h"
 #include "io/network.h"

@@ -1,8 +1,8 @@
 // Opens the connections to every group's leader and in-sync servers ahead of their first use.
 #pragma once
 
-#include "client/cluster_finder.h"
 #include "client/group_client.h"
+#include "client/links/cluster_finder.h"
 
 namespace batchstore::client {
 

@@ -3,8 +3,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/group_reader.h"
-#include "client/group_writer.h"
+#include "client/read/group_reader.h"
+#include "client/write/group_writer.h"
 
 namespace batchstore::client {
 

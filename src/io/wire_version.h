@@ -11,6 +11,6 @@ struct WireVersionRange {
 
 // A connection uses the newest version that both ends have. A field appended to a message needs no new
 // version; any other change to the framing or to src/protocol does. See docs/formats/wire.md.
-inline constexpr WireVersionRange kWireVersions{.oldest = 4, .newest = 4};
+inline constexpr WireVersionRange kWireVersions{.oldest = 5, .newest = 5};
 
 }  // namespace batchstore

@@ -1,7 +1,7 @@
 // The members that each Protocol Buffers struct of this directory encodes.
 #include "common/protobuf_mapping.h"
-#include "server/log_records.h"
 #include "server/log_records.pb.h"
+#include "server/state/log_records.h"
 
 namespace batchstore {
 

@@ -1,7 +1,7 @@
 #include "server/server.h"
 
 #include "node/frame_guard.h"
-#include "server/follower.h"
+#include "server/membership/follower.h"
 #include "server/server_topology.h"
 
 namespace batchstore {

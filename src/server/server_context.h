@@ -7,8 +7,8 @@
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/write_messages.h"
-#include "server/follower_state.h"
-#include "server/replica_state.h"
+#include "server/membership/follower_state.h"
+#include "server/state/replica_state.h"
 
 namespace batchstore {
 

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/topology_tracker.h"
+#include "client/links/topology_tracker.h"
 #include "server/server_environment.h"
 
 namespace batchstore {

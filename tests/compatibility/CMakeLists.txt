@@ -40,7 +40,7 @@ list(TRANSFORM schemas PREPEND ${directory}/)
 list(TRANSFORM schemas REPLACE "proto$" "pb.cc" OUTPUT_VARIABLE sources)
 add_custom_command(OUTPUT ${sources} DEPENDS ${schemas} VERBATIM
                    COMMAND protobuf::protoc --proto_path=${directory} --cpp_out=${directory} ${schemas})
-file(GLOB module_sources ${PROJECT_SOURCE_DIR}/src/*/*.cpp)
+file(GLOB module_sources ${PROJECT_SOURCE_DIR}/src/*/*.cpp ${PROJECT_SOURCE_DIR}/src/*/*/*.cpp)
 foreach(source ${module_sources})
   file(STRINGS ${source} includes REGEX "\\.pb\\.h\"")
   if(includes)

@@ -1,4 +1,4 @@
-#include "client/stripe_encoder.h"
+#include "client/import/stripe_encoder.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/stripe_reader.h"
+#include "client/read/stripe_reader.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/delta_chain.h"
+#include "server/state/delta_chain.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/delta_ledger.h"
+#include "server/state/delta_ledger.h"
 
 #include <gtest/gtest.h>
 

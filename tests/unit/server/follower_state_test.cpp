@@ -1,4 +1,4 @@
-#include "server/follower_state.h"
+#include "server/membership/follower_state.h"
 
 #include <gtest/gtest.h>
 

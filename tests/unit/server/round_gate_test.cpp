@@ -1,4 +1,4 @@
-#include "server/round_gate.h"
+#include "server/read/round_gate.h"
 
 #include <gtest/gtest.h>
 

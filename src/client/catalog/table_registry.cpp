@@ -1,0 +1,66 @@
+#include "client/catalog/table_registry.h"
+
+#include <fmt/core.h>
+
+#include "client/catalog/catalog_call.h"
+
+namespace batchstore::client {
+namespace {
+
+Status make_missing_table_error() {
+  return {ErrorCode::kNotFound,
+          "the table does not exist: it was dropped, or the cluster was restored from an earlier copy"};
+}
+
+}  // namespace
+
+std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& spec) {
+  if (tables_.size() > kMaxTableCount) tables_.clear();
+  std::shared_ptr<const TableContext>& table = tables_[spec.id];
+  // A primary reads with other UnwrittenRows than the table's, so that it sees version 0.
+  if (!table || table->spec.creation_id != spec.creation_id || table->spec.generation != spec.generation ||
+      table->spec.options != spec.options) {
+    table = std::make_shared<TableContext>(spec, context_.layout->get_parameters());
+  }
+  return table;
+}
+
+Status TableRegistry::check_table(const TableContext& table) {
+  if (missing_creation_ids_.contains(table.spec.creation_id)) return make_missing_table_error();
+  if (table.group_count <= groups_.size()) return {};
+  for (const auto& group : groups_) group->get_leader().refresh_view();
+  return {ErrorCode::kUnavailable,
+          fmt::format("table '{}' is stored in {} groups, but the coordinators have announced only {}",
+                      table.spec.name, table.group_count, groups_.size())};
+}
+
+void TableRegistry::on_view_change(GroupId group) {
+  const LeaderLink& leader = groups_[group]->get_leader();
+  checked_leader_ids_.resize(groups_.size());
+  const uint64_t previous_leader_id = std::exchange(checked_leader_ids_[group], leader.get_view().leader_id);
+  if (previous_leader_id == leader.get_view().leader_id) return;
+  missing_creation_ids_.clear();  // A later copy may have been restored.
+  std::vector<uint64_t> creation_ids;
+  for (const auto& [id, table] : tables_) {
+    if (table->spec.generation > leader.get_catalog_progress().served_generation)
+      creation_ids.push_back(table->spec.creation_id);
+  }
+  std::ranges::sort(creation_ids);  // The order of a hash map would make simulations irreproducible.
+  if (!creation_ids.empty()) mark_missing_tables(std::move(creation_ids));
+}
+
+void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {
+  auto on_catalog = [this, creation_ids = std::move(creation_ids)](const Result<Catalog>& catalog) {
+    for (const uint64_t creation_id : creation_ids) {
+      const auto is_table = [&](const TableSpec& table) { return has_identity(table, creation_id); };
+      if (!catalog.ok() || std::ranges::any_of(catalog->tables, is_table)) continue;
+      missing_creation_ids_.insert(creation_id);
+      context_.calls.abort_table_calls(creation_id, make_missing_table_error());
+    }
+  };
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, CatalogAction::kList,
+                                                          TableSpec{}, std::move(on_catalog)),
+                            context_.runtime.get_time() + context_.options.timeout);
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,226 @@
+#include "client/import/import_call.h"
+
+#include <fmt/core.h>
+
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+ImportCall::ImportCall(ClientContext& context, const GroupClients& groups, TableSpec table, RowSource source,
+                       ImportPart part, ResultCallback on_complete)
+    : Call([this](Status status) {
+        on_result_(status.ok() ? Result<TableSpec>(spec_) : Result<TableSpec>(std::move(status)));
+      }),
+      context_(context),
+      groups_(groups),
+      spec_(std::move(table)),
+      source_(std::move(source)),
+      part_(part),
+      on_result_(std::move(on_complete)),
+      step_timer_(context.runtime.create_timer([this] { run_step(); })) {}
+
+void ImportCall::start() {
+  if (!source_.read_row) return finish({ErrorCode::kInvalidArgument, "RowSource::read_row is not set"});
+  absl::Status status = validate_part(part_);
+  status.Update(validate_table(spec_.name, spec_.options));
+  if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
+  spec_.state = TableState::kImporting;
+  spec_.creation_id = context_.runtime.generate_random() | 1U;
+  update_catalog(part_.index == 0 ? CatalogAction::kCreate : CatalogAction::kList);
+}
+
+// A creation that completes after this is dropped by the leader's ImportRegistry, or replaced by the next
+// one.
+void ImportCall::stop() {
+  step_timer_->cancel();
+  imports_.clear();
+  parts_.reset();
+  if (spec_.id != 0 && phase_ != Phase::kPublished) update_catalog(CatalogAction::kDrop);
+}
+
+void ImportCall::update_catalog(CatalogAction action) {
+  auto on_complete = [&calls = context_.calls, id = get_id()](Result<Catalog> catalog) {
+    if (Call* call = calls.find_call(id)) static_cast<ImportCall*>(call)->handle_catalog(std::move(catalog));
+  };
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, action, spec_, on_complete),
+                            context_.runtime.get_time() + context_.options.timeout);
+}
+
+void ImportCall::handle_catalog(Result<Catalog> catalog) {
+  if (!catalog.ok()) {
+    Status status = catalog.get_status();
+    // An unpublished table is invisible, so the outcome of the change does not concern the caller.
+    if (phase_ != Phase::kPublishing && status.code == ErrorCode::kOutcomeUnknown) {
+      status.code = ErrorCode::kUnavailable;
+    }
+    return finish(std::move(status));
+  }
+  if (phase_ == Phase::kCreating && part_.index != 0) {
+    const auto existing = std::ranges::find(catalog->tables, spec_.name, &TableSpec::name);
+    if (existing == catalog->tables.end() || !is_published(existing->state) || spec_.replaces_existing)
+      return join_parts();
+    return finish({ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", spec_.name)});
+  }
+  const auto table = std::ranges::find(catalog->tables, spec_.creation_id, &TableSpec::creation_id);
+  if (table == catalog->tables.end()) {
+    return finish(
+        {ErrorCode::kNotFound, fmt::format("table '{}' was dropped during its import", spec_.name)});
+  }
+  if (phase_ == Phase::kSealing) {
+    enter_phase(Phase::kPublishing);
+    return update_catalog(CatalogAction::kPublish);
+  }
+  spec_ = *table;
+  if (phase_ == Phase::kPublishing) {
+    phase_ = Phase::kPublished;
+    return finish({});
+  }
+  join_parts();
+}
+
+void ImportCall::join_parts() {
+  parts_ = std::make_unique<ImportParts>(context_, groups_[kImportRegistryGroup]->get_leader(), spec_, part_,
+                                         source_.source_id, [this](bool has_progressed) {
+                                           if (has_progressed) progress_time_ = context_.runtime.get_time();
+                                           schedule_step();
+                                         });
+  enter_phase(Phase::kJoining);
+}
+
+void ImportCall::record_progress() {
+  progress_time_ = context_.runtime.get_time();
+  parts_->record_progress();
+}
+
+void ImportCall::enter_phase(Phase phase) {
+  phase_ = phase;
+  phase_time_ = context_.runtime.get_time();
+  record_progress();
+  schedule_step();
+}
+
+void ImportCall::schedule_step() { step_timer_->set_deadline(Duration{}); }
+
+// Returns whether every group's view was requested in the current phase.
+bool ImportCall::refresh_views() {
+  bool are_current = true;
+  if (spec_.get_group_count() > groups_.size()) return false;
+  for (const auto& group : std::span(groups_).first(spec_.get_group_count())) {
+    if (group->get_leader().get_view_time() >= phase_time_) continue;
+    group->get_leader().refresh_view();
+    are_current = false;
+  }
+  return are_current;
+}
+
+void ImportCall::run_step() {
+  if (phase_ == Phase::kCreating || phase_ >= Phase::kSealing) return;
+  step_timer_->set_deadline(context_.runtime.get_time() + kStallCheckInterval);
+  Status status = parts_->get_failure();
+  if (status.ok() && source_.on_progress && !source_.on_progress(parts_->get_total_row_count())) {
+    status = {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", spec_.name)};
+  }
+  if (status.ok()) status = advance_phase();
+  if (status.ok() && context_.runtime.get_time() - progress_time_ > context_.options.timeout) {
+    status = describe_timeout();
+  }
+  if (!status.ok()) abort(status);
+}
+
+Status ImportCall::advance_phase() {
+  if (phase_ == Phase::kStreaming || phase_ == Phase::kSyncing) return stream_symbols();
+  if (phase_ == Phase::kComparingRows) return compare_rows();
+  if (phase_ == Phase::kConfirmingViews && refresh_views()) return seal_table();
+  if (phase_ == Phase::kJoining && parts_->is_started()) {
+    spec_ = parts_->get_table();
+    enter_phase(Phase::kComparingRows);
+  } else if (phase_ == Phase::kFetchingViews && refresh_views()) {
+    start_streams();
+  } else if (phase_ == Phase::kAwaitingParts && part_.index == 0 && parts_->are_others_sent()) {
+    for (GroupImport& import : imports_) import.sync_servers();
+    enter_phase(Phase::kSyncing);
+  } else if (phase_ == Phase::kAwaitingParts && parts_->is_published()) {
+    // Changes nothing, and is acknowledged under the same conditions as the request of part 0.
+    enter_phase(Phase::kPublishing);
+    update_catalog(CatalogAction::kPublish);
+  }
+  return {};
+}
+
+Status ImportCall::compare_rows() {
+  if (parts_->have_equal_rows()) {
+    enter_phase(Phase::kFetchingViews);
+  } else if (!hasher_.is_complete()) {
+    if (Status status = hasher_.hash_next_rows(); !status.ok()) return status;
+    if (hasher_.is_complete()) parts_->set_content_hash(hasher_.get_hash());
+    record_progress();
+    schedule_step();
+  }
+  return {};
+}
+
+void ImportCall::start_streams() {
+  const TableContext& table = table_.emplace(spec_, context_.layout->get_parameters());
+  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
+    imports_.emplace_back(context_, table, source_, part_, group, groups_[group]->get_leader().get_view(),
+                          [this] {
+                            record_progress();
+                            schedule_step();
+                          });
+  }
+  enter_phase(Phase::kStreaming);
+}
+
+Status ImportCall::stream_symbols() {
+  uint64_t row_count = 0;
+  for (GroupImport& import : imports_) {
+    import.leave_out_stalled_servers();
+    if (Status status = import.check_durability(); !status.ok()) return status;
+    if (Status status = import.send_stripes(); !status.ok()) return status;
+    if (import.can_send()) schedule_step();
+    row_count += import.get_row_count();
+  }
+  if (std::exchange(reported_row_count_, row_count) != row_count) record_progress();
+  parts_->set_row_count(row_count);
+  if (!std::ranges::all_of(imports_, &GroupImport::is_complete)) return {};
+  parts_->mark_sent();
+  enter_phase(phase_ == Phase::kStreaming ? Phase::kAwaitingParts : Phase::kConfirmingViews);
+  return {};
+}
+
+Status ImportCall::seal_table() {
+  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
+    imports_[group].apply_view(groups_[group]->get_leader().get_view());
+    if (Status status = imports_[group].check_durability(); !status.ok()) return status;
+  }
+  enter_phase(Phase::kSealing);
+  update_catalog(CatalogAction::kSeal);
+  return {};
+}
+
+Status ImportCall::describe_timeout() const {
+  Status status{ErrorCode::kTimeout, phase_ == Phase::kJoining || phase_ == Phase::kComparingRows ||
+                                             phase_ == Phase::kAwaitingParts
+                                         ? "no other part made progress"
+                                         : "no server made progress"};
+  for (const auto& group : groups_) {
+    if (Status leader = group->get_leader().check_leader(); !leader.ok()) status = std::move(leader);
+  }
+  status.message = fmt::format("timed out importing table '{}': {}", spec_.name, status.message);
+  return status;
+}
+
+Status ImportCall::get_abort_status(Status cause) const {
+  const bool may_be_published =
+      phase_ == Phase::kPublishing ||
+      (phase_ == Phase::kAwaitingParts && part_.index != 0 && cause.code != ErrorCode::kNotFound);
+  if (!may_be_published) return cause;
+  return {ErrorCode::kOutcomeUnknown, "the table may have been published: " + cause.message};
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,198 @@
+#include "client/read/group_cache.h"
+
+#include "common/check.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr size_t kPrefetchDistance = 8;
+constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
+constexpr Duration kPollIntervalPerWaiter = std::chrono::nanoseconds(250);  // Bounds the share of CPU time.
+constexpr int kPollBackoffDivisor = 4;
+constexpr Duration kMinClaimDuration = std::chrono::milliseconds(10);  // Outlasts a wait for a CPU.
+
+// Returns the stamps of the generation of `stamp`, from `change_count` changes before it.
+cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
+  if (stamp == 0) return {};
+  return {stamp - std::min<uint64_t>(change_count, static_cast<uint32_t>(stamp)),
+          cache::get_last_stamp(cache::get_generation(stamp))};
+}
+
+}  // namespace
+
+GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging,
+                       WaitEndHandler on_wait_end)
+    : context_(context),
+      cache_(context.cache.get()),
+      group_(group),
+      hedging_(hedging),
+      on_wait_end_(std::move(on_wait_end)),
+      poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
+
+bool GroupCache::contains_part(const ReadPart& part) const {
+  if (cache_ == nullptr) return false;
+  const cache::ChangeView view = cache_->changes.get_view(group_);
+  return std::ranges::all_of(part.targets, [&](const ReadTarget& target) {
+    const RowKey key = part.get_row_key(target);
+    return cache_->rows.contains_row(key, cache_->changes.get_valid_stamps(view, key));
+  });
+}
+
+void GroupCache::remove_part(const ReadPart& part) {
+  waiters_.erase(part.options->call);
+  if (!waiters_.empty()) poll_timer_->set_deadline(Duration{});  // They may be waiting for `part`.
+}
+
+Duration GroupCache::get_claim_duration(const ReadBatch& batch) const {
+  return std::max(kMinClaimDuration, 2 * hedging_.get_hedge_delay(batch.get_attempts().size()));
+}
+
+bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
+  cached.version = cache_->rows.read_row(part.get_row_key(*cached.target), cached.stamps,
+                                         part.get_row_output(*cached.target));
+  return cached.version.has_value();
+}
+
+void GroupCache::deliver_row(ReadPart& part, const CachedTarget& cached) {
+  ++context_.statistics.cache_hits;
+  part.complete_in_place(*cached.target, *cached.version);
+}
+
+cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& request) {
+  if (cache_ == nullptr) return {};
+  const cache::ChangeView view = cache_->changes.get_view(group_);
+  request.cache_id = cache_->id;
+  request.change_log_id = view.generation.change_log_id;
+  request.cache_cursor = view.get_cursor();
+  request.cache_snapshot = view.snapshot;
+  request.cached_items.clear();
+  // The attempt that a hedge races is decoding in the caller's buffer.
+  if (!batch.get_options().uses_cache || batch.is_hedge()) return view;
+
+  const ReadPart& part = batch.get_part();
+  const Duration now = context_.runtime.get_time();
+  const Duration expiry_time = now + get_claim_duration(batch);
+  const std::span<ReadAttempt> attempts = batch.get_attempts();
+  for (size_t index = 0, prefetched_count = 0; index < attempts.size(); ++index) {
+    for (; prefetched_count < std::min(index + kPrefetchDistance, attempts.size()); ++prefetched_count) {
+      const RowKey key = part.get_row_key(*attempts[prefetched_count].target);
+      cache_->changes.prefetch_row(view, key);
+      cache_->rows.prefetch_row(key);
+    }
+    ReadTarget& target = *attempts[index].target;
+    const RowKey key = part.get_row_key(target);
+    const cache::StampRange stamps = cache_->changes.get_valid_stamps(view, key);
+    CachedTarget cached{&target, stamps, cache::make_claim_key(key, stamps.first)};
+    if (!try_read_row(part, cached)) {
+      if (cache_->claims.try_claim(cached.claim, now, expiry_time)) target.claim = cached.claim;
+      if (target.claim != 0 || target.has_waited) continue;
+    }
+    batch.close_attempt(attempts[index]);
+    batch.get_cached_targets().push_back(cached);
+    if (request.change_log_id != 0) request.cached_items.push_back(target.item);
+  }
+  return view;
+}
+
+cache::Stamp GroupCache::apply_reply(const cache::ChangeView& request_view, const PlanReply& reply) {
+  return cache_ == nullptr ? 0
+                           : cache_->changes.apply_reply(request_view, reply, context_.config.group_count);
+}
+
+bool GroupCache::apply_changed_items(ReadBatch& batch, const PlanReply& reply) {
+  std::vector<CachedTarget>& targets = batch.get_cached_targets();
+  const std::vector<ChangedItem>& changes = reply.changed_items;
+  if (std::ranges::adjacent_find(changes, std::greater_equal{}, &ChangedItem::item) != changes.end() ||
+      std::ranges::any_of(changes, [&](const ChangedItem& change) {
+        return change.item >= targets.size() || change.cursor > reply.cache_cursor;
+      })) {
+    return false;
+  }
+  for (CachedTarget& cached : targets) {
+    // If the cache followed no log at the request, only a read that is as new as the reply is current.
+    if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan_stamp, 0);
+  }
+  for (const ChangedItem& change : changes) {
+    ReadTarget& target = *targets[change.item].target;
+    const cache::StampRange stamps = get_stamps_since(batch.plan_stamp, reply.cache_cursor - change.cursor);
+    const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
+    if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
+      BATCHSTORE_PROBE("client.shared_changed_row");
+      targets[change.item] = {&target, stamps, claim, std::nullopt,
+                              context_.runtime.get_time() + get_claim_duration(batch)};
+    } else {
+      target.claim = claim;
+      batch.add_attempt(target);
+    }
+  }
+  std::erase_if(targets, [](const CachedTarget& cached) { return cached.target->attempt_count != 0; });
+  return true;
+}
+
+void GroupCache::deliver_cached_targets(ReadBatch& batch) {
+  for (const CachedTarget& cached : batch.get_cached_targets()) {
+    cached.version ? deliver_row(batch.get_part(), cached) : add_waiter(batch.get_part(), cached);
+  }
+  batch.get_cached_targets().clear();
+}
+
+void GroupCache::renew_claims(ReadBatch& batch) {
+  if (cache_ == nullptr) return;
+  const Duration now = context_.runtime.get_time();
+  const Duration expiry_time = batch.get_last_round_time() + get_claim_duration(batch);
+  for (const ReadAttempt& attempt : batch.get_attempts()) {
+    if (attempt.target->claim != 0) cache_->claims.renew_claim(attempt.target->claim, now, expiry_time);
+  }
+}
+
+void GroupCache::store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content) {
+  if (batch.plan_stamp != 0 && batch.get_options().uses_cache) {
+    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan_stamp,
+                           attempt.trailer.version, content);
+  }
+  release_claim(*attempt.target);
+}
+
+void GroupCache::release_claim(ReadTarget& target) {
+  if (target.claim != 0) cache_->claims.release_claim(std::exchange(target.claim, 0));
+}
+
+void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
+  waiter.target->has_waited = true;
+  PartWaiters& entry = waiters_[part.options->call];
+  entry.part = &part;
+  last_join_time_ = context_.runtime.get_time();
+  entry.waiters.push_back(waiter);
+  poll_timer_->set_deadline(Duration{});
+}
+
+void GroupCache::poll_waiters() {
+  const Duration now = context_.runtime.get_time();
+  int64_t waiter_count = 0;
+  for (auto entry = waiters_.begin(); entry != waiters_.end();) {
+    ReadPart& part = *entry->second.part;
+    std::vector<CachedTarget>& waiters = entry->second.waiters;
+    std::vector<ReadTarget*> missed_targets;
+    const size_t ended_count = std::erase_if(waiters, [&](CachedTarget& waiter) {
+      // In this order, because the reader stores the row before it releases the claim.
+      const bool is_expected = now < waiter.min_wait_time || cache_->claims.is_claimed(waiter.claim, now);
+      if (try_read_row(part, waiter)) {
+        BATCHSTORE_PROBE("client.shared_read");
+        deliver_row(part, waiter);
+        return true;
+      }
+      if (!is_expected) missed_targets.push_back(waiter.target);
+      return !is_expected;
+    });
+    if (!missed_targets.empty()) BATCHSTORE_PROBE("client.shared_read_failed");
+    if (ended_count != 0) on_wait_end_(part, missed_targets);
+    waiter_count += std::ssize(waiters);
+    entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
+  }
+  if (waiter_count == 0) return;
+  poll_timer_->set_deadline(
+      now + std::max({kMinPollInterval, waiter_count * kPollIntervalPerWaiter,
+                      std::min(now - last_join_time_, kMinClaimDuration) / kPollBackoffDivisor}));
+}
+
+}  // namespace batchstore::client

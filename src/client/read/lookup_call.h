@@ -1,0 +1,53 @@
+// Reads rows into the caller's buffer.
+#pragma once
+
+#include "client/read/read_call.h"
+#include "client/row_ids.h"
+
+namespace batchstore::client {
+
+struct LookupArguments {
+  std::span<const int64_t> ids;
+  MutableBytes rows;
+  std::span<uint64_t> versions;
+};
+
+class LookupCall final : public ReadCall {
+ public:
+  LookupCall(ClientContext& context, const GroupClients& groups,
+             const std::shared_ptr<const TableContext>& table, const LookupArguments& arguments,
+             StatusCallback on_complete)
+      : ReadCall(context, groups,
+                 {.table = table,
+                  .reply_bytes = get_record_bytes(table->row_bytes),
+                  .uses_cache = context.options.cache_bytes != 0,
+                  .allows_copies = true},
+                 std::move(on_complete)),
+        arguments_(arguments) {}
+
+ private:
+  // A hedge races an attempt that decodes in the caller's buffer, so it needs its own.
+  size_t get_scratch_bytes(bool is_hedge) const override { return is_hedge ? get_table().row_bytes : 0; }
+  std::byte* get_output_address(const ReadTarget& target) const override {
+    return get_output(target.index).data();
+  }
+  void prefetch_output(const ReadAttempt& attempt) const override;
+  Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) override;
+  bool verify_attempt(const ReadAttempt& attempt, Bytes content) const override;
+  void deliver_attempt(const ReadAttempt& attempt, Bytes content) override;
+
+  // Fills the output of the id at `index` and of its repeats.
+  void deliver_row(uint32_t index, Bytes content, Version version);
+  void start() override;
+  void stop() override;
+  Status get_final_status() const override;
+  bool has_large_output() const;
+  void write_output(MutableBytes output, Bytes content) const;
+  MutableBytes get_output(size_t index) const;
+
+  LookupArguments arguments_;
+  RepeatIndex repeats_;
+  std::optional<int64_t> unwritten_id_;  // Set only if reading an unwritten row is an error.
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,82 @@
+#include "client/read/read_call.h"
+
+#include <fmt/core.h>
+
+namespace batchstore::client {
+
+ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptions options,
+                   StatusCallback on_complete)
+    : Call(std::move(on_complete)),
+      context_(context),
+      groups_(groups),
+      options_(std::move(options)),
+      parts_(groups.size()) {
+  for (GroupId group = 0; group < parts_.size(); ++group) {
+    parts_[group].options = &options_;
+    parts_[group].sink = this;
+    parts_[group].group = group;
+  }
+}
+
+void ReadCall::reserve_targets(size_t target_count) {
+  const size_t mean_count = target_count / parts_.size();
+  for (ReadPart& part : parts_)
+    part.targets.reserve(std::min(target_count, mean_count + mean_count / 8 + 16));
+}
+
+void ReadCall::submit_targets() {
+  options_.call = get_id();
+  options_.start_time = get_start_time();
+  options_.deadline = get_deadline();
+  for (const ReadPart& part : parts_) {
+    options_.target_count += part.targets.size();
+    if (!part.targets.empty()) ++open_part_count_;
+  }
+  if (options_.target_count == 0) return finish({});
+  if (options_.is_background) return start_parts();
+  context_.lookup_queue.add_call(queue_entry_);
+}
+
+bool ReadCall::is_cached() const {
+  return std::ranges::all_of(
+      parts_, [&](const ReadPart& part) { return groups_[part.group]->get_reader().is_cached(part); });
+}
+
+void ReadCall::start_parts() {
+  has_started_parts_ = true;
+  for (ReadPart& part : parts_) {
+    if (!part.targets.empty()) groups_[part.group]->get_reader().add_part(part);
+  }
+}
+
+void ReadCall::complete_part(Status result) {
+  if (!result.ok()) return defer_finish(std::move(result));
+  if (--open_part_count_ == 0) defer_finish(get_final_status());
+}
+
+void ReadCall::stop() {
+  context_.lookup_queue.remove_call(queue_entry_);
+  for (ReadPart& part : parts_) {
+    if (!part.targets.empty()) groups_[part.group]->get_reader().remove_part(part);
+  }
+}
+
+Status ReadCall::describe_timeout() const {
+  Status status{ErrorCode::kTimeout, ""};
+  if (!has_started_parts_) {
+    const GroupId group = context_.lookup_queue.find_limiting_group(queue_entry_);
+    status = groups_[group]->get_reader().describe_delay(parts_[group], RetryCause::kBusy);
+  }
+  size_t done_count = 0;
+  for (const ReadPart& part : parts_) {
+    done_count += part.done_count;
+    if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size()) {
+      status = groups_[part.group]->get_reader().describe_delay(part);
+    }
+  }
+  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count,
+                               options_.target_count, get_table().spec.name, status.message);
+  return status;
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,104 @@
+// What a call hands to the reader of a group: targets, each the XOR of one recovery set, and their sink.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "cache/claim_table.h"
+#include "client/read/peer_reader.h"
+#include "client/table_context.h"
+#include "protocol/read_messages.h"
+
+namespace batchstore::client {
+
+// Never reused, so a late reply matches no batch.
+using BatchId = uint64_t;
+
+// One row or symbol to read.
+struct ReadTarget {
+  PlanItem item;
+  uint64_t row = 0;           // Of a lookup.
+  uint32_t index = 0;         // Into the call's ids or stripes.
+  uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
+  bool is_done = false;
+  bool has_waited = false;    // For another lookup's read. It does not join a second one.
+  cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
+};
+
+// One attempt to read a target from one recovery set or hot copy.
+struct ReadAttempt {
+  ReadTarget* target = nullptr;
+  std::byte* buffer = nullptr;  // Where it decodes: the caller's buffer, or the batch's scratch memory.
+  RowTrailer trailer;
+  Version min_version = 0;  // Of a hot copy, which passes the hash check even if it is stale.
+  uint32_t first_read = 0;  // Into ReadBatch::get_reads.
+  uint16_t set_size = 0;
+  uint16_t received_count = 0;
+  bool is_open = true;
+  bool has_conflict = false;  // Two symbols disagree on the version of a row.
+};
+
+// Constant from when a call submits its targets.
+struct ReadOptions {
+  std::shared_ptr<const TableContext> table;
+  size_t reply_bytes = 0;  // Of each symbol.
+  bool with_versions = false;
+  bool is_background = false;
+  bool uses_cache = false;
+  bool allows_copies = false;
+  std::optional<Position> excluded_position;
+  CallId call = 0;
+  Duration start_time{};
+  Duration deadline{};
+  size_t target_count = 0;  // In all groups.
+};
+
+// Decodes and receives the targets of one call. No method calls back into the reader.
+class ReadSink {
+ public:
+  virtual ~ReadSink() = default;
+
+  // Returns the scratch memory that an attempt needs, or 0 if it decodes at get_output_address.
+  virtual size_t get_scratch_bytes(bool is_hedge) const = 0;
+  virtual std::byte* get_output_address(const ReadTarget& /*target*/) const { return nullptr; }
+  // Starts to load the memory that the next symbol of `attempt` will be written to.
+  virtual void prefetch_output(const ReadAttempt& /*attempt*/) const {}
+  // XORs in the symbol of `position`, which has ReadOptions::reply_bytes bytes. Returns the content decoded
+  // so far, which may alias `symbol`.
+  virtual Bytes add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) = 0;
+  // For both, `content` is the result of add_symbol for the last symbol of the recovery set.
+  virtual bool verify_attempt(const ReadAttempt& attempt, Bytes content) const = 0;
+  virtual void deliver_attempt(const ReadAttempt& attempt, Bytes content) = 0;
+  // Reports that all targets of one part are delivered, or with an error that they never will be.
+  virtual void complete_part(Status result) = 0;
+};
+
+// A call's targets in one group.
+struct ReadPart {
+  RowKey get_row_key(const ReadTarget& target) const {
+    return {target.item.stripe, options->table->spec.id, target.item.slot};
+  }
+  void complete_target(const ReadAttempt& attempt, Bytes content) {
+    sink->deliver_attempt(attempt, content);
+    attempt.target->is_done = true;
+    if (++done_count == targets.size()) sink->complete_part({});
+  }
+  // Both are for lookups only.
+  MutableBytes get_row_output(const ReadTarget& target) const {
+    return {sink->get_output_address(target), options->table->row_bytes};
+  }
+  void complete_in_place(ReadTarget& target, Version version) {
+    complete_target({.target = &target, .trailer = {.version = version}}, get_row_output(target));
+  }
+
+  const ReadOptions* options = nullptr;
+  ReadSink* sink = nullptr;
+  GroupId group = 0;
+  bool was_refused = false;  // By the leader, at least once.
+  std::vector<ReadTarget> targets;
+  size_t pending_count = 0;  // See LookupQueue.
+  size_t admitted_count = 0;
+  size_t done_count = 0;
+  absl::InlinedVector<BatchId, 2> batches;
+};
+
+}  // namespace batchstore::client

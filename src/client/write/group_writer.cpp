@@ -1,0 +1,226 @@
+#include "client/write/group_writer.h"
+
+#include <absl/container/btree_set.h>
+#include <fmt/core.h>
+
+#include "client/backoff.h"
+#include "common/check.h"
+#include "protocol/status_messages.h"
+
+namespace batchstore::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Backoff kRetryBackoff{milliseconds(4), milliseconds(128)};
+constexpr Duration kSilenceCheckInterval = milliseconds(25);
+// An older RowWrite::since could be past a primary's history, which makes a lost reply unknowable.
+constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
+constexpr size_t kMaxRequestBytes = size_t{256} << 10U;
+
+}  // namespace
+
+GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool& servers)
+    : context_(context),
+      leader_(leader),
+      servers_(servers),
+      primary_candidates_(leader.get_view().get_positions(MemberState::kInSync)),
+      next_request_id_(context.runtime.generate_random()),
+      timer_(context.runtime.create_timer([this] { process_due_writes(); })) {}
+
+void GroupWriter::add_write(WriteSource& source, uint32_t index, const RowLocation& location) {
+  const auto entry = writes_.try_emplace(writes_.end(), next_request_id_++,
+                                         Write{.source = &source, .location = location, .index = index});
+  set_due_time(entry->second, Duration{});
+}
+
+void GroupWriter::remove_writes(const WriteSource& source) {
+  absl::erase_if(writes_, [&](const auto& entry) { return entry.second.source == &source; });
+}
+
+bool GroupWriter::has_write_in_doubt(const WriteSource& source) const {
+  return std::ranges::any_of(writes_, [&](const auto& entry) {
+    return entry.second.source == &source && entry.second.doubt_count > 0;
+  });
+}
+
+std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) const {
+  const auto entry =
+      std::ranges::find(writes_, &source, [](const auto& other) { return other.second.source; });
+  if (entry == writes_.end()) return std::nullopt;
+  if (Status status = leader_.check_leader(); !status.ok()) return status;
+  const Write& write = entry->second;
+  const uint64_t row = source.make_row_write(write.index).row;
+  if (write.last_code == ReplyCode::kOk) {
+    return Status{ErrorCode::kTimeout, fmt::format("the primary of row {} has not answered", row)};
+  }
+  if (write.last_code == ReplyCode::kBusy) {
+    return Status{ErrorCode::kBusy,
+                  fmt::format("the primary of row {} is overloaded and answered BUSY", row)};
+  }
+  return Status{ErrorCode::kUnavailable,
+                fmt::format("a server that holds row {} is unreachable, or group {} is recovering", row,
+                            write.location.group)};
+}
+
+std::optional<ServerId> GroupWriter::find_primary_server(const Write& write) const {
+  const std::optional<Position> position = find_primary(*context_.layout, write.location.pattern,
+                                                        write.location.slot, primary_candidates_, lagging_);
+  if (!position) return std::nullopt;
+  const Member& member = leader_.get_view().members[*position];
+  if (member.state == MemberState::kUnreachable) return std::nullopt;
+  return member.server;
+}
+
+void GroupWriter::set_due_time(Write& write, Duration time) {
+  write.due_time = time;
+  if (timer_deadline_ <= time) return;
+  timer_deadline_ = time;
+  timer_->set_deadline(time);
+}
+
+void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
+  if (code != ReplyCode::kBusy) leader_.refresh_view();
+  write.server.reset();
+  write.last_code = code;
+  const auto [entry, is_new] = retry_times_.try_emplace(write.retry_count++);
+  if (is_new) {
+    entry->second = context_.runtime.get_time() + kRetryBackoff.draw_delay(context_.runtime, entry->first);
+  }
+  set_due_time(write, entry->second);
+}
+
+void GroupWriter::process_due_writes() {
+  const Duration now = context_.runtime.get_time();
+  timer_deadline_ = Duration::max();
+  absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  absl::btree_set<ServerId> silent_servers;
+  std::vector<uint64_t> abandoned_ids;
+  for (auto& [request_id, write] : writes_) {
+    if (write.due_time > now) {
+      set_due_time(write, write.due_time);
+    } else if (write.server) {
+      silent_servers.insert(*write.server);
+      set_due_time(write, now - now % kSilenceCheckInterval + kSilenceCheckInterval);  // One scan for all.
+    } else if (write.doubt_count == 0 && write.source->has_failed()) {
+      abandoned_ids.push_back(request_id);
+    } else {
+      add_attempt(request_id, write, now);
+    }
+  }
+  send_all_attempts();
+  if (!silent_servers.empty()) leader_.refresh_view();
+  for (const ServerId server : silent_servers) probe_silent_server(server);
+  for (const uint64_t request_id : abandoned_ids) complete_write(writes_.find(request_id), {}, 0);
+}
+
+void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
+  if (write.doubt_count == 0) {
+    if (leader_.get_commit_index_time() < now - kMaxCommitIndexAge) {
+      leader_.refresh_view();
+      return set_due_time(write, now + kSilenceCheckInterval);
+    }
+    write.since = leader_.get_commit_index();
+  }
+  const std::optional<ServerId> primary = find_primary_server(write);
+  if (!primary || !servers_.get_server_link(*primary).open()) {
+    return schedule_retry(write, ReplyCode::kUnavailable);
+  }
+  if (unsent_source_ != write.source) send_all_attempts();
+  unsent_source_ = write.source;
+  std::vector<RowWrite>& attempts = unsent_attempts_[*primary];
+  RowWrite& attempt = attempts.emplace_back(write.source->make_row_write(write.index));
+  attempt.request_id = request_id;
+  attempt.since = write.since;
+  if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
+    send_attempts(*primary, attempts);
+  if (std::exchange(write.was_sent, true)) ++context_.statistics.write_retries;
+  ++write.doubt_count;
+  write.server = primary;
+  set_due_time(write, now + kSilenceCheckInterval);
+}
+
+void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts) {
+  if (attempts.empty()) return;
+  servers_.get_server_link(server).send(
+      WriteRequest{.operation = unsent_source_->get_operation(), .writes = std::exchange(attempts, {})});
+  contact_epochs_[server] = leader_.get_view().epoch;
+}
+
+void GroupWriter::send_all_attempts() {
+  for (auto& [server, attempts] : unsent_attempts_) send_attempts(server, attempts);
+  unsent_attempts_.clear();
+}
+
+// A server that lost power resets the connection only once it receives a frame. Its restart begins an epoch.
+void GroupWriter::probe_silent_server(ServerId server) {
+  PeerLink& link = servers_.get_server_link(server);
+  link.report_silence();
+  const Epoch epoch = leader_.get_view().epoch;
+  if (std::exchange(contact_epochs_[server], epoch) != epoch && link.open()) link.send(StatusRequest{});
+}
+
+void GroupWriter::complete_write(Writes::iterator entry, Status status, Version version) {
+  const Write write = entry->second;
+  writes_.erase(entry);
+  write.source->complete_row(write.index, std::move(status), version);
+}
+
+void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
+  leader_.record_commit_index(reply.commit_index);
+  for (const WriteResult& result : reply.results) handle_result(server, result);
+}
+
+void GroupWriter::handle_result(ServerId server, const WriteResult& result) {
+  const auto entry = writes_.find(result.request_id);
+  if (entry == writes_.end()) return;
+  Write& write = entry->second;
+  if (result.code == ReplyCode::kOk) return complete_write(entry, {}, result.version);
+  if (!result.is_in_doubt && write.doubt_count > 0) --write.doubt_count;
+  Status status = write.source->describe_rejection(write.index, result);
+  // Versions never repeat, so a delayed attempt fails too.
+  if (result.code == ReplyCode::kVersionMismatch) return complete_write(entry, std::move(status), 0);
+  if (write.server != server) return;  // The answer to an earlier attempt.
+  if (status.ok() || (result.code == ReplyCode::kHistoryTooShort && write.doubt_count == 0)) {
+    if (result.code == ReplyCode::kBusy) ++context_.statistics.busy_replies;
+    return schedule_retry(write, result.code);
+  }
+  if (write.doubt_count > 0) {
+    BATCHSTORE_PROBE("client.write_outcome_unknown");
+    status = {ErrorCode::kOutcomeUnknown, "an earlier attempt may have been applied: " + status.message};
+  }
+  complete_write(entry, std::move(status), 0);
+}
+
+void GroupWriter::handle_retry_notification(const RetryNotification& notification) {
+  for (const uint64_t request_id : notification.request_ids) {
+    const auto entry = writes_.find(request_id);
+    if (entry != writes_.end() && !entry->second.server) set_due_time(entry->second, Duration{});
+  }
+}
+
+void GroupWriter::on_server_failure(ServerId server) {
+  for (auto& [request_id, write] : writes_) {
+    if (write.server == server) schedule_retry(write, ReplyCode::kUnavailable);
+  }
+}
+
+void GroupWriter::on_view_change() {
+  const GroupView& view = leader_.get_view();
+  const bool has_changed =
+      primary_candidates_ != view.get_copy_positions() || lagging_ != view.get_lagging_positions();
+  primary_candidates_ = view.get_copy_positions();
+  lagging_ = view.get_lagging_positions();
+  for (auto& [request_id, write] : writes_) {
+    if (write.server) {
+      if (find_primary_server(write) == write.server) continue;
+      BATCHSTORE_PROBE("client.write_moved_to_new_primary");
+      write.server.reset();
+    } else if (write.retry_count > 0 && !has_changed) {
+      continue;
+    }
+    set_due_time(write, Duration{});
+  }
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,169 @@
+#include "client/write/write_call.h"
+
+#include <fmt/core.h>
+
+#include "protocol/row_values.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr size_t kRowOverheadBytes = 256;
+constexpr size_t kCallWindowBytes = size_t{6} << 20U;
+constexpr size_t kClientWindowBytes = 2 * kCallWindowBytes;
+// Rows are admitted only when a window has this much room, so that the requests stay large.
+constexpr size_t kMinRefillBytes = kCallWindowBytes / 2;
+
+}  // namespace
+
+WriteCall::WriteCall(ClientContext& context, const GroupClients& groups, WriteWindow& window,
+                     std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
+                     StatusCallback on_complete)
+    : Call(std::move(on_complete)),
+      context_(context),
+      groups_(groups),
+      window_(window),
+      table_(std::move(table)),
+      arguments_(arguments),
+      operation_{.table = table_->spec.id,
+                 .creation_id = table_->spec.creation_id,
+                 .kind = arguments.kind,
+                 .expected_version = arguments.expected_version,
+                 .update = arguments.update},
+      input_bytes_(operation_.get_input_bytes(table_->spec.options)) {}
+
+Status WriteCall::validate_arguments() const {
+  const DataType data_type = table_->spec.options.data_type;
+  if (arguments_.kind == WriteKind::kAdd && !is_floating_point(data_type)) {
+    return {ErrorCode::kInvalidArgument,
+            fmt::format("add requires a floating-point table, but table '{}' has data type {}",
+                        table_->spec.name, get_data_type_name(data_type))};
+  }
+  if (arguments_.kind == WriteKind::kCompareAndSet && arguments_.ids.size() != 1) {
+    return {ErrorCode::kInvalidArgument,
+            fmt::format("compare-and-set takes 1 id, but ids has {}", arguments_.ids.size())};
+  }
+  return validate_row_arguments(table_->spec, input_bytes_, arguments_.ids, arguments_.rows.size(),
+                                arguments_.versions.size());
+}
+
+void WriteCall::start() {
+  std::ranges::fill(arguments_.versions, 0);
+  if (Status status = validate_arguments(); !status.ok()) return finish(std::move(status));
+  if (arguments_.ids.empty()) return finish({});
+  if (arguments_.kind == WriteKind::kPut) repeats_ = RepeatIndex(arguments_.ids);
+  window_.waiting_calls.emplace(get_id(), this);
+  admit_waiting_calls();
+}
+
+size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
+
+// Returns with the call still in waiting_calls only if the client's window is full.
+void WriteCall::admit_rows() {
+  for (; next_index_ < arguments_.ids.size() && !has_failed(); ++next_index_) {
+    if (repeats_.is_repeat(next_index_)) continue;
+    if (open_count_ * get_row_cost() >= kCallWindowBytes) break;
+    if (window_.used_bytes >= kClientWindowBytes) return;
+    const RowLocation location =
+        table_->placement.locate_row(static_cast<uint64_t>(arguments_.ids[next_index_]));
+    groups_[location.group]->get_writer().add_write(*this, static_cast<uint32_t>(next_index_), location);
+    ++open_count_;
+    window_.used_bytes += get_row_cost();
+  }
+  window_.waiting_calls.erase(get_id());
+}
+
+void WriteCall::admit_waiting_calls() {
+  while (!window_.waiting_calls.empty() && window_.used_bytes < kClientWindowBytes) {
+    window_.waiting_calls.begin()->second->admit_rows();
+  }
+}
+
+RowWrite WriteCall::make_row_write(uint32_t index) const {
+  const uint32_t last_repeat = repeats_.get_next(index);
+  const size_t input_index = last_repeat == RepeatIndex::kEnd ? index : last_repeat;
+  const Bytes input = arguments_.rows.subspan(input_index * input_bytes_, input_bytes_);
+  const auto row = static_cast<uint64_t>(arguments_.ids[index]);
+  return {.row = row, .input_hash = hash_row_content(table_->spec.id, row, input), .input = input};
+}
+
+Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) const {
+  const std::string row = fmt::format("row {} of table '{}'", arguments_.ids[index], table_->spec.name);
+  switch (result.code) {
+    case ReplyCode::kVersionMismatch:
+      return {ErrorCode::kVersionMismatch, fmt::format("{} has version {}, but expected_version is {}", row,
+                                                       result.version, arguments_.expected_version)};
+    case ReplyCode::kUnwrittenRow:
+      return {ErrorCode::kUnwrittenRow, row + " was never written"};
+    case ReplyCode::kNonFinite:
+      return {ErrorCode::kNonFinite, "the update of " + row + " would store an infinity or a NaN"};
+    case ReplyCode::kDiskFull:
+      return {
+          ErrorCode::kDiskFull,
+          "cannot write " + row + ": the disk of a server that holds it is full; drop a table or add space"};
+    case ReplyCode::kUnknownTable:
+      return make_table_dropped_status(*table_);
+    case ReplyCode::kHistoryTooShort:
+      return {ErrorCode::kOutcomeUnknown, "the primary of " + row + " no longer has the request id"};
+    case ReplyCode::kInvalidArgument:
+      return {ErrorCode::kInvalidArgument, "the primary rejected the write to " + row + " as invalid"};
+    default:
+      return {};
+  }
+}
+
+void WriteCall::complete_row(uint32_t index, Status status, Version version) {
+  --open_count_;
+  window_.used_bytes -= get_row_cost();
+  last_completion_time_ = context_.runtime.get_time();
+  if (!has_failed() || status.code == ErrorCode::kOutcomeUnknown) result_ = std::move(status);
+  do {
+    if (!arguments_.versions.empty()) arguments_.versions[index] = version;
+    ++completed_count_;
+    index = repeats_.get_next(index);
+  } while (index != RepeatIndex::kEnd);
+  const bool has_more_rows = !has_failed() && next_index_ < arguments_.ids.size();
+  if (open_count_ == 0 && !has_more_rows) return finish(result_);
+  if (has_more_rows && open_count_ * get_row_cost() + kMinRefillBytes <= kCallWindowBytes) {
+    window_.waiting_calls.emplace(get_id(), this);
+  }
+  if (window_.used_bytes + kMinRefillBytes <= kClientWindowBytes) admit_waiting_calls();
+}
+
+void WriteCall::stop() {
+  window_.waiting_calls.erase(get_id());
+  if (open_count_ != 0) {
+    for (const auto& group : groups_) group->get_writer().remove_writes(*this);
+    window_.used_bytes -= open_count_ * get_row_cost();
+  }
+  admit_waiting_calls();
+}
+
+Status WriteCall::describe_timeout() const {
+  Status status{ErrorCode::kBusy, "earlier writes of this client fill its window"};
+  const Duration timeout = get_deadline() - get_start_time();
+  if (last_completion_time_ >= get_deadline() - timeout / 4) {
+    const double rate =
+        static_cast<double>(completed_count_) / std::chrono::duration<double>(timeout).count();
+    status = {
+        ErrorCode::kTimeout,
+        fmt::format("the call was still progressing, at {:.0f} rows/s; use a longer timeout or fewer ids",
+                    rate)};
+  } else {
+    for (const auto& group : groups_) status = group->get_writer().describe_delay(*this).value_or(status);
+  }
+  status.message = fmt::format("timed out writing to table '{}' after {} of {} ids: {}", table_->spec.name,
+                               completed_count_, arguments_.ids.size(), status.message);
+  return status;
+}
+
+Status WriteCall::get_abort_status(Status cause) const {
+  const auto is_in_doubt = [this](const auto& group) {
+    return group->get_writer().has_write_in_doubt(*this);
+  };
+  if (std::ranges::any_of(groups_, is_in_doubt)) {
+    return {ErrorCode::kOutcomeUnknown, "the write may have been applied: " + cause.message};
+  }
+  return has_failed() ? result_ : cause;
+}
+
+}  // namespace batchstore::client

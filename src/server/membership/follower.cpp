@@ -1,0 +1,247 @@
+#include "server/membership/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/repair/digests.h"
+
+namespace batchstore {
+
+bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
+  switch (get_message_type(frame)) {
+    case MessageType::kReadRequest:
+      return reads_.handle_frame(connection, frame);
+    case MessageType::kWriteRequest:
+      return dispatch_message<WriteRequest>(frame,
+                                            [&](auto& write) { primary_.handle_write(connection, write); });
+    case MessageType::kImportRequest:
+      return dispatch_message<ImportRequest>(
+          frame, [&](auto& request) { imports_.handle_request(connection, request); });
+    case MessageType::kStatusRequest:
+      return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
+    case MessageType::kMetadataRequest:
+      return dispatch_message<MetadataRequest>(frame, [&](const MetadataRequest&) {
+        context_.send(connection,
+                      MetadataReply{context_.state.get_view(), context_.state.get_tables().get_catalog()});
+      });
+    case MessageType::kLeaderProbe:
+      return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {
+        // A spare gets no heartbeats, but needs the round clock for its hot copies.
+        if (probe.term != 0) gate_.observe_heartbeat(probe.term, probe.send_time);
+        monitor_.handle_probe(connection, probe);
+      });
+    case MessageType::kCopyLoad:
+      return dispatch_message<CopyLoad>(
+          frame, [&](auto& load) { return copies_.handle_load(connection, std::move(load)); });
+    case MessageType::kFence:
+      return dispatch_message<Fence>(frame, [&](auto& fence) { return handle_fence(connection, fence); });
+    case MessageType::kHeartbeat:
+      return dispatch_message<Heartbeat>(frame,
+                                         [&](auto& message) { handle_heartbeat(connection, message); });
+    case MessageType::kTermProbe:
+      return dispatch_message<TermProbe>(frame, [&](auto& probe) { handle_term_probe(connection, probe); });
+    case MessageType::kPrepare:
+      return dispatch_message<Prepare>(frame, [&](auto& prepare) {
+        return receiver_.handle_prepare(
+            prepare, [this, connection](auto& reply) { context_.send(connection, reply); });
+      });
+    case MessageType::kDeltaRequest:
+      return dispatch_message<DeltaRequest>(
+          frame, [&](auto& request) { return receiver_.handle_delta_request(connection, request); });
+    case MessageType::kCommitReply:
+      return dispatch_message<CommitReply>(frame,
+                                           [&](auto& reply) { replicator_.handle_commit_reply(reply); });
+    case MessageType::kDigestRequest:
+      return dispatch_message<DigestRequest>(frame, [&](auto& request) {
+        return handle_digest_request(context_, replica_.get_store(), connection, request);
+      });
+    case MessageType::kHistoryRequest:
+      return dispatch_message<HistoryRequest>(
+          frame, [&](auto& request) { history_query_.handle_request(connection, request); });
+    default:
+      const std::optional<Position> peer = links_.find_position(connection);
+      return peer && dispatch_peer_reply(*peer, frame);
+  }
+}
+
+bool Follower::dispatch_peer_reply(Position peer, Bytes frame) {
+  return dispatch_message<PrepareReply>(
+             frame, [&](auto& reply) { replicator_.handle_prepare_reply(peer, reply); }) ||
+         dispatch_message<DeltaReply>(frame,
+                                      [&](auto& reply) {
+                                        fetcher_.handle_reply(peer, reply);
+                                        return receiver_.log_fetched_deltas(reply.deltas);
+                                      }) ||
+         dispatch_message<HistoryReply>(frame,
+                                        [&](auto& reply) { history_query_.handle_reply(peer, reply); }) ||
+         dispatch_message<DigestReply>(frame, [&](auto& reply) { comparison_.handle_reply(peer, reply); });
+}
+
+void Follower::handle_disconnect(ConnectionId connection) {
+  imports_.handle_disconnect(connection);
+  monitor_.handle_disconnect(connection);
+  if (const std::optional<Position> peer = links_.find_position(connection)) {
+    links_.close_link(*peer);
+    replicator_.handle_disconnect(*peer);
+  }
+}
+
+bool Follower::is_valid_fence(const Fence& fence) const {
+  const ServerEnvironment& environment = context_.environment;
+  const auto is_known = [&](const Member& member) {
+    return member.server < environment.config.servers.size();
+  };
+  return fence.cluster_id == environment.config.cluster_id &&
+         fence.view.members.size() == environment.layout->get_parameters().position_count &&
+         context_.state.find_own_position(fence.view) && std::ranges::all_of(fence.view.members, is_known);
+}
+
+bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
+  if (!is_valid_fence(fence)) return false;
+  const ReplicaState& state = context_.state;
+  if (fence.view.epoch <= context_.get_epoch()) {
+    BATCHSTORE_PROBE("server.old_fence_refused");
+    monitor_.send_probe_reply(connection);
+    return true;
+  }
+  if (!fence.catalog.descends_from(state.get_tables().get_catalog().get_version())) return false;
+  const Position position = *state.find_own_position(fence.view);
+  const Member& member = fence.view.members[position];
+  const bool begins_session = fence.new_sessions.contains(position);
+  const bool is_continuous =
+      !begins_session && member.is_active() && fence.view.restore_cuts == state.get_view().restore_cuts;
+  if (!begins_session && connection != session_.get_leader_connection()) return false;
+  if (member.state != state.get_member().state) {
+    spdlog::info("epoch {}: position {} is {}", fence.view.epoch, position, get_state_name(member.state));
+  }
+  monitor_.record_leader_message(connection, LeaderHealth::kHealthy);
+  session_.apply_fence(connection, fence.view.epoch, member.joined_epoch != state.get_member().joined_epoch);
+
+  const bool keeps_repairs =
+      is_continuous && fence.catalog.generation == state.get_tables().get_catalog().generation;
+  if (!keeps_repairs) repairer_.cancel_batches();
+  replica_.adopt_view(fence.view, fence.catalog);
+  if (!keeps_repairs) catch_up_.start_epoch();
+  links_.close_outdated_links();
+  replicator_.start_epoch(is_continuous);
+  history_query_.start_epoch();
+  primary_.start_epoch(is_continuous);
+  if (begins_session) {
+    fetcher_.clear_attempts();
+    context_.send(connection, make_report(fence.has_closed_rows));
+  }
+  return true;
+}
+
+FenceReply Follower::make_report(bool includes_deltas) const {
+  const ReplicaState& state = context_.state;
+  FenceReply report{.epoch = context_.get_epoch(),
+                    .complete_index = state.get_complete_index(),
+                    .caught_up_epoch = state.get_caught_up_epoch(),
+                    .is_restarted = session_.is_restarted(),
+                    .stable_index = state.get_stable_index(),
+                    .remaining_lease = std::max(lease_expiry_time_ - context_.get_time(), Duration{})};
+  for (const Member& member : state.get_view().members)
+    report.required_indexes.push_back(member.required_index);
+  if (!includes_deltas) return report;
+  state.get_ledger().visit_all_deltas([&](const RowKey& row, const Delta& delta) {
+    if (delta.is_stable() || (delta.is_pending() && delta.bytes.empty())) return;
+    if (delta.is_pending() && get_stamp_epoch(delta.version) < state.get_view().get_final_epoch(row.table))
+      return;
+    report.deltas.push_back({.row = row,
+                             .base_version = delta.base_version,
+                             .version = delta.version,
+                             .prepare_epoch = delta.prepare_epoch,
+                             .is_committed = !delta.is_pending(),
+                             .has_bytes = !delta.bytes.empty(),
+                             .anchor_table = delta.anchor_table});
+  });
+  return report;
+}
+
+void Follower::handle_term_probe(ConnectionId connection, const TermProbe& probe) {
+  if (connection == session_.get_leader_connection() && probe.term == context_.state.get_view().term) {
+    context_.send(connection, probe);
+  } else {
+    monitor_.send_probe_reply(connection);
+  }
+}
+
+void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
+  if (connection != session_.get_leader_connection() || heartbeat.epoch != context_.get_epoch()) {
+    return monitor_.send_probe_reply(connection, heartbeat.send_time);
+  }
+  monitor_.record_leader_message(connection, heartbeat.health);
+  lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
+  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.send_time)) {
+    gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
+  }
+  if (heartbeat.log.commit_index != 0) follow_log(heartbeat);
+  if (heartbeat.should_probe_peers) prober_.probe_all_peers();
+
+  const uint64_t byte_limit = context_.environment.config.limits.retained_delta_bytes;
+  context_.send(
+      connection,
+      HeartbeatReply{
+          .epoch = heartbeat.epoch,
+          .request_time = heartbeat.send_time,
+          .probe_sequence = heartbeat.probe_sequence,
+          .remaining_lease = context_.get_timing().lease_duration,
+          .progress = {.is_serving = session_.is_serving(),
+                       .needs_new_epoch = primary_.needs_new_epoch(),
+                       .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
+                                  replica_.needs_write_pause(),
+                       .lacks_table = replica_.lacks_durable_table(),
+                       .durable_index =
+                           session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
+                       .caught_up_epoch = catch_up_.get_durable_epoch(),
+                       .disk_state = replica_.get_disk_state()},
+          .health = {.is_stopping = monitor_.is_stopping(),
+                     .sync_delay = replica_.get_sync_delay(),
+                     .fetch_delay = fetcher_.get_delay(),
+                     .stalled_holders = replicator_.get_stalled_holders(),
+                     .unreachable_peers = prober_.list_unreachable_peers()},
+          .rounds = {.idle_round_demand = gate_.get_idle_round_demand(),
+                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
+                     .queue_lag = gate_.count_lag_rounds(),
+                     .newest_read_round = gate_.get_newest_read_round()}});
+}
+
+void Follower::follow_log(const Heartbeat& heartbeat) {
+  ReplicaState& state = replica_.get_state();
+  const LogUpdate& log = heartbeat.log;
+  ProgressRecord progress{.applied_index = log.commit_index, .stable_index = log.stable_index};
+  for (const CommitEntry& entry : log.commits) {
+    if (!state.get_tables().get_holders(entry.row).empty()) progress.add_commit(entry);
+  }
+  replica_.log_progress(progress);
+  session_.apply_heartbeat(heartbeat, state.get_member().state);
+  replicator_.follow_leader(log.settled_epoch);
+  // Not logged: a replay brings these deltas back only until the next heartbeat.
+  state.get_ledger().erase_aborted_deltas(
+      log.settled_epoch, [&](const RowKey& row) { return session_.is_row_open(state.get_tables(), row); });
+  fetcher_.schedule_requests();
+  links_.open_next_links(log.readable);
+  primary_.resume_blocked_rows();
+  folds_.start_folds();
+  restores_.start_copies();
+  repairer_.start_batches();
+  catch_up_.advance_scan();
+}
+
+ServerStatus Follower::get_status() const {
+  ServerStatus status = status_;
+  status.epoch = context_.get_epoch();
+  status.is_serving = session_.is_serving();
+  status.queued_reads = gate_.get_queued_read_count();
+  status.retained_delta_bytes = context_.state.get_ledger().get_retained_bytes();
+  status.symbol_count = replica_.get_store().get_symbol_count();
+  const StoreSpace space = replica_.get_store().get_space();
+  status.disk_capacity_bytes = space.capacity_bytes;
+  status.disk_writable_bytes = space.writable_bytes;
+  status.disk_state = replica_.get_disk_state();
+  status.pending_repairs = repairer_.get_pending_count();
+  status.unscanned_buckets = catch_up_.count_unscanned_buckets();
+  return status;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,69 @@
+// A server whose store is open: follows its leader's views and commit log, and routes the other messages.
+#pragma once
+
+#include "server/membership/leader_monitor.h"
+#include "server/membership/peer_prober.h"
+#include "server/read/read_service.h"
+#include "server/repair/catch_up.h"
+#include "server/repair/restore_worker.h"
+#include "server/repair/scrubber.h"
+#include "server/write/delta_fetcher.h"
+#include "server/write/fold_worker.h"
+#include "server/write/primary.h"
+
+namespace batchstore {
+
+class Follower {
+ public:
+  Follower(const ServerEnvironment& environment, Replica& replica, NetworkHandler& handler)
+      : replica_(replica),
+        gate_(environment, status_),
+        peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
+                                        environment.network)),
+        context_{environment, session_, replica.get_state()},
+        links_(context_, handler) {}
+
+  bool dispatch_frame(ConnectionId connection, Bytes frame);
+  void handle_disconnect(ConnectionId connection);
+  ServerStatus get_status() const;
+  void announce_shutdown() { monitor_.announce_shutdown(); }
+
+ private:
+  bool dispatch_peer_reply(Position peer, Bytes frame);
+  bool is_valid_fence(const Fence& fence) const;
+  // Returns false if the Fence is not for this server.
+  bool handle_fence(ConnectionId connection, const Fence& fence);
+  FenceReply make_report(bool includes_deltas) const;
+  void handle_term_probe(ConnectionId connection, const TermProbe& probe);
+  void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
+  void follow_log(const Heartbeat& heartbeat);
+
+  Replica& replica_;
+  ServerStatus status_;
+  FollowerState session_;
+  RoundGate gate_;
+  std::unique_ptr<PeerReader> peer_reader_;
+  ServerContext context_;
+  PeerLinks links_;
+  Repairer repairer_{context_, replica_, *peer_reader_, status_};
+  SymbolLoader symbols_{context_, replica_, status_, repairer_};
+  CopyStore copies_{context_.environment, context_.state.get_ledger(), status_};
+  ReadService reads_{context_, replica_, gate_, status_, symbols_, copies_};
+  DeltaReceiver receiver_{context_, replica_, status_, repairer_};
+  DeltaFetcher fetcher_{context_, links_, repairer_};
+  Replicator replicator_{context_, replica_, links_, receiver_};
+  HistoryQuery history_query_{context_, links_};
+  Primary primary_{context_, gate_, *peer_reader_, status_, symbols_, replicator_, history_query_};
+  FoldWorker folds_{context_, replica_, gate_, symbols_, repairer_};
+  RestoreWorker restores_{context_, replica_, gate_, symbols_, repairer_};
+  Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairer_};
+  ImportReceiver imports_{context_, replica_};
+  DigestComparison comparison_{context_, replica_, links_};
+  CatchUp catch_up_{context_, replica_, comparison_, repairer_, imports_};
+  PeerProber prober_{context_};
+  LeaderMonitor monitor_{context_.environment, replica_};
+  // The previous process may have granted a lease just before it ended.
+  Duration lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
+};
+
+}  // namespace batchstore

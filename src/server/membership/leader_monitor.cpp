@@ -1,0 +1,42 @@
+#include "server/membership/leader_monitor.h"
+
+namespace batchstore {
+
+void LeaderMonitor::record_leader_message(ConnectionId connection, LeaderHealth health) {
+  if (health == LeaderHealth::kIsolated) return;
+  leader_time_ = environment_.runtime.get_time();
+  leader_connection_ = connection;
+  leader_health_ = health;
+  has_leader_closed_ = false;
+}
+
+void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
+  if (probe.term == 0) standby_connections_.insert(connection);
+  if (probe.term >= replica_.get_state().get_view().term) record_leader_message(connection, probe.health);
+  send_probe_reply(connection, probe.send_time);
+}
+
+void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_time) const {
+  const ReplicaState& state = replica_.get_state();
+  const bool is_disk_stalled = replica_.get_sync_delay() > environment_.config.timing.lag_timeout;
+  send_message(environment_.network, connection,
+               LeaderProbeReply{.server = environment_.id,
+                                .request_time = request_time,
+                                .epoch = state.get_view().epoch,
+                                .term = state.get_view().term,
+                                .is_ready = !is_stopping_ && !is_disk_stalled,
+                                .leader_silence = environment_.runtime.get_time() - leader_time_,
+                                .leader_health = leader_health_,
+                                .has_leader_closed = has_leader_closed_,
+                                .disk_state = replica_.get_disk_state(),
+                                .catalog_version = state.get_tables().get_catalog().get_version()});
+}
+
+void LeaderMonitor::handle_disconnect(ConnectionId connection) {
+  standby_connections_.erase(connection);
+  if (connection != leader_connection_) return;
+  has_leader_closed_ = true;
+  for (const ConnectionId standby : standby_connections_) send_probe_reply(standby);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,36 @@
+// Tells the standbys when this server last heard from a leader, and when that leader's connection closes.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "protocol/leader_messages.h"
+#include "server/state/replica.h"
+
+namespace batchstore {
+
+class LeaderMonitor {
+ public:
+  LeaderMonitor(const ServerEnvironment& environment, const Replica& replica)
+      : environment_(environment), replica_(replica), leader_time_(environment.runtime.get_time()) {}
+
+  void record_leader_message(ConnectionId connection, LeaderHealth health);
+  void handle_probe(ConnectionId connection, const LeaderProbe& probe);
+  void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min()) const;
+  void handle_disconnect(ConnectionId connection);
+
+  void announce_shutdown() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
+
+ private:
+  const ServerEnvironment& environment_;
+  const Replica& replica_;
+  // Of the last message from a leader that is not isolated.
+  Duration leader_time_;
+  ConnectionId leader_connection_ = 0;
+  LeaderHealth leader_health_ = LeaderHealth::kHealthy;
+  bool has_leader_closed_ = false;
+  absl::btree_set<ConnectionId> standby_connections_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace batchstore

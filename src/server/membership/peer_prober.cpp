@@ -1,0 +1,43 @@
+#include "server/membership/peer_prober.h"
+
+namespace batchstore {
+
+PeerProber::PeerProber(const ServerContext& context)
+    : context_(context), retry_timer_(context.environment.runtime.create_timer([this] { send_probes(); })) {}
+
+void PeerProber::probe_all_peers() {
+  for (const Member& member : context_.state.get_view().members) {
+    if (member.is_active() && member.server != context_.environment.id) {
+      unanswered_probes_.try_emplace(member.server, Probe{context_.get_time()});
+    }
+  }
+  send_probes();
+}
+
+void PeerProber::send_probes() {
+  if (unanswered_probes_.empty()) return;
+  Network& network = context_.environment.network;
+  for (auto& [server, probe] : unanswered_probes_) {
+    network.close(probe.connection);
+    probe.connection = network.connect(context_.environment.config.servers[server].address, *this);
+    context_.send(probe.connection, LeaderProbe{});
+  }
+  retry_timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
+}
+
+void PeerProber::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes /*frame*/) {
+  context_.environment.network.close(connection);
+  absl::erase_if(unanswered_probes_,
+                 [&](const auto& entry) { return entry.second.connection == connection; });
+}
+
+std::vector<ServerId> PeerProber::list_unreachable_peers() const {
+  const Duration latest_start_time = context_.get_time() - context_.get_timing().lag_timeout;
+  std::vector<ServerId> peers;
+  for (const auto& [server, probe] : unanswered_probes_) {
+    if (probe.start_time <= latest_start_time) peers.push_back(server);
+  }
+  return peers;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,65 @@
+// Finds the symbols that this server has missed, and has them repaired: for all tables after it rejoins,
+// and for one table after an import that left it out. It lists the buckets that are not empty, compares their
+// digests, and then the tags of those that differ. So the work beyond 16 bytes per such bucket grows with
+// what was missed.
+#pragma once
+
+#include <deque>
+
+#include "server/repair/digest_comparison.h"
+#include "server/repair/repairer.h"
+#include "server/state/replica.h"
+#include "server/write/import_receiver.h"
+
+namespace batchstore {
+
+class CatchUp {
+ public:
+  CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison, Repairer& repairer,
+          const ImportReceiver& imports);
+
+  // Takes the next step, if there is one.
+  void advance_scan();
+  // Keeps the progress so far, unless the server has been out since the scan began.
+  void start_epoch();
+
+  // Returns the joined epoch of the last catch-up whose completion is durable, or 0 while the server may lack
+  // a commit: a view change discards its pending deltas, and it must then repair those that committed.
+  Epoch get_durable_epoch() const;
+  uint64_t count_unscanned_buckets() const;
+
+ private:
+  struct Scan {
+    Epoch joined_epoch = 0;
+    bool covers_all_tables = false;
+    std::vector<TableId> tables;
+    size_t table_index = 0;
+    uint64_t next_bucket = 0;  // The first that has not been listed.
+    std::vector<uint64_t> listed_buckets;
+    std::deque<uint64_t> differing_buckets;
+  };
+
+  void begin_scan();
+  void sync_imported_symbols();
+  void list_buckets(const TableEntry& table);
+  void compare_buckets(const TableEntry& table);
+  void compare_stripes(const TableEntry& table);
+  void handle_repair_progress();
+  void retry_later();
+  void finish_scan();
+  void erase_replaced_stores();
+
+  const ServerContext& context_;
+  Replica& replica_;
+  DigestComparison& comparison_;
+  Repairer& repairer_;
+  const ImportReceiver& imports_;
+  std::unique_ptr<Timer> timer_;
+  std::optional<Scan> scan_;
+  Epoch durable_epoch_ = 0;
+  bool has_recovery_sets_ = false;  // A comparison with peers has succeeded.
+  size_t import_sync_count_ = 0;
+  size_t unsynced_repair_count_ = 0;  // Batches outside a scan.
+};
+
+}  // namespace batchstore

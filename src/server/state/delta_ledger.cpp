@@ -1,0 +1,278 @@
+#include "server/state/delta_ledger.h"
+
+#include <limits>
+
+#include "server/state/stored_symbol.h"
+
+namespace batchstore {
+namespace {
+
+uint64_t count_bytes(const DeltaChain& chain) {
+  uint64_t total = 0;
+  for (const Delta& delta : chain.deltas) {
+    total += sizeof delta + delta.bytes.size() + delta.writes.size() * sizeof(AppliedWrite);
+  }
+  return total;
+}
+
+auto find_slot(auto& rows, uint32_t slot) {
+  return std::find_if(rows.begin(), rows.end(), [&](const auto& row) { return row.first == slot; });
+}
+
+}  // namespace
+
+const DeltaChain* DeltaLedger::find_chain(const RowKey& row) const {
+  const auto stripe = stripes_.find(get_stripe_key(row));
+  if (stripe == stripes_.end()) return nullptr;
+  const auto* entry = find_slot(stripe->second.rows, row.slot);
+  return entry == stripe->second.rows.end() ? nullptr : entry->second.get();
+}
+
+const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
+  const DeltaChain* chain = find_chain(id.row);
+  return chain == nullptr ? nullptr : chain->find_delta(id.version);
+}
+
+bool DeltaLedger::has_missing_delta(const RowKey& row) const {
+  const DeltaChain* chain = missing_commits_.empty() ? nullptr : find_chain(row);
+  return chain != nullptr && std::ranges::any_of(chain->deltas, &Delta::is_missing);
+}
+
+void DeltaLedger::modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify) {
+  const auto [stripe, is_new] = stripes_.try_emplace(get_stripe_key(row));
+  auto& rows = stripe->second.rows;
+  auto* entry = find_slot(rows, row.slot);
+  if (entry == rows.end())
+    entry = &rows.emplace_back(static_cast<Slot>(row.slot), std::make_unique<DeltaChain>());
+  DeltaChain& chain = *entry->second;
+  retained_bytes_ -= count_bytes(chain);
+  modify(chain);
+  chain.erase_deltas([&](const Delta& delta) {
+    const bool is_retired = delta.is_stable() && delta.absorption == Absorption::kAbsorbed;
+    if (is_retired) retired_index_ = std::max(retired_index_, delta.last_index);
+    return is_retired;
+  });
+  retained_bytes_ += count_bytes(chain);
+  if (chain.deltas.empty()) rows.erase(entry);
+  if (is_new || rows.empty()) sorted_stripes_.clear();
+  if (rows.empty()) stripes_.erase(stripe);
+}
+
+void DeltaLedger::modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify) {
+  modify_chain(id.row, [&](DeltaChain& chain) {
+    const Delta* delta = chain.find_delta(id.version);
+    const bool was_recorded = delta != nullptr && !delta->is_pending() && !delta->bytes.empty();
+    if (delta != nullptr) remove_from_indexes(id.row, *delta);
+    modify(chain);
+    delta = chain.find_delta(id.version);
+    if (delta == nullptr || delta->is_pending()) return;
+    add_to_indexes(id.row, *delta);
+    if (was_recorded) return;
+    for (const AppliedWrite& write : delta->writes) history_.add_entry({write, delta->first_index, id.row});
+  });
+}
+
+void DeltaLedger::add_to_indexes(const RowKey& row, const Delta& delta) {
+  const CommitSet::value_type commit{delta.last_index, {row, delta.version}};
+  if (delta.commit_state == CommitState::kCommitted)
+    unstable_commits_.insert(unstable_commits_.end(), commit);
+  if (delta.is_missing()) missing_commits_.insert(commit);
+}
+
+void DeltaLedger::remove_from_indexes(const RowKey& row, const Delta& delta) {
+  const CommitSet::value_type commit{delta.last_index, {row, delta.version}};
+  if (delta.commit_state == CommitState::kCommitted) unstable_commits_.erase(commit);
+  if (delta.is_missing()) missing_commits_.erase(commit);
+}
+
+void DeltaLedger::add_prepared(const RowKey& row, Delta delta) {
+  // A fetched delta has no prepare epoch, and is never pending.
+  if (delta.prepare_epoch != 0) oldest_pending_epoch_ = std::min(oldest_pending_epoch_, delta.prepare_epoch);
+  modify_delta({row, delta.version}, [&](DeltaChain& chain) { chain.add_prepared(std::move(delta)); });
+}
+
+void DeltaLedger::mark_committed(const CommitEntry& entry) {
+  const DeltaId id{entry.row, entry.version};
+  // A new leader announces every commit that one holder reports as unstable.
+  if (find_delta(id) == nullptr && history_.contains_delta(id)) {
+    return BATCHSTORE_PROBE("delta.folded_commit_repeated");
+  }
+  modify_delta(id, [&](DeltaChain& chain) { chain.mark_committed(entry); });
+}
+
+void DeltaLedger::mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked) {
+  for (auto commit = unstable_commits_.begin();
+       commit != unstable_commits_.end() && commit->first <= index;) {
+    const DeltaId id = commit->second;
+    if (is_blocked(id.row)) {
+      BATCHSTORE_PROBE("delta.kept_for_unreachable_holder");
+      ++commit;
+      continue;
+    }
+    modify_chain(id.row, [&](DeltaChain& chain) {
+      Delta* delta = chain.find_delta(id.version);
+      delta->commit_state = CommitState::kStable;
+      delta->stable_time = now;
+    });
+    queue_fold(get_stripe_key(id.row), now);
+    commit = unstable_commits_.erase(commit);
+  }
+}
+
+void DeltaLedger::absorb_versions(StripeKey stripe, std::span<const Version> versions) {
+  const auto entry = stripes_.find(stripe);
+  if (entry == stripes_.end()) return;
+  SlotSet slots;
+  for (const auto& [slot, chain] : entry->second.rows) slots.insert(slot);
+  for (const Slot slot : slots) {
+    const RowKey row{stripe.stripe, stripe.table, slot};
+    modify_chain(row, [&](DeltaChain& chain) {
+      chain.set_stored_version(versions[slot]);
+      for (const Delta& delta : chain.deltas) {
+        if (!delta.bytes.empty()) continue;
+        missing_commits_.erase({delta.last_index, {row, delta.version}});
+        add_to_indexes(row, delta);
+        // A decoded symbol has the commit, but not its request ids.
+        if (!delta.is_missing()) history_.truncate_through(delta.first_index);
+      }
+    });
+  }
+}
+
+void DeltaLedger::restore_delta(const RowKey& row, Delta delta, Duration now) {
+  const bool is_stable = delta.is_stable();
+  add_to_indexes(row, delta);
+  delta.stable_time = now;
+  modify_chain(row, [&](DeltaChain& chain) { chain.deltas.push_back(std::move(delta)); });
+  if (is_stable) queue_fold(get_stripe_key(row), now);
+}
+
+void DeltaLedger::erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta&)> should_erase) {
+  absl::btree_set<RowKey> rows;
+  visit_all_deltas([&](const RowKey& row, const Delta& delta) {
+    if (!should_erase(row, delta)) return;
+    rows.insert(row);
+    remove_from_indexes(row, delta);
+  });
+  for (const RowKey& row : rows) {
+    modify_chain(row, [&](DeltaChain& chain) {
+      chain.erase_deltas([&](const Delta& delta) { return should_erase(row, delta); });
+    });
+  }
+}
+
+void DeltaLedger::erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open) {
+  if (oldest_pending_epoch_ >= settled_epoch) return;
+  oldest_pending_epoch_ = std::numeric_limits<Epoch>::max();
+  erase_deltas([&](const RowKey& row, const Delta& delta) {
+    if (!delta.is_pending()) return false;
+    if (delta.prepare_epoch < settled_epoch && is_open(row)) {
+      BATCHSTORE_PROBE("delta.aborted_pending_erased");
+      return true;
+    }
+    oldest_pending_epoch_ = std::min(oldest_pending_epoch_, delta.prepare_epoch);
+    return false;
+  });
+}
+
+void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const {
+  if (sorted_stripes_.empty()) {
+    for (const auto& [stripe, deltas] : stripes_) sorted_stripes_.push_back(stripe);
+    std::ranges::sort(sorted_stripes_);
+  }
+  for (auto stripe = std::ranges::lower_bound(sorted_stripes_, first);
+       stripe != sorted_stripes_.end() && *stripe <= last; ++stripe) {
+    visit_stripe(*stripe, visit);
+  }
+}
+
+void DeltaLedger::visit_stripe(StripeKey stripe, DeltaVisitor visit) const {
+  for (const auto& [slot, chain] : stripes_.at(stripe).rows) {
+    for (const Delta& delta : chain->deltas) visit({stripe.stripe, stripe.table, slot}, delta);
+  }
+}
+
+void DeltaLedger::visit_all_deltas(DeltaVisitor visit) const {
+  visit_deltas({}, {std::numeric_limits<TableId>::max(), std::numeric_limits<StripeId>::max()}, visit);
+}
+
+bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
+                               absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const {
+  const auto entry = stripes_.find({table.spec.id, stripe});
+  if (entry == stripes_.end()) return true;
+  for (const auto& [slot, chain] : entry->second.rows) {
+    const Version stored = get_slot_version(table, symbol, slot);
+    const Version target = get_target(slot, *chain);
+    if (target <= stored) continue;  // A delta applied twice would cancel itself.
+    if (!chain->apply_range(stored, target, symbol.first(table.record_bytes))) return false;
+    set_slot_version(table, symbol, slot, target);
+  }
+  return true;
+}
+
+bool DeltaLedger::advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
+                                      std::span<const Pin> pins, MutableBytes symbol) const {
+  const bool is_complete = advance_rows(table, stripe, symbol, [&](Slot slot, const DeltaChain& chain) {
+    Version target = chain.find_version_at(snapshot);
+    for (const Pin& pin : pins) {
+      if (pin.slot == slot) target = std::max(target, pin.version);
+    }
+    return target;
+  });
+  return is_complete && std::all_of(pins.begin(), pins.end(), [&](const Pin& pin) {
+           return get_slot_version(table, symbol, pin.slot) >= pin.version;
+         });
+}
+
+bool DeltaLedger::advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch,
+                                       MutableBytes symbol) const {
+  return advance_rows(table, stripe, symbol, [&](Slot, const DeltaChain& chain) {
+    Version target = 0;
+    for (const Delta& delta : chain.deltas) {
+      if (!delta.is_pending() && get_stamp_epoch(delta.version) < epoch) target = delta.version;
+    }
+    return target;
+  });
+}
+
+bool DeltaLedger::advance_to_stable(const TableEntry& table, StripeId stripe, Duration time,
+                                    MutableBytes symbol) const {
+  return advance_rows(table, stripe, symbol,
+                      [&](Slot, const DeltaChain& chain) { return chain.find_version_stable_since(time); });
+}
+
+void DeltaLedger::queue_fold(StripeKey stripe, Duration time) {
+  const auto entry = stripes_.find(stripe);
+  if (entry == stripes_.end() || entry->second.awaits_fold) return;
+  entry->second.awaits_fold = true;
+  fold_queue_.emplace(fold_queue_.begin() + static_cast<ptrdiff_t>(count_folds(time)), time, stripe);
+}
+
+std::optional<StripeKey> DeltaLedger::pop_fold(Duration time) {
+  while (!fold_queue_.empty() && fold_queue_.front().first <= time) {
+    const StripeKey stripe = fold_queue_.front().second;
+    fold_queue_.pop_front();
+    if (has_deltas(stripe)) return stripe;
+  }
+  return std::nullopt;
+}
+
+void DeltaLedger::finish_fold(StripeKey stripe, Duration now, bool is_urgent) {
+  const auto entry = stripes_.find(stripe);
+  if (entry == stripes_.end()) return;
+  entry->second.awaits_fold = false;
+  std::optional<Duration> last_stable_time;
+  visit_stripe(stripe, [&](const RowKey&, const Delta& delta) {
+    if (delta.is_stable() && delta.stable_time > last_stable_time) last_stable_time = delta.stable_time;
+  });
+  if (last_stable_time) queue_fold(stripe, is_urgent ? *last_stable_time : now);
+}
+
+size_t DeltaLedger::count_folds(Duration time) const {
+  if (fold_queue_.empty() || fold_queue_.back().first <= time) return fold_queue_.size();
+  return static_cast<size_t>(std::partition_point(fold_queue_.begin(), fold_queue_.end(),
+                                                  [&](const auto& fold) { return fold.first <= time; }) -
+                             fold_queue_.begin());
+}
+
+}  // namespace batchstore

@@ -1,0 +1,100 @@
+// All deltas that a server retains apart from its stored symbols, and what it must still do with them.
+// Pure: Replica logs each change, and repeats it when it replays the log.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "node/table_directory.h"
+#include "server/state/delta_chain.h"
+#include "server/write/write_history.h"
+
+namespace batchstore {
+
+class DeltaLedger {
+ public:
+  using RowPredicate = absl::FunctionRef<bool(const RowKey&)>;
+  using DeltaVisitor = absl::FunctionRef<void(const RowKey&, const Delta&)>;
+  // Committed deltas, in order of Delta::last_index.
+  using CommitSet = absl::btree_set<std::pair<CommitIndex, DeltaId>>;
+
+  explicit DeltaLedger(size_t deduplication_capacity) : history_(deduplication_capacity) {}
+
+  void add_prepared(const RowKey& row, Delta delta);
+  void mark_committed(const CommitEntry& entry);
+  // Marks the deltas last announced at or before `index` as stable, except those of rows that `is_blocked`.
+  void mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked);
+  // The stored symbol of `stripe` now has these versions, by slot.
+  void absorb_versions(StripeKey stripe, std::span<const Version> versions);
+  void restore_delta(const RowKey& row, Delta delta, Duration now);
+  void erase_deltas(absl::FunctionRef<bool(const RowKey&, const Delta&)> should_erase);
+  // Erases the pending deltas prepared before `settled_epoch`, in the rows that `is_open`.
+  void erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open);
+
+  bool has_deltas(StripeKey stripe) const { return stripes_.contains(stripe); }
+  const Delta* find_delta(const DeltaId& id) const;
+  // Visits the deltas of stripes `first` to `last`, inclusive.
+  void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
+  void visit_all_deltas(DeltaVisitor visit) const;
+  const CommitSet& get_missing_commits() const { return missing_commits_; }
+  bool has_missing_delta(const RowKey& row) const;
+  // Returns the highest index of a delta that has been erased after its fold.
+  CommitIndex get_retired_index() const { return retired_index_; }
+
+  // Advances each row of the stored `symbol` to its version at `snapshot`, or to its pin if that is newer.
+  // A row that is already newer stays. Returns false if a delta is not here.
+  bool advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
+                           std::span<const Pin> pins, MutableBytes symbol) const;
+  // Likewise, to each row's newest committed version from before `epoch`.
+  bool advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch, MutableBytes symbol) const;
+  // Likewise, to each row's newest version that has been stable since `time`.
+  bool advance_to_stable(const TableEntry& table, StripeId stripe, Duration time, MutableBytes symbol) const;
+
+  // Removes and returns a stripe that has waited for a fold since `time`. Call finish_fold afterwards.
+  std::optional<StripeKey> pop_fold(Duration time);
+  // Remaining stable deltas wait from `now`, or if `is_urgent`, from when the last of them became stable.
+  void finish_fold(StripeKey stripe, Duration now, bool is_urgent = false);
+  // Returns how many stripes have waited for a fold since `time`.
+  size_t count_folds(Duration time) const;
+
+  uint64_t get_retained_bytes() const { return retained_bytes_; }
+  WriteHistory& get_history() { return history_; }
+  const WriteHistory& get_history() const { return history_; }
+
+ private:
+  struct StripeHash {
+    size_t operator()(StripeKey key) const { return mix_bits(key.stripe + (uint64_t{key.table} << 40U)); }
+  };
+  struct StripeDeltas {
+    bool awaits_fold = false;
+    absl::InlinedVector<std::pair<Slot, std::unique_ptr<DeltaChain>>, 2> rows;
+  };
+
+  const DeltaChain* find_chain(const RowKey& row) const;
+  // Runs `modify` on the row's chain, keeping retained_bytes_ exact and leaving no empty chain. Then erases
+  // the deltas that are both stable and absorbed.
+  void modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify);
+  // Like modify_chain, for a change to the committed delta `id` only. Keeps the indexes below up to date.
+  void modify_delta(const DeltaId& id, absl::FunctionRef<void(DeltaChain&)> modify);
+  void add_to_indexes(const RowKey& row, const Delta& delta);
+  void remove_from_indexes(const RowKey& row, const Delta& delta);
+  void visit_stripe(StripeKey stripe, DeltaVisitor visit) const;
+  void queue_fold(StripeKey stripe, Duration time);
+  bool advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
+                    absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;
+
+  absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash> stripes_;
+  mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
+  CommitSet unstable_commits_;
+  CommitSet missing_commits_;
+  std::deque<std::pair<Duration, StripeKey>> fold_queue_;
+  WriteHistory history_;
+  uint64_t retained_bytes_ = 0;
+  CommitIndex retired_index_ = 0;
+  Epoch oldest_pending_epoch_ = 0;  // A lower bound.
+};
+
+}  // namespace batchstore

@@ -1,0 +1,136 @@
+// The records of a server's write-ahead log. Each is one RecordType byte and the struct's encoding.
+// See docs/formats/server-records.md.
+#pragma once
+
+#include "node/table_directory.h"
+#include "server/state/delta_chain.h"
+#include "server/write/write_history.h"
+
+namespace batchstore {
+
+inline constexpr uint32_t kRecordFormatVersion = 2;
+
+enum class RecordType : uint8_t {
+  kVersion1Identity = 1,
+  kVersion1View,
+  kVersion1Prepare,
+  kVersion1Progress,
+  kAbsorb,
+  kTableComplete,
+  kCaughtUp,
+  kVersion1Delta,
+  kHistory,
+  kIdentity,
+  kView,
+  kPrepare,
+  kProgress,
+  kDelta,
+  kRestores,
+};
+
+// The first record of every log and snapshot.
+struct IdentityRecord {
+  static constexpr RecordType kType = RecordType::kIdentity;
+  uint32_t format_version = kRecordFormatVersion;
+  std::string cluster_id;
+  std::string code;
+  uint32_t position_count = 0;
+  ServerId server = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(IdentityRecord);
+
+struct ViewRecord {
+  static constexpr RecordType kType = RecordType::kView;
+  GroupView view;
+  Catalog catalog;
+};
+BATCHSTORE_DECLARE_PROTOBUF(ViewRecord);
+
+// The deltas of one unit, or a fetched delta.
+struct PrepareRecord {
+  struct Entry {
+    RowKey row;
+    Version base_version = 0;
+    Version version = 0;
+    TableId anchor_table = 0;
+    AppliedWrites writes;
+    Bytes bytes;  // Empty if an earlier record has them.
+    BATCHSTORE_FIELDS(row, base_version, version, anchor_table, writes, bytes)
+  };
+
+  static constexpr RecordType kType = RecordType::kPrepare;
+  Epoch epoch = 0;  // 0 for a fetched delta.
+  bool may_be_absorbed = false;
+  std::vector<Entry> deltas;
+  BATCHSTORE_FIELDS(epoch, may_be_absorbed, deltas)
+};
+
+struct ProgressRecord {
+  struct Commit {
+    RowKey row;
+    Version base_version = 0;
+    Version version = 0;
+    CommitIndex index = 0;
+  };
+
+  static constexpr RecordType kType = RecordType::kProgress;
+  std::vector<Commit> commits;
+  CommitIndex applied_index = 0;
+  CommitIndex stable_index = 0;
+  BATCHSTORE_FIELDS(commits, applied_index, stable_index)
+
+  void add_commit(const CommitEntry& entry) {
+    commits.push_back({entry.row, entry.base_version, entry.version, entry.index});
+  }
+};
+
+// Logged atomically with a new stored symbol.
+struct AbsorbRecord {
+  static constexpr RecordType kType = RecordType::kAbsorb;
+  StripeKey stripe;
+  std::vector<Version> versions;
+  BATCHSTORE_FIELDS(stripe, versions)
+};
+
+// The server has all its symbols of an imported table.
+struct TableCompleteRecord {
+  static constexpr RecordType kType = RecordType::kTableComplete;
+  TableId table = 0;
+  BATCHSTORE_FIELDS(table)
+};
+
+// Replaces the list of final restores whose symbols the server has not copied back yet.
+struct RestoresRecord {
+  static constexpr RecordType kType = RecordType::kRestores;
+  std::vector<RestoreCut> unfinished;
+  BATCHSTORE_FIELDS(unfinished)
+};
+
+struct CaughtUpRecord {
+  static constexpr RecordType kType = RecordType::kCaughtUp;
+  Epoch joined_epoch = 0;
+  BATCHSTORE_FIELDS(joined_epoch)
+};
+
+// In snapshots only.
+struct DeltaRecord {
+  static constexpr RecordType kType = RecordType::kDelta;
+  RowKey row;
+  Delta delta;
+  BATCHSTORE_FIELDS(row, delta)
+};
+
+// In snapshots only.
+struct HistoryRecord {
+  static constexpr RecordType kType = RecordType::kHistory;
+  CommitIndex truncated_index = 0;
+  std::vector<WriteHistory::Entry> entries;
+  BATCHSTORE_FIELDS(truncated_index, entries)
+};
+
+template <typename Record>
+Buffer encode_record(const Record& record) {
+  return wire::encode(Record::kType, record);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,210 @@
+#include "server/state/replica.h"
+
+#include "common/errors.h"
+#include "server/state/stored_symbol.h"
+
+namespace batchstore {
+
+Replica::Replica(const ServerEnvironment& environment,
+                 absl::AnyInvocable<void(const absl::Status&)> on_failure)
+    : environment_(environment),
+      on_failure_(std::move(on_failure)),
+      progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })) {}
+
+absl::Status Replica::open() {
+  const Limits& limits = environment_.config.limits;
+  const StoreOptions options{.checkpoint_log_bytes = limits.checkpoint_log_bytes,
+                             .max_open_files = limits.open_symbol_files,
+                             .cache_bytes = limits.symbol_cache_bytes,
+                             .index_cache_bytes = limits.symbol_cache_bytes / 2,
+                             .replaces_damaged_store = true};
+  BATCHSTORE_ASSIGN_OR_RETURN(store_,
+                              SymbolStore::open(environment_.files, environment_.runtime, *this, options));
+  if (!state_->get_identity()) {
+    log_record(IdentityRecord{.cluster_id = environment_.config.cluster_id,
+                              .code = environment_.config.code,
+                              .position_count = environment_.layout->get_parameters().position_count,
+                              .server = environment_.id});
+  }
+  reconcile_tables();
+  return absl::OkStatus();
+}
+
+void Replica::begin_replay() { state_ = std::make_unique<ReplicaState>(environment_); }
+
+absl::Status Replica::check_replayed_records() {
+  const ClusterConfig& config = environment_.config;
+  if (const auto& stored = state_->get_identity()) {
+    if (stored->cluster_id != config.cluster_id || stored->server != environment_.id) {
+      return absl::FailedPreconditionError(
+          fmt::format("the data directory belongs to server {} of cluster {}, not to server {} of cluster {}",
+                      stored->server, stored->cluster_id, environment_.id, config.cluster_id));
+    }
+    const uint32_t position_count = environment_.layout->get_parameters().position_count;
+    if (stored->code != config.code || stored->position_count != position_count) {
+      return absl::FailedPreconditionError(
+          fmt::format("the data directory was written with code {} (n = {}), not with code {} (n = {})",
+                      stored->code, stored->position_count, config.code, position_count));
+    }
+  }
+  if (!has_unknown_record_) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the log has a record that is not of format version {}", kRecordFormatVersion));
+}
+
+void Replica::replay_record(Bytes record) {
+  if (has_unknown_record_) return;
+  has_unknown_record_ = !state_->replay_record(record) || !check_replayed_records().ok();
+}
+
+void Replica::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
+  state_->write_snapshot(emit_record);
+}
+
+void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
+  if (state_->get_view().epoch != 0 && state_->find_own_position(view) != state_->get_position()) {
+    BATCHSTORE_PROBE("server.position_changed");
+    for (const TableId table : store_->list_tables()) store_->drop_table(table);
+  }
+  log_record(ViewRecord{view, catalog});
+  reconcile_tables();
+}
+
+void Replica::reconcile_tables() {
+  const TableDirectory& tables = state_->get_tables();
+  for (const TableId table : store_->list_tables()) {
+    const bool is_restore_source =
+        std::ranges::count(state_->get_unfinished_restores(), table, &RestoreCut::snapshot) != 0;
+    if (tables.get_missing_table_code(table) == ReplyCode::kUnknownTable && !is_restore_source)
+      store_->drop_table(table);
+  }
+  // A table's symbols cannot be repaired before it is visible.
+  if (std::exchange(reconciled_generation_, tables.get_catalog().generation) !=
+      tables.get_catalog().generation) {
+    for (const auto& [id, table] : tables.get_entries()) {
+      for (const StripeId stripe : store_->list_lost_symbols(id)) unreported_losses_.push_back({id, stripe});
+    }
+  }
+  for (const auto& [id, table] : tables.get_entries()) {
+    store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
+                          table.placement.get_base_stripe_count(),
+                          table.spec.state != TableState::kCreated && !table.spec.is_snapshot()});
+  }
+}
+
+void Replica::log_progress(const ProgressRecord& record) {
+  const bool starts_epoch =
+      get_stamp_epoch(record.applied_index) > get_stamp_epoch(state_->get_applied_index());
+  if (record.commits.empty() && record.applied_index <= state_->get_applied_index() &&
+      record.stable_index <= state_->get_stable_index()) {
+    return;
+  }
+  log_record(record);
+  if (starts_epoch) {
+    sync([] {});
+  } else if (!progress_timer_->is_set()) {
+    progress_timer_->set_deadline(environment_.runtime.get_time() +
+                                  environment_.config.timing.delta_retention / 4);
+  }
+}
+
+void Replica::log_table_completion(TableId table) {
+  unsynced_tables_.insert(table);
+  log_record(TableCompleteRecord{table});
+  sync([this, table] { unsynced_tables_.erase(table); });
+}
+
+bool Replica::lacks_durable_table() const {
+  return state_->lacks_table() || std::ranges::any_of(unsynced_tables_, [&](TableId table) {
+           return state_->get_tables().find_visible_table(table) != nullptr;
+         });
+}
+
+void Replica::finish_oldest_restore() {
+  const std::vector<RestoreCut>& restores = state_->get_unfinished_restores();
+  log_record(RestoresRecord{{restores.begin() + 1, restores.end()}});
+  reconcile_tables();
+}
+
+bool Replica::is_symbol_lost(StripeKey stripe) const {
+  const uint64_t bucket =
+      stripe.stripe / state_->get_tables().find_table(stripe.table)->placement.get_bucket_stripes();
+  return std::ranges::binary_search(store_->list_lost_tags(stripe.table, bucket), stripe.stripe);
+}
+
+bool Replica::needs_own_symbol(const SnapshotCut& cut, const TableEntry& table, StripeId stripe,
+                               Bytes symbol) const {
+  return cut.table == table.spec.id && has_version_in_epochs(table, symbol, cut.epoch) &&
+         state_->get_tables().find_table(cut.snapshot) != nullptr && !has_symbol({cut.snapshot, stripe});
+}
+
+bool Replica::advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
+                             MutableBytes symbol) const {
+  return !has_version_in_epochs(table, symbol, cut.epoch) &&
+         state_->get_ledger().advance_before_epoch(table, stripe, cut.epoch, symbol);
+}
+
+void Replica::install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol) {
+  // Before its catch-up has ended, a server's stored symbols may lack versions from before a cut.
+  const bool is_current =
+      state_->get_caught_up_epoch() == state_->get_member().joined_epoch && state_->is_table_complete(table);
+  std::vector<std::pair<TableId, Buffer>> copies;  // `stored` is invalid after the first write.
+  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
+    if (!is_current || !needs_own_symbol(cut, table, stripe, symbol)) continue;
+    Buffer copy;
+    copy_symbol(table, stored, copy);
+    if (advance_to_cut(table, stripe, cut, copy)) copies.emplace_back(cut.snapshot, std::move(copy));
+  }
+  for (const auto& [snapshot, copy] : copies)
+    store_->write_symbol(snapshot, stripe, get_symbol_tag(table, copy), copy, {});
+  install_symbol(table, stripe, symbol);
+}
+
+void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
+    if (!needs_own_symbol(cut, table, stripe, symbol)) continue;
+    store_->lose_symbol(cut.snapshot, stripe);
+    unreported_losses_.push_back({cut.snapshot, stripe});
+  }
+  AbsorbRecord record{{table.spec.id, stripe}, {}};
+  for (size_t slot = 0; slot < environment_.layout->get_parameters().slot_count; ++slot) {
+    record.versions.push_back(get_slot_version(table, symbol, slot));
+  }
+  store_->write_symbol(table.spec.id, stripe, get_symbol_tag(table, symbol), symbol, encode_record(record));
+  state_->apply_record(record);
+}
+
+// A damaged store is erased when its replacement needs the space, so the disk is not full while it has one.
+DiskState Replica::get_disk_state() const {
+  const StoreSpace space = store_->get_space();
+  if (space.writable_bytes == 0 && !store_->has_other_stores()) return DiskState::kFull;
+  return space.is_low ? DiskState::kLow : DiskState::kNormal;
+}
+
+bool Replica::needs_write_pause() const {
+  const StoreSpace space = store_->get_space();
+  return space.needs_pause() && space.writable_bytes > 0;
+}
+
+void Replica::sync(Callback on_durable) {
+  progress_timer_->cancel();
+  sync_start_times_.push_back(environment_.runtime.get_time());
+  store_->sync([this, index = state_->get_complete_index(), on_durable = std::move(on_durable)]() mutable {
+    last_sync_end_time_ = environment_.runtime.get_time();
+    sync_latency_ += (last_sync_end_time_ - sync_start_times_.front() - sync_latency_) / 8;
+    sync_start_times_.pop_front();
+    durable_index_ = index;
+    on_durable();
+  });
+}
+
+Duration Replica::get_sync_delay() const {
+  return sync_start_times_.empty() ? Duration{} : environment_.runtime.get_time() - sync_start_times_.front();
+}
+
+Duration Replica::get_sync_latency() const {
+  const Duration idle_duration = environment_.runtime.get_time() - last_sync_end_time_;
+  return idle_duration < environment_.config.timing.delta_retention ? sync_latency_ : Duration{};
+}
+
+}  // namespace batchstore

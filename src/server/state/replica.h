@@ -1,0 +1,101 @@
+// A server's durable state: a ReplicaState whose every change is logged in the symbol store.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "protocol/disk_state.h"
+#include "server/state/replica_state.h"
+#include "storage/symbol_store.h"
+
+namespace batchstore {
+
+class Replica : private StoreObserver {
+ public:
+  // `on_failure` runs when the disk fails.
+  Replica(const ServerEnvironment& environment, absl::AnyInvocable<void(const absl::Status&)> on_failure);
+
+  // Recovers the state. If the store is damaged, it starts an empty one beside it, and the leader then has
+  // the server rebuild that like any empty disk.
+  absl::Status open();
+
+  ReplicaState& get_state() { return *state_; }
+  const ReplicaState& get_state() const { return *state_; }
+  SymbolStore& get_store() { return *store_; }
+
+  template <typename Record>
+  void log_record(const Record& record) {
+    store_->append_record(encode_record(record));
+    state_->apply_record(record);
+  }
+
+  void adopt_view(const GroupView& view, const Catalog& catalog);
+  // Logs the leader's commits and indexes. They become durable with the next sync, which this forces only
+  // at the start of an epoch or after a delay.
+  void log_progress(const ProgressRecord& record);
+  void log_table_completion(TableId table);
+  bool lacks_durable_table() const;
+  // Replaces a stored symbol, and retires the deltas that it contains. A snapshot that shared the old symbol
+  // loses it.
+  void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
+  // Like install_symbol, but first gives those snapshots their copies of `stored`, from which `symbol` was
+  // folded.
+  void install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol);
+  // Applies the deltas before `cut` to a symbol of its table. Returns false if the symbol is past the cut, or
+  // one is missing.
+  bool advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
+                      MutableBytes symbol) const;
+  // A lost symbol counts as present.
+  bool has_symbol(StripeKey stripe) const {
+    return store_->find_next_symbol(stripe.table, stripe.stripe) == stripe.stripe;
+  }
+  bool is_symbol_lost(StripeKey stripe) const;
+  // The lost symbols that nobody has been told to repair. The caller removes them.
+  std::vector<StripeKey>& get_unreported_losses() { return unreported_losses_; }
+  void finish_oldest_restore();
+  // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
+  bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
+
+  DiskState get_disk_state() const;
+  // Returns whether the group's writes must wait while folds and a checkpoint free disk space.
+  bool needs_write_pause() const;
+
+  void sync(Callback on_durable);
+  CommitIndex get_durable_index() const { return durable_index_; }
+  // Returns the age of the oldest unfinished sync.
+  Duration get_sync_delay() const;
+  // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
+  Duration get_sync_latency() const;
+
+ private:
+  static constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
+
+  void begin_replay() override;
+  void replay_record(Bytes record) override;
+  // Refuses another server's directory, if enough of it is readable to tell, and unknown records.
+  absl::Status check_replayed_records() override;
+  uint64_t get_pending_bytes() const override { return state_->get_ledger().get_retained_bytes(); }
+  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override;
+  void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }
+
+  void reconcile_tables();
+  // Returns whether the snapshot of `cut` shares the symbol that `symbol` replaces, and cannot share
+  // `symbol`.
+  bool needs_own_symbol(const SnapshotCut& cut, const TableEntry& table, StripeId stripe, Bytes symbol) const;
+
+  const ServerEnvironment& environment_;
+  absl::AnyInvocable<void(const absl::Status&)> on_failure_;
+  std::unique_ptr<ReplicaState> state_;
+  std::unique_ptr<SymbolStore> store_;
+  std::unique_ptr<Timer> progress_timer_;
+  std::deque<Duration> sync_start_times_;
+  Duration sync_latency_{};
+  Duration last_sync_end_time_{};
+  CommitIndex durable_index_ = 0;
+  absl::btree_set<TableId> unsynced_tables_;  // Their completion is logged, but a power loss would undo it.
+  std::vector<StripeKey> unreported_losses_;
+  uint64_t reconciled_generation_ = 0;  // Of the catalog.
+  bool has_unknown_record_ = false;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,163 @@
+#include "server/state/replica_state.h"
+
+#include "server/state/version1_records.h"
+
+namespace batchstore {
+namespace {
+
+template <typename Record>
+bool replay_if_type(ReplicaState& state, Bytes encoded) {
+  Record record;
+  if (static_cast<RecordType>(encoded[0]) != Record::kType || !wire::decode(encoded.subspan(1), record)) {
+    return false;
+  }
+  if constexpr (requires { migrate_record(record); }) {
+    state.apply_record(migrate_record(record));
+  } else {
+    state.apply_record(record);
+  }
+  return true;
+}
+
+template <typename... Records>
+bool replay_any(ReplicaState& state, Bytes encoded) {
+  return !encoded.empty() && (replay_if_type<Records>(state, encoded) || ...);
+}
+
+}  // namespace
+
+ReplicaState::ReplicaState(const ServerEnvironment& environment)
+    : environment_(environment),
+      tables_(environment.layout),
+      ledger_(environment.config.limits.deduplication_capacity) {}
+
+std::optional<Position> ReplicaState::find_own_position(const GroupView& view) const {
+  for (size_t position = 0; position < view.members.size(); ++position) {
+    if (view.members[position].server == environment_.id) return static_cast<Position>(position);
+  }
+  return std::nullopt;
+}
+
+bool ReplicaState::lacks_table() const {
+  return std::any_of(tables_.get_entries().begin(), tables_.get_entries().end(), [&](const auto& entry) {
+    return has_imported_rows(entry.second.spec.state) && !is_table_complete(entry.second);
+  });
+}
+
+CommitIndex ReplicaState::get_complete_index() const {
+  const DeltaLedger::CommitSet& missing = ledger_.get_missing_commits();
+  return missing.empty() ? applied_index_ : std::min<CommitIndex>(applied_index_, missing.begin()->first - 1);
+}
+
+bool ReplicaState::is_primary(const RowKey& row) const {
+  const TableEntry* table = tables_.find_visible_table(row.table);
+  return table != nullptr &&
+         find_primary(*environment_.layout, table->placement.get_pattern(row.stripe),
+                      static_cast<Slot>(row.slot), in_sync_ | unreachable_, lagging_) == position_;
+}
+
+void ReplicaState::apply_record(const ViewRecord& record) {
+  const GroupView previous = std::exchange(view_, record.view);
+  // The leader that wrote the view may not have heard of this server's stable index.
+  for (size_t other = 0; other < previous.members.size(); ++other) {
+    CommitIndex& required_index = view_.members[other].required_index;
+    required_index = std::max(required_index, get_required_index(previous.members[other], stable_index_));
+  }
+  const Position position = find_own_position(view_).value();
+  const bool has_moved = std::exchange(position_, position) != position && previous.epoch != 0;
+  const bool has_rejoined = view_.members[position].joined_epoch != member_.joined_epoch;
+  member_ = view_.members[position];
+  in_sync_ = view_.get_positions(MemberState::kInSync);
+  active_ = view_.get_active_positions();
+  lagging_ = view_.get_lagging_positions();
+  const PositionSet unreachable = view_.get_positions(MemberState::kUnreachable);
+  if (std::exchange(unreachable_, unreachable) != unreachable || view_.term != previous.term ||
+      view_.epoch != previous.epoch + 1) {
+    stability_epoch_ = view_.epoch;
+  }
+  tables_.set_catalog(record.catalog);
+
+  if (has_moved) ledger_.get_history().clear_entries();
+  if (has_rejoined) ledger_.get_history().truncate_through(make_stamp(member_.joined_epoch, 0));
+  const auto is_gone = [&](TableId table) { return has_moved || tables_.find_table(table) == nullptr; };
+  absl::erase_if(complete_tables_, is_gone);
+  apply_restores(previous, has_rejoined);
+  std::erase_if(unfinished_restores_, [&](const RestoreCut& cut) { return is_gone(cut.table); });
+  ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
+    // The other holders may have decided and folded these. The catch-up finds those that have committed.
+    return is_gone(row.table) || (has_rejoined && (delta.is_pending() || delta.is_missing()));
+  });
+}
+
+void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) {
+  for (const RestoreCut& cut : view_.restore_cuts) {
+    const bool is_new = cut.end_epoch > previous.epoch;
+    if (!cut.is_final || !(is_new || has_rejoined)) continue;
+    if (is_new) unfinished_restores_.push_back(cut);
+    // A server that was out may have missed an earlier restore, and an old disk sees this cut before it
+    // rejoins. Its catch-up finds the versions that are not void.
+    ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
+      return row.table == cut.table && (has_rejoined || get_stamp_epoch(delta.version) >= cut.first_epoch) &&
+             get_stamp_epoch(delta.version) < cut.end_epoch;
+    });
+  }
+}
+
+void ReplicaState::apply_record(const PrepareRecord& record) {
+  for (const PrepareRecord::Entry& entry : record.deltas) {
+    ledger_.add_prepared(
+        entry.row, {.base_version = entry.base_version,
+                    .version = entry.version,
+                    .prepare_epoch = record.epoch,
+                    .anchor_table = entry.anchor_table,
+                    .absorption = record.may_be_absorbed ? Absorption::kUnknown : Absorption::kNotAbsorbed,
+                    .bytes = {entry.bytes.begin(), entry.bytes.end()},
+                    .writes = entry.writes});
+  }
+}
+
+void ReplicaState::apply_record(const ProgressRecord& record) {
+  for (const auto& [row, base_version, version, index] : record.commits) {
+    ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
+  }
+  applied_index_ = std::max(applied_index_, record.applied_index);
+  stable_index_ = std::max(stable_index_, record.stable_index);
+  if (get_stamp_epoch(record.stable_index) < stability_epoch_) return;
+  ledger_.mark_stable(record.stable_index, environment_.runtime.get_time(), [&](const RowKey& row) {
+    return !unreachable_.empty() && tables_.get_holders(row).intersects(unreachable_);
+  });
+}
+
+void ReplicaState::apply_record(const DeltaRecord& record) {
+  ledger_.restore_delta(record.row, record.delta, environment_.runtime.get_time());
+}
+
+void ReplicaState::apply_record(const HistoryRecord& record) {
+  ledger_.get_history().truncate_through(record.truncated_index);
+  for (const WriteHistory::Entry& entry : record.entries) ledger_.get_history().add_entry(entry);
+}
+
+bool ReplicaState::replay_record(Bytes record) {
+  if (!identity_) return replay_any<IdentityRecord, version1::IdentityRecord>(*this, record);
+  if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
+  return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
+                    CaughtUpRecord, RestoresRecord, HistoryRecord, version1::ViewRecord,
+                    version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord>(*this, record);
+}
+
+void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
+  if (identity_) emit_record(encode_record(*identity_));
+  if (view_.epoch == 0) return;
+  emit_record(encode_record(ViewRecord{view_, tables_.get_catalog()}));
+  emit_record(encode_record(ProgressRecord{.applied_index = applied_index_, .stable_index = stable_index_}));
+  emit_record(encode_record(RestoresRecord{unfinished_restores_}));
+  emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
+  for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
+  const WriteHistory& history = ledger_.get_history();
+  emit_record(encode_record(HistoryRecord{history.get_truncated_index(), history.list_entries()}));
+  ledger_.visit_all_deltas([&](const RowKey& row, const Delta& delta) {
+    emit_record(encode_record(DeltaRecord{row, delta}));
+  });
+}
+
+}  // namespace batchstore

@@ -1,0 +1,39 @@
+// A holder's side of the write protocol: logs the deltas that it is sent, and hands them to other holders.
+#pragma once
+
+#include "server/repair/repairer.h"
+#include "server/state/replica.h"
+
+namespace batchstore {
+
+class DeltaReceiver {
+ public:
+  DeltaReceiver(const ServerContext& context, Replica& replica, ServerStatus& status,
+                const Repairer& repairer)
+      : context_(context),
+        replica_(replica),
+        status_(status),
+        repairer_(repairer),
+        initial_stable_index_(context.state.get_stable_index()) {}
+
+  // These return false if the message is malformed. `on_reply` runs inline if the units are refused.
+  bool handle_prepare(const Prepare& prepare, absl::AnyInvocable<void(const PrepareReply&)> on_reply);
+  bool handle_delta_request(ConnectionId connection, const DeltaRequest& request) const;
+  bool log_fetched_deltas(std::span<const RowDelta> deltas);
+
+  // Returns the delta if its bytes are here. They are valid until the ledger changes.
+  std::optional<RowDelta> find_row_delta(const DeltaId& id) const;
+
+ private:
+  bool is_intact(const RowDelta& delta) const;
+  bool can_accept(const DeltaUnit& unit, CommitIndex sender_index) const;
+  void log_unit(const DeltaUnit& unit, CommitIndex sender_index);
+
+  const ServerContext& context_;
+  Replica& replica_;
+  ServerStatus& status_;
+  const Repairer& repairer_;
+  CommitIndex initial_stable_index_;  // Bounds the indexes of the deltas that earlier processes have folded.
+};
+
+}  // namespace batchstore

@@ -1,0 +1,103 @@
+#include "server/write/fold_worker.h"
+
+#include "server/state/stored_symbol.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxActiveFolds = 32;
+// A read is served up to about 50 rounds after its snapshot, which is long with a low read budget.
+constexpr int kMinRetentionRounds = 64;
+// From this share of `retained_delta_bytes`, a fold takes all deltas that are older than `lag_timeout`. The
+// full retention would limit the write rate, and would need a fold per delta. A read that arrives later is
+// retried.
+constexpr double kShortRetentionFraction = 0.125;
+constexpr Duration kUncongestedSyncLatency = std::chrono::milliseconds(2);
+constexpr Duration kSaturatedSyncLatency = std::chrono::milliseconds(250);
+constexpr int kCongestionDelayRetentions = 30;
+
+}  // namespace
+
+Duration FoldWorker::get_fold_horizon(bool has_short_retention) const {
+  const Timing& timing = context_.get_timing();
+  const Duration retention =
+      has_short_retention ? std::min(timing.lag_timeout, timing.delta_retention) : timing.delta_retention;
+  return context_.get_time() -
+         std::max(retention, kMinRetentionRounds * context_.environment.config.get_round_duration());
+}
+
+double FoldWorker::get_retained_fraction() const {
+  return static_cast<double>(context_.state.get_ledger().get_retained_bytes()) /
+         static_cast<double>(context_.environment.config.limits.retained_delta_bytes);
+}
+
+// A fold logs as many bytes as a PREPARE. So the slower the syncs, the more deltas are retained, up to 3/8 of
+// their limit: folds then merge more deltas, and run when the disk has recovered.
+Duration FoldWorker::get_congestion_delay() const {
+  const std::chrono::duration<double> excess = replica_.get_sync_latency() - kUncongestedSyncLatency;
+  const double allowed_fraction = std::min(excess / kSaturatedSyncLatency, 0.375);
+  return get_retained_fraction() < allowed_fraction
+             ? kCongestionDelayRetentions * context_.get_timing().delta_retention
+             : Duration{};
+}
+
+void FoldWorker::start_folds() {
+  if (due_stripes_.empty()) {
+    const Duration latest_queue_time = get_fold_horizon(is_short_of_memory()) - get_congestion_delay();
+    while (const std::optional<StripeKey> stripe =
+               replica_.get_state().get_ledger().pop_fold(latest_queue_time)) {
+      due_stripes_.push_back(*stripe);
+    }
+    if (due_stripes_.empty()) return;
+    due_time_ = context_.get_time();
+    std::ranges::sort(due_stripes_, std::greater());
+    has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction;
+  }
+  while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds && !replica_.is_write_buffer_full()) {
+    start_fold(due_stripes_.back());
+    due_stripes_.pop_back();
+  }
+}
+
+void FoldWorker::start_fold(StripeKey stripe) {
+  const auto on_symbol = [this, stripe](const TableEntry* table, Bytes stored) {
+    if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
+    replica_.get_state().get_ledger().finish_fold(stripe, context_.get_time(), is_short_of_memory());
+    --active_count_;
+    start_folds();
+  };
+  ++active_count_;
+  gate_.request_maintenance(stripe, false, [this, stripe, on_symbol] {
+    symbols_.load_symbol<ReadMode::kBeforeWrite>(stripe, on_symbol);
+  });
+}
+
+void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  if (!ledger.has_deltas(stripe)) return;
+  copy_symbol(table, stored, symbol_);
+  if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
+    replica_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
+  } else {
+    BATCHSTORE_PROBE("server.fold_found_gap");
+    repairer_.request_repair(stripe);
+  }
+}
+
+bool FoldWorker::is_short_of_memory() const { return get_retained_fraction() >= 0.5; }
+
+size_t FoldWorker::count_overdue_folds() const {
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  const size_t due_count = active_count_ + due_stripes_.size();
+  if (is_short_of_memory()) return due_count + ledger.count_folds(get_fold_horizon(true));
+  // Waiting merges more deltas per fold and leaves peaks to readers. After that, reserved rounds raise this
+  // server's backlog, so that hot reads move to others. They take at most a third of its tokens, and the
+  // result covers two heartbeat intervals.
+  const Timing& timing = context_.get_timing();
+  if (context_.get_time() - due_time_ < timing.delta_retention / 4) return 0;
+  const int64_t round_count =
+      timing.heartbeat_interval * context_.environment.config.read_budget / std::chrono::seconds(1);
+  return std::min(due_count, static_cast<size_t>(2 * round_count / 3 + 1));
+}
+
+}  // namespace batchstore

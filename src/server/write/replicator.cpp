@@ -1,0 +1,252 @@
+#include "server/write/replicator.h"
+
+#include "common/bytes.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxPrepareBytes = size_t{256} << 10U;
+// A holder with more than this queued gets nothing for now. It fetches what commits meanwhile.
+constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
+
+}  // namespace
+
+Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks& links,
+                       DeltaReceiver& receiver)
+    : context_(context),
+      replica_(replica),
+      links_(links),
+      receiver_(receiver),
+      send_timer_(context.environment.runtime.create_timer([this] { send_messages(); })),
+      resend_timer_(context.environment.runtime.create_timer([this] {
+        first_unsent_sequence_ = 0;
+        send_messages();
+      })),
+      resume_times_(context.environment.layout->get_parameters().position_count, Duration::min()),
+      reachable_epochs_(resume_times_.size()) {}
+
+// The holders' disks are about as full as this one, and each receives about as much as one primary sends.
+bool Replicator::can_write(const RowKey& row) const {
+  return context_.session.get_admission().accepts_writes &&
+         unit_bytes_ < replica_.get_store().get_space().burst_bytes &&
+         context_.session.is_row_open(context_.state.get_tables(), row) &&
+         !context_.state.get_ledger().has_missing_delta(row);
+}
+
+void Replicator::replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result) {
+  const RowDelta& anchor = deltas.front();
+  BATCHSTORE_CHECK(context_.state.is_primary(anchor.row));  // I4.
+  std::vector<RowDelta> unit(deltas.begin(), deltas.end());
+  for (RowDelta& delta : unit) {
+    BATCHSTORE_CHECK(can_write(delta.row) && delta.version == anchor.version);  // I3.
+    delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
+  }
+  start_unit(anchor.row, std::move(unit), false, std::move(on_result));
+}
+
+void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
+  start_unit(row, {}, false, std::move(on_result));
+}
+
+void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
+                            ResultCallback on_result) {
+  DeltaUnit prepared{
+      .sequence = next_sequence_++, .epoch = context_.get_epoch(), .deltas = std::move(deltas)};
+  Unit& unit = units_[prepared.sequence] = {.commit = {.sequence = prepared.sequence,
+                                                       .prepare_epoch = prepared.epoch,
+                                                       .is_roll_forward = is_roll_forward},
+                                            .row = row,
+                                            .start_time = context_.get_time(),
+                                            .on_result = std::move(on_result)};
+  if (prepared.deltas.empty()) return request_commit_if_ready(unit);
+  for (RowDelta& delta : prepared.deltas) {
+    delta.hash = hash_bytes(delta.bytes);
+    unit.commit.entries.push_back(
+        {.row = delta.row, .base_version = delta.base_version, .version = delta.version});
+  }
+  unit.encoded_deltas = wire::encode(prepared);
+  unit.holders = context_.state.get_tables().get_holders(row);
+  unit_bytes_ += unit.count_bytes();
+  send_timer_->set_deadline({});
+}
+
+void Replicator::send_messages() {
+  const Duration now = context_.get_time();
+  absl::btree_map<Position, std::vector<Unit*>> unsent_units;
+  for (auto entry = units_.lower_bound(std::exchange(first_unsent_sequence_, next_sequence_));
+       entry != units_.end(); ++entry) {
+    Unit& unit = entry->second;
+    for (const Position holder : (unit.holders & context_.state.get_active()) - unit.recipients) {
+      unsent_units[holder].push_back(&unit);
+    }
+  }
+  for (const auto& [holder, units] : unsent_units) {
+    auto next = units.begin();
+    while (next != units.end() && now >= resume_times_[holder] &&
+           links_.get_queued_bytes(holder) <= kMaxQueuedPrepareBytes) {
+      Prepare prepare{.applied_index = context_.state.get_applied_index()};
+      for (size_t byte_count = 0; next != units.end() && byte_count < kMaxPrepareBytes; ++next) {
+        byte_count += prepare.units.emplace_back((*next)->encoded_deltas).size();
+        (*next)->recipients.insert(holder);
+      }
+      send_prepare(holder, prepare);
+    }
+    if (next != units.end()) schedule_resend();
+  }
+  if (unsent_request_.units.empty()) return;
+  unsent_request_.epoch = context_.get_epoch();
+  context_.send(context_.session.get_leader_connection(), unsent_request_);
+  unsent_request_.units.clear();
+}
+
+void Replicator::send_prepare(Position holder, const Prepare& prepare) {
+  if (holder != context_.state.get_position()) return context_.send(links_.get_connection(holder), prepare);
+  BATCHSTORE_CHECK(receiver_.handle_prepare(
+      prepare, [this, holder](const PrepareReply& reply) { handle_prepare_reply(holder, reply); }));
+}
+
+void Replicator::schedule_resend() {
+  if (resend_timer_->is_set()) return;
+  resend_timer_->set_deadline(context_.get_time() + context_.get_timing().get_retry_delay());
+}
+
+void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply) {
+  // A holder discards its pending deltas when it rejoins.
+  const bool is_copy =
+      reply.is_durable && reply.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
+  for (const uint64_t sequence : reply.sequences) {
+    const auto entry = units_.find(sequence);
+    if (entry == units_.end()) continue;
+    Unit& unit = entry->second;
+    if (is_copy) {
+      unit.commit.copies.insert(holder);
+      request_commit_if_ready(unit);
+    } else {
+      unit.recipients.erase(holder);
+      schedule_resend();
+    }
+  }
+}
+
+void Replicator::request_commit_if_ready(Unit& unit) {
+  if (unit.is_requested || !context_.session.is_following()) return;
+  const PositionSet lacking = unit.holders - unit.commit.copies;
+  const size_t awaited_count = (lacking & context_.state.get_active()).size();
+  const size_t skipped_count = awaited_count + (lacking & context_.state.get_unreachable()).size();
+  // A roll-forward that only unreachable holders lack cannot commit, but its copies permit promotions.
+  if (awaited_count != 0 && skipped_count > context_.session.get_admission().skip_limit) return;
+  if (awaited_count != 0) BATCHSTORE_PROBE("primary.holders_skipped");
+  unit.is_requested = true;
+  unsent_request_.units.push_back(unit.commit);
+  send_timer_->set_deadline({});
+}
+
+void Replicator::handle_commit_reply(const CommitReply& reply) {
+  ProgressRecord progress;
+  std::vector<ResultCallback> callbacks;
+  for (auto [sequence, index] : reply.units) {
+    auto unit = units_.extract(sequence);
+    if (unit.empty()) continue;
+    unit_bytes_ -= unit.mapped().count_bytes();
+    for (CommitEntry& entry : unit.mapped().commit.entries) {
+      entry.index = index++;
+      progress.add_commit(entry);
+    }
+    callbacks.push_back(std::move(unit.mapped().on_result));
+  }
+  replica_.log_progress(progress);
+  for (ResultCallback& on_result : callbacks) on_result(true);
+}
+
+void Replicator::abort_units(absl::FunctionRef<bool(const Unit&)> should_abort) {
+  std::vector<ResultCallback> callbacks;
+  for (auto entry = units_.begin(); entry != units_.end();) {
+    const bool is_aborted = should_abort(entry->second);
+    if (is_aborted) {
+      unit_bytes_ -= entry->second.count_bytes();
+      callbacks.push_back(std::move(entry->second.on_result));
+    }
+    entry = is_aborted ? units_.erase(entry) : std::next(entry);
+  }
+  std::erase_if(unsent_request_.units,
+                [&](const CommitUnit& unit) { return !units_.contains(unit.sequence); });
+  for (ResultCallback& on_result : callbacks) on_result(false);
+}
+
+void Replicator::start_epoch(bool is_continuous) {
+  const ReplicaState& state = context_.state;
+  PositionSet returned;
+  for (Position position = 0; position < reachable_epochs_.size(); ++position) {
+    const Epoch epoch = state.get_view().members[position].reachable_epoch;
+    if (std::exchange(reachable_epochs_[position], epoch) != epoch) returned.insert(position);
+  }
+  unsent_request_.units.clear();
+  abort_units([&](const Unit& unit) {
+    const auto is_dropped = [&](const CommitEntry& entry) {
+      return state.get_tables().get_holders(entry.row).empty();
+    };
+    if (!is_continuous || std::ranges::any_of(unit.commit.entries, is_dropped)) return true;
+    return !unit.commit.is_roll_forward &&
+           (!state.is_primary(unit.row) || unit.holders.intersects(state.get_unreachable()));
+  });
+  for (auto& [sequence, unit] : units_) {
+    BATCHSTORE_PROBE("primary.unit_survived_view");
+    unit.is_requested = false;
+    unit.commit.copies -= returned;
+    unit.recipients -= returned;
+    schedule_resend();
+  }
+}
+
+void Replicator::follow_leader(Epoch settled_epoch) {
+  const std::vector<DeltaId>& assigned = context_.session.get_admission().roll_forwards;
+  abort_units([&](const Unit& unit) {
+    if (!unit.commit.is_roll_forward) return unit.commit.prepare_epoch < settled_epoch;
+    return !std::ranges::binary_search(assigned, DeltaId{unit.row, unit.commit.entries.front().version});
+  });
+  for (auto& [sequence, unit] : units_) request_commit_if_ready(unit);
+  if (!assigned.empty()) start_roll_forwards();
+}
+
+void Replicator::start_roll_forwards() {
+  absl::btree_set<RowKey> started_rows;
+  for (const auto& [sequence, unit] : units_) {
+    for (const CommitEntry& entry : unit.commit.entries) started_rows.insert(entry.row);
+  }
+  absl::btree_map<DeltaId, std::vector<RowDelta>> deltas_by_anchor;
+  for (DeltaId id : context_.session.get_admission().roll_forwards) {
+    std::optional<RowDelta> delta = receiver_.find_row_delta(id);
+    // The leader has counted the reply of an earlier process. A new session corrects that.
+    if (!delta) return context_.environment.network.close(context_.session.get_leader_connection());
+    if (started_rows.contains(id.row)) continue;
+    if (delta->anchor_table != 0) id.row.table = delta->anchor_table;
+    deltas_by_anchor[id].push_back(*std::move(delta));
+  }
+  for (auto& [anchor, deltas] : deltas_by_anchor) {
+    BATCHSTORE_PROBE("recovery.delta_rolled_forward");
+    const RowKey row = deltas.front().row;
+    start_unit(row, std::move(deltas), true, [](bool) {});
+  }
+}
+
+void Replicator::handle_disconnect(Position holder) {
+  resume_times_[holder] = context_.get_time() + context_.get_timing().heartbeat_interval;
+  for (auto& [sequence, unit] : units_) {
+    if (unit.commit.copies.contains(holder)) continue;
+    unit.recipients.erase(holder);
+    schedule_resend();
+  }
+}
+
+PositionSet Replicator::get_stalled_holders() const {
+  const Duration stall_time = context_.get_time() - context_.get_timing().get_blocking_timeout();
+  PositionSet stalled;
+  for (const auto& [sequence, unit] : units_) {
+    if (unit.start_time > stall_time) break;
+    if (!unit.is_requested) stalled |= unit.holders - unit.commit.copies;
+  }
+  stalled.erase(context_.state.get_position());
+  return stalled & context_.state.get_active();
+}
+
+}  // namespace batchstore

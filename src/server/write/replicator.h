@@ -1,0 +1,77 @@
+// The primary's side of the write protocol: makes deltas durable on a quorum of their holders, and commits
+// them at the leader. The units of one turn of the event loop share their messages.
+#pragma once
+
+#include <map>
+
+#include "server/peer_links.h"
+#include "server/state/replica.h"
+#include "server/write/delta_receiver.h"
+
+namespace batchstore {
+
+class Replicator {
+ public:
+  // Never runs inside the starting call. After `false`, a later leader may still commit the deltas.
+  using ResultCallback = absl::AnyInvocable<void(bool is_committed)>;
+
+  Replicator(const ServerContext& context, Replica& replica, PeerLinks& links, DeltaReceiver& receiver);
+
+  // Returns whether the server's ledger and write history have every commit of `row` from earlier epochs, and
+  // the leader admits writes. Only then may the primary load the row or start one of the next two calls.
+  bool can_write(const RowKey& row) const;
+  // Commits `deltas`, which have the same stripe, slot, holders and version, together or not at all. Fills in
+  // their anchor_table and hash. A row has at most one call in progress.
+  void replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result);
+  // Yields true if this server was the only primary of `row` at some time after the call.
+  void confirm_epoch(const RowKey& row, ResultCallback on_result);
+
+  // Aborts the units of rows that this server can no longer write, or all unless the session `is_continuous`.
+  void start_epoch(bool is_continuous);
+  // Call for each LogUpdate. Aborts the units of settled epochs, and starts and stops roll-forwards.
+  void follow_leader(Epoch settled_epoch);
+  void handle_prepare_reply(Position holder, const PrepareReply& reply);
+  void handle_commit_reply(const CommitReply& reply);
+  void handle_disconnect(Position holder);
+  PositionSet get_stalled_holders() const;
+
+ private:
+  struct Unit {
+    CommitUnit commit;
+    RowKey row;  // Of the first delta.
+    Buffer encoded_deltas;
+    PositionSet holders;
+    PositionSet recipients;  // They have been sent the unit, and have not refused it.
+    Duration start_time{};
+    bool is_requested = false;  // In the current epoch.
+    ResultCallback on_result;
+
+    uint64_t count_bytes() const { return encoded_deltas.size() * holders.size(); }
+  };
+
+  void start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
+                  ResultCallback on_result);
+  void start_roll_forwards();
+  void abort_units(absl::FunctionRef<bool(const Unit&)> should_abort);
+  void request_commit_if_ready(Unit& unit);
+  // Makes the next send_messages consider all units again.
+  void schedule_resend();
+  void send_messages();
+  void send_prepare(Position holder, const Prepare& prepare);
+
+  const ServerContext& context_;
+  Replica& replica_;
+  PeerLinks& links_;
+  DeltaReceiver& receiver_;
+  std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> resend_timer_;
+  std::map<uint64_t, Unit> units_;  // By sequence.
+  uint64_t unit_bytes_ = 0;         // The sum of Unit::count_bytes.
+  uint64_t next_sequence_ = 1;
+  uint64_t first_unsent_sequence_ = 1;
+  CommitRequest unsent_request_;
+  std::vector<Duration> resume_times_;   // By position: the holder gets nothing until then.
+  std::vector<Epoch> reachable_epochs_;  // By position, in the previous view.
+};
+
+}  // namespace batchstore

@@ -1,0 +1,76 @@
+#include "server/write/row_loader.h"
+
+#include "server/state/stored_symbol.h"
+
+namespace batchstore {
+
+void RowLoader::start_load(const Load& load) {
+  const TableEntry& table = *context_.state.get_tables().find_table(load.key.table);
+  if (context_.get_own_slots(table, load.key.stripe).size() != 1 ||
+      !context_.state.is_table_complete(table)) {
+    return queue_coded_read(load);
+  }
+  gate_.request_maintenance(get_stripe_key(load.key), true, [this, load] { read_own_symbol(load); });
+}
+
+void RowLoader::read_own_symbol(const Load& load) {
+  symbols_.load_symbol(get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
+    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+  });
+}
+
+Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
+  Buffer symbol;
+  copy_symbol(table, stored, symbol);
+  if (!context_.state.get_ledger().advance_to_snapshot(table, load.key.stripe, kMaxCommitIndex, {}, symbol)) {
+    return {};
+  }
+  symbol.resize(table.record_bytes);
+  const Bytes content = Bytes(symbol).first(get_row_bytes(table.spec.options));
+  if (!verify_row(table.spec.id, load.row, content, read_trailer(symbol))) return {};
+  return symbol;
+}
+
+void RowLoader::queue_coded_read(const Load& load) {
+  BATCHSTORE_PROBE("primary.coded_read");
+  queued_coded_loads_[load.key.table].push_back(load);
+  timer_->set_deadline({});
+}
+
+void RowLoader::start_coded_reads() {
+  for (auto& [table_id, loads] : std::exchange(queued_coded_loads_, {})) {
+    auto owner = std::make_unique<CodedRead>(CodedRead{.loads = std::move(loads)});
+    CodedRead& read = *owner;
+    const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
+    if (table == nullptr) {
+      finish_coded_read(read, false);
+      continue;
+    }
+    read.table = table->spec;
+    read.table.options.unwritten_rows = UnwrittenRows::kZeros;
+    for (const Load& load : read.loads) read.ids.push_back(static_cast<int64_t>(load.row));
+    read.versions.resize(read.ids.size());
+    read.contents.resize(read.ids.size() * get_row_bytes(read.table.options));
+    peer_reader_.get_rows(
+        read.table, read.ids, read.contents, read.versions,
+        context_.get_time() + context_.get_timing().get_settle_timeout(),
+        [this, owner = std::move(owner)](const Status& status) { finish_coded_read(*owner, status.ok()); });
+  }
+}
+
+void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {
+  const size_t row_bytes = read.contents.size() / read.loads.size();
+  for (size_t index = 0; index < read.loads.size(); ++index) {
+    const Load& load = read.loads[index];
+    Buffer record(has_succeeded ? get_record_bytes(row_bytes) : 0);
+    if (has_succeeded && read.versions[index] != 0) {
+      const Bytes content = Bytes(read.contents).subspan(index * row_bytes, row_bytes);
+      std::ranges::copy(content, record.begin());
+      write_trailer(record, make_trailer(read.table.id, load.row, read.versions[index], content));
+    }
+    on_record_(load, std::move(record));
+  }
+}
+
+}  // namespace batchstore

@@ -1,0 +1,59 @@
+// Reads the newest committed values of rows for their primary.
+#pragma once
+
+#include "client/read/peer_reader.h"
+#include "server/read/round_gate.h"
+#include "server/state/symbol_loader.h"
+
+namespace batchstore {
+
+// Uses the server's own symbol if that is the plain row, and a coded read otherwise. The coded reads of one
+// table and turn of the event loop share a call.
+class RowLoader {
+ public:
+  struct Load {
+    RowKey key;
+    uint64_t row = 0;
+    TableId written_table = 0;  // This and `id` are only passed through.
+    uint64_t id = 0;
+  };
+  // Receives the row's verified record, or an empty buffer if it cannot be read now.
+  using RecordCallback = absl::AnyInvocable<void(const Load&, Buffer record)>;
+
+  RowLoader(const ServerContext& context, RoundGate& gate, PeerReader& peer_reader, SymbolLoader& symbols,
+            RecordCallback on_record)
+      : context_(context),
+        gate_(gate),
+        peer_reader_(peer_reader),
+        symbols_(symbols),
+        on_record_(std::move(on_record)) {}
+
+  // Calls `on_record` once, never inline. Requires that the table is visible.
+  void start_load(const Load& load);
+
+ private:
+  struct CodedRead {
+    TableSpec table;
+    std::vector<Load> loads;
+    std::vector<int64_t> ids;
+    std::vector<uint64_t> versions;
+    Buffer contents;
+  };
+
+  void read_own_symbol(const Load& load);
+  // Returns an empty buffer if the `stored` symbol does not yield the row.
+  Buffer extract_record(const TableEntry& table, const Load& load, Bytes stored) const;
+  void queue_coded_read(const Load& load);
+  void start_coded_reads();
+  void finish_coded_read(const CodedRead& read, bool has_succeeded);
+
+  const ServerContext& context_;
+  RoundGate& gate_;
+  PeerReader& peer_reader_;
+  SymbolLoader& symbols_;
+  RecordCallback on_record_;
+  absl::btree_map<TableId, std::vector<Load>> queued_coded_loads_;
+  std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_coded_reads(); });
+};
+
+}  // namespace batchstore

@@ -1,0 +1,63 @@
+#include "server/write/write_checks.h"
+
+#include "placement/state_table.h"
+#include "protocol/row_record.h"
+#include "protocol/row_values.h"
+
+namespace batchstore {
+namespace {
+
+ReplyCode check_update(const TableDirectory& tables, const TableSpec& table, const RowUpdate& update) {
+  if (!validate_optimizer_step(table.options, update.step).ok()) return ReplyCode::kInvalidArgument;
+  if (update.step.kind == OptimizerKind::kSgd) {
+    return update.state_table == 0 && !update.replaces_state ? ReplyCode::kOk : ReplyCode::kInvalidArgument;
+  }
+  const TableEntry* state = tables.find_visible_table(update.state_table);
+  if (state == nullptr) return tables.get_missing_table_code(update.state_table);
+  return is_state_table_of(state->spec, table, update.step.kind) ? ReplyCode::kOk
+                                                                 : ReplyCode::kInvalidArgument;
+}
+
+}  // namespace
+
+RowKey get_row_key(const TableEntry& table, uint64_t row) {
+  const RowLocation location = table.placement.locate_row(row);
+  return {location.stripe, table.spec.id, location.slot};
+}
+
+ReplyCode check_operation(const ServerContext& context, const WriteOperation& operation) {
+  if (!context.session.is_fenced()) return ReplyCode::kNotPrimary;
+  const TableDirectory& tables = context.state.get_tables();
+  const TableEntry* table = tables.find_visible_table(operation.table);
+  if (table == nullptr) return tables.get_missing_table_code(operation.table);
+  if (table->spec.creation_id != operation.creation_id) return ReplyCode::kUnknownTable;
+  // A state table is written only through its parent's rows, whose queues order its writes.
+  if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > WriteKind::kUpdate ||
+      (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {
+    return ReplyCode::kInvalidArgument;
+  }
+  return operation.kind == WriteKind::kUpdate ? check_update(tables, table->spec, operation.update)
+                                              : ReplyCode::kOk;
+}
+
+ReplyCode check_write(const ServerContext& context, const WriteOperation& operation, const RowWrite& write) {
+  const TableEntry& table = *context.state.get_tables().find_table(operation.table);
+  if (write.input.size() != operation.get_input_bytes(table.spec.options) ||
+      write.input_hash != hash_row_content(operation.table, write.row, write.input)) {
+    return ReplyCode::kInvalidArgument;
+  }
+  if (write.row >= table.spec.options.row_count) return ReplyCode::kRetry;  // The table may have grown.
+  return check_row(context, get_row_key(table, write.row));
+}
+
+ReplyCode check_row(const ServerContext& context, const RowKey& key) {
+  const ReplicaState& state = context.state;
+  const TableEntry* table = state.get_tables().find_visible_table(key.table);
+  if (table == nullptr) return state.get_tables().get_missing_table_code(key.table);
+  if (!context.is_own_stripe(*table, key.stripe) || !state.is_primary(key)) return ReplyCode::kNotPrimary;
+  const PositionSet holders = state.get_tables().get_holders(key);
+  if (holders.intersects(context.session.get_admission().full_disks)) return ReplyCode::kDiskFull;
+  return holders.intersects(state.get_unreachable()) ? ReplyCode::kUnavailable : ReplyCode::kOk;
+}
+
+}  // namespace batchstore
