@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "code/layout.h"
 #include "protocol/message.h"
 
 namespace batchstore {
@@ -130,9 +131,10 @@ struct PlanReply {
   std::vector<Grant> grants;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
+  PositionSet readable;                // A hedge may read these positions, with the snapshot and the pins.
   BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, is_unconfirmed, term, roster_epoch, snapshot,
                     change_log_id, continues_change_log, cache_cursor, changed_items, changes, round,
-                    set_sizes, grants, pins, copy_grants)
+                    set_sizes, grants, pins, copy_grants, readable)
 };
 
 struct PlanConfirmation {

@@ -104,7 +104,7 @@ bool GroupReader::is_plan_late() const {
 }
 
 void GroupReader::run_admission() {
-  if (!leader_.require_leader() || is_plan_late()) return;
+  if (!channel_.require_route() || is_plan_late()) return;
   for (; !queued_batches_.empty(); queued_batches_.pop_front()) {
     if (ReadBatch* const batch = batches_.find_batch(queued_batches_.front())) request_plan(*batch);
   }
@@ -188,37 +188,33 @@ void GroupReader::request_plan(ReadBatch& batch) {
       servers_.get_server_link(member.server).open();
     }
   }
-  leader_.send_request(request,
-                       [this, id = batch.get_id()](Bytes frame) { return handle_plan_frame(id, frame); });
+  channel_.send_request(request, batch.get_id());
 }
 
-bool GroupReader::handle_plan_frame(BatchId batch_id, Bytes frame) {
+bool GroupReader::handle_plan(BatchId batch_id, const PlanReply& plan) {
   cache::ChangeView cache_view;
   // A malformed reply gets a second call.
   if (const auto pending = std::ranges::find(pending_plans_, batch_id, &PendingPlan::batch);
       pending != pending_plans_.end()) {
     cache_view = pending->cache_view;
     const Duration latency = context_.runtime.get_time() - pending->send_time;
-    if (!frame.empty()) base_plan_latency_ = std::min(base_plan_latency_.value_or(latency), latency);
+    if (plan.code != ReplyCode::kRetry) base_plan_latency_ = std::min(base_plan_latency_.value_or(latency), latency);
     last_plan_latency_ = latency;
     pending_plans_.erase(pending);
   }
   schedule_admission();
-  PlanReply& plan = plan_reply_;
-  plan.code = ReplyCode::kRetry;  // If the leader was lost.
-  if (!frame.empty() && !decode_message(frame, plan)) return false;
   // Also if the call has finished, because later replies do not repeat these changes.
   const bool has_changes = plan.code == ReplyCode::kOk || plan.code == ReplyCode::kBusy;
   const cache::Stamp stamp = has_changes ? cache_.apply_reply(cache_view, plan) : 0;
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr) return true;
   batch->plan_stamp = stamp;
-  if (!handle_plan(*batch, plan)) return false;
+  if (!apply_plan(*batch, plan)) return false;
   release_if_complete(*batch);
   return true;
 }
 
-bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
+bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
   ReadPart& part = batch.get_part();
   const TableContext& table = *part.options->table;
   const size_t row_count = batch.get_attempts().size() + batch.get_cached_targets().size();
@@ -226,7 +222,6 @@ bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
     case ReplyCode::kOk:
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
-      leader_.record_commit_index(plan.snapshot);
       window_.record_plan(plan, row_count);
       context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
       start_reads(batch, plan);
@@ -236,7 +231,6 @@ bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       ++context_.statistics.busy_replies;
-      leader_.record_commit_index(plan.snapshot);
       window_.record_busy();
       if (!part.options->is_background) context_.lookup_queue.record_refusal(part);
       retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * round_duration_);
@@ -257,19 +251,16 @@ bool GroupReader::handle_plan(ReadBatch& batch, const PlanReply& plan) {
   return true;
 }
 
-bool GroupReader::handle_confirmation_frame(BatchId batch_id, Bytes frame) {
-  PlanConfirmation confirmation{.code = ReplyCode::kRetry};  // If the leader was lost.
-  if (!frame.empty() && !decode_message(frame, confirmation)) return false;
+void GroupReader::handle_confirmation(BatchId batch_id, bool is_confirmed) {
   ReadBatch* const batch = batches_.find_batch(batch_id);
-  if (batch == nullptr) return true;
-  if (confirmation.code != ReplyCode::kOk) {
+  if (batch == nullptr || batch->get_phase() != ReadBatch::Phase::kReading) return;
+  if (!is_confirmed) {
     revoke_plan(*batch);
   } else {
     batch->confirm_plan();
     cache_.deliver_cached_targets(*batch);
   }
   release_if_complete(*batch);
-  return true;
 }
 
 void GroupReader::revoke_plan(ReadBatch& batch) {
@@ -290,11 +281,6 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   }
   const Duration now = context_.runtime.get_time();
   batch.begin_reading(plan, leader_.get_view(), now, round_duration_);
-  if (plan.is_unconfirmed) {
-    leader_.await_second_reply(plan.request_id, [this, id = batch.get_id()](Bytes frame) {
-      return handle_confirmation_frame(id, frame);
-    });
-  }
   cache_.renew_claims(batch);
   batch.close_obsolete_attempts();
   for (ReadAttempt& attempt : batch.get_attempts()) {

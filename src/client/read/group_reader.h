@@ -3,14 +3,14 @@
 
 #include <deque>
 
-#include "client/links/leader_link.h"
+#include "client/links/plan_channel.h"
 #include "client/read/read_admission.h"
 #include "client/read/read_retrier.h"
 #include "client/read/read_sender.h"
 
 namespace batchstore::client {
 
-class GroupReader {
+class GroupReader final : private PlanListener {
  public:
   GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerPool& servers);
 
@@ -49,9 +49,9 @@ class GroupReader {
   bool fill_exclusions(const ReadBatch& batch, Duration now, PlanRequest& request);
   void request_plan(ReadBatch& batch);
   // These return false if the reply is malformed.
-  bool handle_plan_frame(BatchId batch_id, Bytes frame);
-  bool handle_plan(ReadBatch& batch, const PlanReply& plan);
-  bool handle_confirmation_frame(BatchId batch_id, Bytes frame);
+  bool handle_plan(BatchId batch_id, const PlanReply& plan) override;
+  bool apply_plan(ReadBatch& batch, const PlanReply& plan);
+  void handle_confirmation(BatchId batch_id, bool is_confirmed) override;
   void revoke_plan(ReadBatch& batch);
   void start_reads(ReadBatch& batch, const PlanReply& plan);
   void finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes content);
@@ -59,6 +59,7 @@ class GroupReader {
   ClientContext& context_;
   GroupId group_;
   LeaderLink& leader_;
+  PlanChannel channel_{leader_, *this};
   ServerPool& servers_;
   Duration round_duration_;
   ReadWindow window_;
@@ -74,9 +75,7 @@ class GroupReader {
   std::deque<PendingPlan> pending_plans_;      // In the order sent.
   std::optional<Duration> base_plan_latency_;  // The lowest so far.
   Duration last_plan_latency_{};
-  // Kept only for the capacity of their vectors.
-  PlanRequest plan_request_;
-  PlanReply plan_reply_;
+  PlanRequest plan_request_;  // Kept only for the capacity of its vectors.
 };
 
 }  // namespace batchstore::client
