@@ -36,6 +36,9 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--coordinators", options.coordinators_per_group, "Coordinators per group")
       ->check(CLI::Range(1, 9))
       ->default_str(std::to_string(TopologyOptions{}.coordinators_per_group));
+  command
+      .add_option("--gateways", options.gateway_count, "Number of gateways; with 0, clients ask the leaders")
+      ->check(CLI::Range(0U, kMaxGatewayCount));
   // Gains a checkable record of the read budget. Off because it grows by about 40 bytes per symbol, without a
   // bound. Turn it on for acceptance tests. See journal/operations.md.
   command.add_flag("--audit-log", options.audit_log, "Record every symbol served, for `cluster audit`");

@@ -17,6 +17,7 @@ struct ClusterOptions {
   std::optional<std::string> code;
   std::optional<uint32_t> read_budget;
   std::optional<uint32_t> coordinators_per_group;
+  std::optional<uint32_t> gateway_count;
   bool audit_log = false;
   bool encrypts = false;               // Implied by any host other than 127.0.0.1.
   std::vector<std::string> overrides;  // See apply_config_override.

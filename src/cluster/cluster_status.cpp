@@ -49,7 +49,7 @@ bool is_in_sync(const ServerStatus& server, Position position, const GroupStatus
 
 NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
   if (!node.reply.ok()) return NodeState::kDown;
-  if (node.node.role == NodeRole::kEtcd) return NodeState::kUp;
+  if (!has_group(node.node.role)) return NodeState::kUp;
   if (node.node.role == NodeRole::kCoordinator) {
     return group.leader && group.leader->index == node.node.index ? NodeState::kLeader : NodeState::kStandby;
   }

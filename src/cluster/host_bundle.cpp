@@ -42,7 +42,7 @@ std::vector<path> list_credentials(const ClusterConfig& config, const std::vecto
     } else {
       files.push_back(config.node_secret_file);
     }
-    if (node.role != NodeRole::kServer)
+    if (node.role == NodeRole::kCoordinator || node.role == NodeRole::kEtcd)
       files.insert(files.end(), {etcd.ca_file, etcd.certificate_file, etcd.key_file});
   }
   return files;

@@ -43,6 +43,7 @@ class ClusterLauncher {
     std::ranges::copy(list_nodes(session_.get_config(), NodeRole::kServer), std::back_inserter(nodes));
     BATCHSTORE_RETURN_IF_ERROR(start_nodes(nodes));
     BATCHSTORE_RETURN_IF_ERROR(start_nodes(list_nodes(session_.get_config(), NodeRole::kCoordinator)));
+    BATCHSTORE_RETURN_IF_ERROR(start_nodes(list_nodes(session_.get_config(), NodeRole::kGateway)));
     return wait_until_ready();
   }
 
@@ -57,7 +58,7 @@ class ClusterLauncher {
     const LayoutParameters& parameters = session_.get_parameters();
     const size_t running_count = count_running_nodes(node.role, node.config->group);
     if (node.role == NodeRole::kServer) return running_count > parameters.position_count / 2;
-    return node.role == NodeRole::kCoordinator && running_count > 0;
+    return node.role == NodeRole::kGateway || (node.role == NodeRole::kCoordinator && running_count > 0);
   }
 
   // On a restart, a node that its group can do without is only a warning.

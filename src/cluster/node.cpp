@@ -1,5 +1,6 @@
 #include "cluster/node.h"
 
+#include <array>
 #include <set>
 
 #include "cluster/host_list.h"
@@ -10,8 +11,8 @@
 namespace batchstore {
 
 const char* get_role_name(NodeRole role) {
-  if (role == NodeRole::kServer) return "server";
-  return role == NodeRole::kCoordinator ? "coordinator" : "etcd";
+  constexpr std::array kNames = {"server", "coordinator", "gateway", "etcd"};
+  return kNames.at(static_cast<size_t>(role));
 }
 
 std::string get_host(const NodeConfig& node) { return parse_node_address(node.address).value().host; }
@@ -19,6 +20,7 @@ std::string get_host(const NodeConfig& node) { return parse_node_address(node.ad
 std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
   const std::vector<NodeConfig>* configs = &config.servers;
   if (role == NodeRole::kCoordinator) configs = &config.coordinators;
+  if (role == NodeRole::kGateway) configs = &config.gateways;
   if (role == NodeRole::kEtcd) configs = &config.etcd.members;
   std::vector<Node> nodes;
   for (uint32_t index = 0; index < configs->size(); ++index)
@@ -28,7 +30,8 @@ std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
 
 std::vector<Node> list_nodes(const ClusterConfig& config) {
   std::vector<Node> nodes;
-  for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kEtcd}) {
+  for (const NodeRole role :
+       {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kGateway, NodeRole::kEtcd}) {
     const std::vector<Node> role_nodes = list_nodes(config, role);
     nodes.insert(nodes.end(), role_nodes.begin(), role_nodes.end());
   }

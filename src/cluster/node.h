@@ -1,4 +1,4 @@
-// A uniform reference to the servers, coordinators and etcd members of a configuration.
+// A uniform reference to the servers, coordinators, gateways and etcd members of a configuration.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -25,7 +25,7 @@ const char* get_role_name(NodeRole role);
 std::string get_host(const NodeConfig& node);
 
 std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role);
-// Returns the servers, then the coordinators, then the etcd members.
+// Returns the servers, then the coordinators, the gateways and the etcd members.
 std::vector<Node> list_nodes(const ClusterConfig& config);
 // Returns the distinct hosts, sorted.
 std::vector<std::string> list_hosts(const ClusterConfig& config);

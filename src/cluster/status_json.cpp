@@ -13,7 +13,7 @@ Json convert_node(const NodeStatus& node) {
   const ServerStatus* server = node.get_server_status();
   Json json = {{"name", config.name},
                {"role", get_role_name(node.node.role)},
-               {"group", node.node.role == NodeRole::kEtcd ? Json() : Json(config.group)},
+               {"group", has_group(node.node.role) ? Json(config.group) : Json()},
                {"pid", convert_optional(node.pid)},
                {"data_dir", config.data_directory.empty() ? Json() : Json(config.data_directory.string())},
                {"state", get_state_name(node.state)},

@@ -81,7 +81,7 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
     }
     rows.push_back({node.node.get_name(),
                     fmt::format("{}{}", get_state_name(node.state), node.is_drained ? ", drained" : ""),
-                    node.node.role == NodeRole::kEtcd ? "-" : fmt::to_string(node.node.config->group),
+                    has_group(node.node.role) ? fmt::to_string(node.node.config->group) : "-",
                     format_optional(node.position), node.node.config->address, format_optional(node.pid),
                     describe_node(node)});
   }

@@ -77,7 +77,7 @@ class NodePlacer {
   NodeConfig make_node(NodeRole role, std::string name, GroupId group, HostIndex host) {
     NodeConfig node{
         .name = std::move(name), .address = take_address(host), .group = group, .rack = hosts_[host].rack};
-    if (role != NodeRole::kCoordinator) node.data_directory = options_.data_root / node.name / "data";
+    if (has_data_directory(role)) node.data_directory = options_.data_root / node.name / "data";
     if (role == NodeRole::kEtcd) {
       node.peer_address = take_address(host);
     } else if (options_.has_metrics) {
@@ -155,13 +155,18 @@ absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& 
     const std::string name = fmt::format("etcd-{}", config.etcd.members.size());
     config.etcd.members.push_back(placer.make_node(NodeRole::kEtcd, name, 0, host));
   }
+  const size_t gateway_count = std::max<size_t>(options.gateway_count, config.gateways.size());
+  for (const HostIndex host : placer.choose_control_hosts(gateway_count - config.gateways.size())) {
+    const std::string name = fmt::format("gateway-{}", config.gateways.size());
+    config.gateways.push_back(placer.make_node(NodeRole::kGateway, name, 0, host));
+  }
   update_etcd_endpoints(config.etcd);
   return placer.check_port_range();
 }
 
 std::vector<std::string*> list_listen_addresses(ClusterConfig& config) {
   std::vector<std::string*> addresses;
-  for (auto* nodes : {&config.servers, &config.coordinators, &config.etcd.members}) {
+  for (auto* nodes : {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members}) {
     for (NodeConfig& node : *nodes) {
       for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
         if (!address->empty()) addresses.push_back(address);

@@ -9,6 +9,7 @@ namespace batchstore {
 struct TopologyOptions {
   uint32_t position_count = 0;  // A new cluster must have at least this many servers.
   uint32_t coordinators_per_group = 2;
+  uint32_t gateway_count = 0;  // The total, including those that the configuration has.
   uint32_t etcd_member_count = 0;
   bool has_metrics = false;
   uint16_t first_port = 1;  // Each host's nodes take consecutive ports from here.

@@ -20,7 +20,7 @@ void start_new_nodes(ClusterSession& session, const Command& ssh_command, Durati
   if (!runs_here) warn_on_error(install_on_hosts(session, ssh_command));
   const ClusterStatus status = session.query_status();
   // A leader evicts the servers that do not reply, so the coordinators start last.
-  for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator}) {
+  for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kGateway}) {
     std::vector<Node> nodes = list_nodes(config, role);
     std::erase_if(nodes, [&](const Node& node) {
       const NodeStatus& state = status.get_node(node);

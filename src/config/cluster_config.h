@@ -10,13 +10,20 @@
 
 namespace batchstore {
 
-enum class NodeRole : uint8_t { kServer, kCoordinator, kEtcd };
+enum class NodeRole : uint8_t { kServer, kCoordinator, kGateway, kEtcd };
+
+constexpr bool has_group(NodeRole role) {
+  return role == NodeRole::kServer || role == NodeRole::kCoordinator;
+}
+constexpr bool has_data_directory(NodeRole role) {
+  return role == NodeRole::kServer || role == NodeRole::kEtcd;
+}
 
 struct NodeConfig {
   std::string name;
-  std::string address;          // "host:port".
-  std::string metrics_address;  // "host:port", or empty for no Prometheus endpoint.
-  GroupId group = 0;
+  std::string address;                   // "host:port".
+  std::string metrics_address;           // "host:port", or empty for no Prometheus endpoint.
+  GroupId group = 0;                     // Servers and coordinators only.
   std::filesystem::path data_directory;  // Servers and etcd members only.
   std::string rack;                      // Optional failure domain above the host.
   std::string peer_address;              // etcd members only.
@@ -85,6 +92,7 @@ struct ClusterConfig {
   uint32_t layout_server_count = 0;
   uint32_t group_count = 0;
   std::vector<NodeConfig> coordinators;
+  std::vector<NodeConfig> gateways;  // Without any, clients ask the leaders.
   EtcdConfig etcd;
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;

@@ -161,6 +161,7 @@ absl::StatusOr<ClusterConfig> parse_config(std::string_view text, const std::fil
     child.read_nodes("members", Presence::kOptional, NodeRole::kEtcd, config.etcd.members);
   });
   reader.read_nodes("coordinators", Presence::kRequired, NodeRole::kCoordinator, config.coordinators);
+  reader.read_nodes("gateways", Presence::kOptional, NodeRole::kGateway, config.gateways);
   reader.read_nodes("servers", Presence::kRequired, NodeRole::kServer, config.servers);
   reader.check_keys();
   if (status.ok())

@@ -7,6 +7,7 @@ namespace batchstore {
 
 inline constexpr uint32_t kConfigFormatVersion = 1;
 inline constexpr uint32_t kMaxServerCount = 65536;
+inline constexpr uint32_t kMaxGatewayCount = 1024;
 inline constexpr uint32_t kMaxReadBudget = 10'000'000;
 
 enum class Presence : uint8_t { kOptional, kRequired };
@@ -72,13 +73,13 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
   visitor.visit_value("name", node.name, Presence::kRequired);
   visitor.visit_value("address", node.address, Presence::kRequired);
   visitor.visit_value("listen_address", node.listen_address, Presence::kOptional);
+  if (has_group(role)) visitor.visit_number("group", node.group, {0, kMaxServerCount}, Presence::kRequired);
   if (role == NodeRole::kEtcd) {
     visitor.visit_value("peer_address", node.peer_address, Presence::kRequired);
   } else {
-    visitor.visit_number("group", node.group, {0, kMaxServerCount}, Presence::kRequired);
     visitor.visit_value("metrics_address", node.metrics_address, Presence::kOptional);
   }
-  if (role != NodeRole::kCoordinator) {
+  if (has_data_directory(role)) {
     visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);

@@ -77,6 +77,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::filesy
   visit_etcd_keys(writer, config.etcd);
   writer.write_nodes("etcd.members", NodeRole::kEtcd, config.etcd.members);
   writer.write_nodes("coordinators", NodeRole::kCoordinator, config.coordinators);
+  writer.write_nodes("gateways", NodeRole::kGateway, config.gateways);
   writer.write_line(
       "\n# A server's identity is its index in this list. Append entries; never remove or reorder them.");
   writer.write_nodes("servers", NodeRole::kServer, config.servers);

@@ -64,6 +64,15 @@ TEST(ConfigFile, SavedDirectoryCanBeMoved) {
   EXPECT_EQ(loaded->limits.token_burst, 3);
 }
 
+TEST(ConfigFile, GatewaysAreOptionalAndHaveNoGroup) {
+  EXPECT_TRUE(parse_cluster_config(kConfigText, "/").value().gateways.empty());
+  const std::string text = std::string(kConfigText) + "[[gateways]]\nname = \"g0\"\naddress = \"g:1\"\n";
+  const std::string saved_text = format_cluster_config(parse_cluster_config(text, "/").value(), "/");
+  EXPECT_EQ(parse_cluster_config(saved_text, "/").value().gateways.at(0).address, "g:1");
+  EXPECT_THAT(parse_cluster_config(text + "group = 0", "/").status().ToString(),
+              HasSubstr("unknown key 'group'"));
+}
+
 TEST(ConfigFile, NamesTheCauseOfEachError) {
   const std::vector<std::array<const char*, 3>> cases = {
       {"format_version = 1", "format_version = 2", "format_version is 2"},
