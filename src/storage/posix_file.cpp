@@ -14,11 +14,10 @@
 #include "common/errors.h"
 #include "io/file_descriptor.h"
 #include "storage/aligned_buffer.h"
+#include "storage/sector_size.h"
 
 namespace batchstore::storage {
 namespace {
-
-constexpr size_t kMinSectorBytes = 512;
 
 class PosixFile final : public File {
  public:
@@ -72,7 +71,9 @@ class PosixFile final : public File {
   size_t get_sector_bytes() override {
     struct statx attributes {};
     ::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes);
-    return attributes.stx_dio_offset_align == kMinSectorBytes ? kMinSectorBytes : kBlockBytes;
+    return choose_sector_bytes(
+        attributes.stx_dio_offset_align,
+        fmt::format("/sys/dev/block/{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor));
   }
 
   absl::Status write(uint64_t offset, Bytes data) override { return write_fully(descriptor_, offset, data); }
