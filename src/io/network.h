@@ -30,8 +30,9 @@ constexpr std::string_view get_role_name(Role role) {
 }
 
 // A busy receiver may leave a kDeferrable datagram unread for kMaxDatagramDeferral, to handle several per
-// wake-up. That delays no other input.
-enum class Urgency : uint8_t { kImmediate, kDeferrable };
+// wake-up. That delays no other input. At a listening node, kControl datagrams have a queue of their own,
+// which is read in every turn.
+enum class Urgency : uint8_t { kImmediate, kDeferrable, kControl };
 inline constexpr Duration kMaxDatagramDeferral = std::chrono::milliseconds(4);
 
 // A frame whose content is `head` followed by `body`.
@@ -66,6 +67,17 @@ class Network {
   virtual absl::Status listen(const std::string& address, NetworkHandler& handler) = 0;
   // Returns at once. Frames may be sent right away; a failure is reported through on_disconnect.
   virtual ConnectionId connect(const std::string& address, NetworkHandler& handler) = 0;
+  // Like connect, but needs neither TCP nor TLS until the first stream frame. Datagrams may be sent at once:
+  // the first ones wait for one round trip, and use the stream if the path blocks them. The end of the peer's
+  // process is reported only in response to a datagram, unless the stream is open.
+  //
+  // The acceptor sees the datagrams and the stream as two connections. It sends each frame of the former in a
+  // datagram, and discards one that does not fit.
+  virtual ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) {
+    return connect(address, handler);
+  }
+  // The input of `connection` is handled in every turn of the event loop, however much other input waits.
+  virtual void prioritize_connection(ConnectionId /*connection*/) {}
   // Queues a frame of `size` bytes and returns its memory, to be filled before the next call to Network.
   // All frames queued in one turn of the event loop leave in one write. On a closed connection the frame is
   // discarded. A connection whose queue exceeds the transport's limit is disconnected.
