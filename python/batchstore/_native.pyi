@@ -71,7 +71,7 @@ class Table:
         part_index: int,
         part_count: int,
         base_snapshot: str,
-        uses_snapshot: bool | None,
+        uses_snapshot: bool,
         on_progress: _ProgressCallback,
         /,
     ) -> None: ...

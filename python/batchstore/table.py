@@ -215,8 +215,7 @@ class Table:
         has only the rows that changed after the snapshot of that name.
 
         The rows come from a temporary snapshot, which needs the administrator's secret and all parts running
-        together. `snapshot=False` takes none. If the cluster cannot take one, a backup or `snapshot=True`
-        fails, and any other export prints a warning.
+        together. The export fails if the cluster cannot take one. `snapshot=False` takes none.
         """
         on_progress = convert_progress(progress, f"exporting {self.name!r}")
         self._get_native_table().export_file(
@@ -226,7 +225,7 @@ class Table:
             convert_unsigned("part_index", part_index, 32),
             convert_unsigned("part_count", part_count, 32),
             check_text("since", since),
-            None if snapshot is None else check_type("snapshot", snapshot, bool),
+            snapshot is None or check_type("snapshot", snapshot, bool),
             on_progress,
         )
 

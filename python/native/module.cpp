@@ -161,7 +161,7 @@ Table import_table(const Client& client, const std::string& name, const std::vec
 
 void export_file(const Table& table, const Path& path, const std::string& tensor_name, bool is_written_only,
                  uint32_t part_index, uint32_t part_count, const std::string& base_snapshot,
-                 std::optional<bool> uses_snapshot, const nb::callable& on_progress) {
+                 bool uses_snapshot, const nb::callable& on_progress) {
   check_status(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return export_table(table, path,
                         {.tensor_name = tensor_name,

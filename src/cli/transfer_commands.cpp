@@ -107,14 +107,8 @@ void add_export_command(CLI::App& app) {
                    "Write a backup: the table's options, written rows and optimizer states");
   command.add_option("--since", arguments->options.base_snapshot,
                      "Back up only the rows that changed since this snapshot");
-  command.add_flag_callback(
-      "--snapshot", [arguments] { arguments->options.uses_snapshot = true; },
-      "Fail if the cluster cannot take a temporary snapshot");
-  command
-      .add_flag_callback(
-          "--no-snapshot", [arguments] { arguments->options.uses_snapshot = false; },
-          "Take no snapshot, so that rows may be from different instants")
-      ->excludes("--snapshot");
+  command.add_flag("--snapshot,!--no-snapshot", arguments->options.uses_snapshot,
+                   "Read a temporary snapshot (default), or accept rows from different instants");
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_export(*arguments); });
 }

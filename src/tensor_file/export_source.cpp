@@ -3,12 +3,6 @@
 #include <map>
 
 namespace batchstore {
-namespace {
-
-// For a snapshot without which the export can proceed.
-constexpr Duration kOptionalSnapshotTimeout = std::chrono::seconds(10);
-
-}  // namespace
 
 Result<std::vector<SourceTable>> ExportSource::open_tables() {
   client::TableBinding& binding = *table_.get_state().binding;
@@ -48,25 +42,16 @@ Status ExportSource::read_catalog() {
 }
 
 Result<TableSpec> ExportSource::acquire_snapshot(const TableSpec& table) {
-  if (table.is_snapshot() || !options_.uses_snapshot.value_or(true)) return table;
-  const bool is_required = options_.uses_snapshot.value_or(options_.is_written_only);
-  const Duration timeout = client_->options.timeout;
-  Result<TableSpec> snapshot = lease_.acquire_snapshot(
-      table, is_required ? timeout : std::min(timeout, kOptionalSnapshotTimeout),
-      [&] { return !options_.on_progress || options_.on_progress(0, table.options.row_count); });
+  if (table.is_snapshot() || !options_.uses_snapshot) return table;
+  Result<TableSpec> snapshot = lease_.acquire_snapshot(table, client_->options.timeout, [&] {
+    return !options_.on_progress || options_.on_progress(0, table.options.row_count);
+  });
   const auto [code, cause] = snapshot.get_status();
   if (snapshot.ok() || code == ErrorCode::kCancelled || code == ErrorCode::kNotFound) return snapshot;
-  if (is_required || code == ErrorCode::kPermissionDenied) {
-    return Status{code == ErrorCode::kOutcomeUnknown ? ErrorCode::kUnavailable : code,
-                  fmt::format("cannot take a snapshot of table '{}': {}. Export a named snapshot, or pass "
-                              "--no-snapshot (snapshot=False) to accept rows from different instants",
-                              table.name, cause)};
-  }
-  fmt::print(
-      stderr,
-      "warning: exporting table '{}' without a snapshot, so its rows may be from different instants: {}\n",
-      table.name, cause);
-  return table;
+  return Status{code == ErrorCode::kOutcomeUnknown ? ErrorCode::kUnavailable : code,
+                fmt::format("cannot take a snapshot of table '{}': {}. Export a named snapshot, or pass "
+                            "--no-snapshot (snapshot=False) to accept rows from different instants",
+                            table.name, cause)};
 }
 
 Result<TableSpec> ExportSource::find_base_snapshot(const TableSpec& snapshot) const {

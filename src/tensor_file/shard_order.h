@@ -11,7 +11,7 @@ namespace batchstore {
 enum class ShardOrder : uint8_t {
   kChecked,  // As given, but an error if the numbers in the paths descend.
   kNumeric,  // Sorted by path, with each run of digits compared as a number.
-  kGiven,
+  kGiven,    // Also accepts a gap or a repeat in those numbers; see check_shard_numbers.
 };
 
 absl::Status apply_shard_order(ShardOrder order, std::vector<std::filesystem::path>& paths);

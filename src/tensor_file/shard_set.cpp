@@ -6,6 +6,7 @@
 #include "common/bytes.h"
 #include "config/text_file.h"
 #include "tensor_file/safetensors_format.h"
+#include "tensor_file/shard_numbers.h"
 
 namespace batchstore {
 namespace {
@@ -59,9 +60,20 @@ absl::Status ShardSet::open_shards(std::span<const std::filesystem::path> paths,
     BATCHSTORE_ASSIGN_OR_RETURN(TensorReader reader, TensorReader::open_matrix(path, selection));
     BATCHSTORE_RETURN_IF_ERROR(append_shard(std::move(reader)));
   }
+  if (order != ShardOrder::kGiven) BATCHSTORE_RETURN_IF_ERROR(check_complete());
   if (row_count_ != 0) return absl::OkStatus();
   return make_invalid_argument("the input has no rows: {} has shape {}", shard_paths.front().string(),
                                format_shape(readers_.front().get_layout().shape));
+}
+
+absl::Status ShardSet::check_complete() const {
+  // The other files of a checkpoint have other tensors.
+  if (readers_.size() == 1 && !readers_.front().get_layout().name.empty()) return absl::OkStatus();
+  std::vector<ShardExtent> shards;
+  for (const TensorReader& reader : readers_)
+    shards.push_back(
+        {reader.get_path().lexically_normal(), first_rows_[shards.size()], reader.get_row_count()});
+  return check_shard_numbers(shards);
 }
 
 absl::Status ShardSet::append_shard(TensorReader reader) {

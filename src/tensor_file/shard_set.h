@@ -27,6 +27,7 @@ class ShardSet {
   absl::Status check_unchanged() const;
 
  private:
+  absl::Status check_complete() const;
   absl::Status append_shard(TensorReader reader);
 
   std::vector<TensorReader> readers_;

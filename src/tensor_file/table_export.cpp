@@ -42,7 +42,7 @@ absl::Status validate_export_options(const std::filesystem::path& path, const Ex
   if (options.format || !options.tensor_name.empty() || !options.ids_path.empty()) {
     return make_invalid_argument("--written-only excludes --raw, --tensor and --ids");
   }
-  if (!options.base_snapshot.empty() && !options.uses_snapshot.value_or(true))
+  if (!options.base_snapshot.empty() && !options.uses_snapshot)
     return make_invalid_argument("--since excludes --no-snapshot");
   return validate_part(options.part);
 }

@@ -37,9 +37,8 @@ struct ExportOptions {
   std::string
       base_snapshot;  // For a backup: it has only the rows that changed since the snapshot of this name.
   // Whether a table that is no snapshot is read through a temporary one, which needs the administrator's
-  // secret. By default it is, but if the cluster cannot take one, an export other than a backup prints a
-  // warning and goes on.
-  std::optional<bool> uses_snapshot;
+  // secret. The export fails if the cluster cannot take one.
+  bool uses_snapshot = true;
 };
 
 // Replaces `path` atomically and durably. After a failure, `path` is unchanged.

@@ -65,6 +65,15 @@ def test_shards_out_of_numeric_order_need_an_explicit_order(commands, tmp_path):
     np.testing.assert_array_equal(commands.export_array(), matrix[[0, 1, 10, 11, *range(2, 10)]])
 
 
+@pytest.mark.parametrize("options", [[], ["--order", "numeric"]])
+def test_a_missing_shard_is_refused_by_name(commands, tmp_path, options):
+    matrix = make_matrix(4)
+    paths = [save_array(tmp_path / f"part-{index}.npy", matrix[[index]]) for index in (0, 1, 3)]
+    assert f"shard 2 is missing between {paths[1]}" in get_error("import", *commands.target, *paths, *options)
+    commands.import_files(*paths, "--order", "given")
+    np.testing.assert_array_equal(commands.export_array(), matrix[[0, 1, 3]])
+
+
 def test_more_shards_than_file_descriptors(commands, tmp_path):
     matrix = make_matrix(6000)
     # Some shards have no rows, including the first and the last.

@@ -129,16 +129,16 @@ def test_reader_exports_a_named_snapshot_or_opts_out(client, shared_cluster, tmp
     assert [line.split()[3:] for line in lines[1:]] == [["items"], ["saved", "(snapshot)"]]
 
 
-def test_only_a_plain_export_proceeds_while_no_snapshot_is_possible(cluster, tmp_path):
+def test_an_export_that_gets_no_snapshot_fails(cluster, tmp_path):
     with batchstore.connect(cluster.cluster_file) as client:
         client.create_table("items", 2, 1).put([1], [[5]])
     cluster.run_command("stop-node", *(node["name"] for node in cluster.list_nodes(role="etcd")))
     command = ("export", "--cluster", cluster.cluster_file, "items", "--timeout=5")
     with ThreadPoolExecutor(2) as pool:
         errors = pool.map(
-            lambda flag: get_error(*command, tmp_path / "a.safetensors", flag),
-            ["--snapshot", "--written-only"],
+            lambda flags: get_error(*command, tmp_path / "a.safetensors", *flags), [[], ["--written-only"]]
         )
-        assert "without a snapshot" in run_batchstore(*command, tmp_path / "rows.npy").stderr
+        run_batchstore(*command, tmp_path / "rows.npy", "--no-snapshot")
         assert all("cannot take a snapshot" in error for error in errors)
+    assert not (tmp_path / "a.safetensors").exists()
     assert np.load(tmp_path / "rows.npy").tolist() == [[0], [5]]

@@ -1,0 +1,56 @@
+#include "tensor_file/shard_numbers.h"
+
+#include <gmock/gmock.h>
+
+namespace batchstore {
+namespace {
+
+// Each shard has 100 rows.
+absl::Status check_paths(const std::vector<std::string>& paths) {
+  std::vector<ShardExtent> shards;
+  shards.reserve(paths.size());
+  for (const std::string& path : paths) shards.push_back({path, 100 * shards.size(), 100});
+  return check_shard_numbers(shards);
+}
+
+TEST(ShardNumbers, AcceptsCompleteSets) {
+  const std::vector<std::vector<std::string>> cases = {{"/run7/items768.npy"},
+                                                       {"0", "1"},
+                                                       {"/run7/part-1.npy", "/run7/part-2.npy"},
+                                                       {"p-00000-of-00002.npy", "p-00001-of-00002.npy"},
+                                                       {"p-1-of-2.npy", "p-2-of-2.npy"},
+                                                       {"rows-0-99.npy", "rows-100-199.npy"},
+                                                       {"until-100.npy", "until-200.npy"},
+                                                       {"d0/p0.npy", "d0/p1.npy", "d1/p0.npy", "d1/p1.npy"},
+                                                       {"d0/p0.npy", "d0/p1.npy", "d1/p2.npy", "d1/p3.npy"},
+                                                       {"d0/a.npy", "d0/b.npy", "d1/a.npy"},
+                                                       {"rank0-p0.npy", "rank0-p1.npy", "rank1-p0.npy"},
+                                                       {"part-0-9f3a.npy", "part-1-27bc.npy"},
+                                                       {"3fa.npy", "7c1.npy"},
+                                                       {"fold-1-of-5/a.npy", "fold-1-of-5/b.npy"},
+                                                       {"users64.npy", "items64.npy"}};
+  for (const auto& paths : cases) EXPECT_EQ(check_paths(paths), absl::OkStatus());
+}
+
+TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
+  const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
+      {{"p-0.npy", "p-1.npy", "p-3.npy"}, "shard 2 is missing between p-1.npy and p-3.npy"},
+      {{"p-2.npy", "p-3.npy"}, "shard 1 is missing before p-2.npy"},
+      {{"d0/p.npy", "d2/p.npy"}, "shard 1 is missing between d0/p.npy and d2/p.npy"},
+      {{"d0/p0", "d0/p1", "d1/p0", "d1/p2"}, "shard 1 is missing between d1/p0 and d1/p2"},
+      {{"extra.npy", "p0.npy", "p2.npy"}, "shard 1 is missing"},
+      {{"rows-0.npy", "rows-200.npy"}, "missing between rows-0.npy and rows-200.npy"},
+      {{"p-1-of-3.npy", "p-2-of-3.npy"}, "declares 3 shards, but the input has 2"},
+      {{"p-0-of-2.npy"}, "declares 2 shards, but the input has 1"},
+      {{"p-0-of-2.npy", "p-1-of-4.npy"}, "declare different shard counts"},
+      {{"p-0.npy", "p-1 (1).npy", "p-1.npy"}, "p-1 (1).npy and p-1.npy are the same shard"},
+      {{"p-0-of-2.npy", "p-1-of-2 copy.npy", "p-1-of-2.npy"}, "are the same shard"},
+      {{"p-0.npy", "p-1.npy", "p-1b.npy"}, "are the same shard"},
+      {{"p-0.npy", "p-01.npy", "p-1.npy"}, "p-01.npy and p-1.npy are the same shard"},
+      {{"a.npy", "a.npy", "b.npy"}, "a.npy and a.npy are the same shard"}};
+  for (const auto& [paths, expected_message] : cases)
+    EXPECT_THAT(check_paths(paths).ToString(), testing::HasSubstr(expected_message));
+}
+
+}  // namespace
+}  // namespace batchstore
