@@ -59,6 +59,8 @@ struct Arguments {
   double load = 0;
   double initial_load = 0.95;
   double precision = 0.01;
+  bool is_cold = false;
+  double takeover_round = 0;
 };
 
 LoadOptions make_load(const Arguments& arguments, const ClusterConfig& config) {
@@ -79,12 +81,13 @@ LoadOptions make_load(const Arguments& arguments, const ClusterConfig& config) {
 
 void print_trial(double load_fraction, const TrialReport& trial) {
   fmt::print(stderr,
-             "load={:.3f} {} rows={:.0f} p50={:.1f} p99={:.1f} sustained={} tokens={:.1f} maintenance={:.1f} "
+             "load={:.3f} {} rows={:.0f} p50={:.1f} p99={:.1f} max={:.0f} late_rounds={:.0f} "
+             "sustained={} tokens={:.1f} maintenance={:.1f} "
              "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f}\n",
              load_fraction, trial.has_passed ? "passed" : "failed", trial.row_rate, trial.p50_latency,
-             trial.p99_latency, trial.is_sustained, trial.token_rate, trial.maintenance_rate,
-             trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate, trial.lent_round_rate,
-             trial.busy_rate, trial.plan_rate);
+             trial.p99_latency, trial.max_latency, trial.late_rounds, trial.is_sustained, trial.token_rate,
+             trial.maintenance_rate, trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate,
+             trial.lent_round_rate, trial.busy_rate, trial.plan_rate);
 }
 
 // Returns the result as text.
@@ -98,7 +101,9 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
   const double roofline = (server_count - down_count) / estimate_distinct_fraction(arguments.bench, load);
   const auto run_trial = [&](double fraction) {
     load.rate = fraction * roofline * cluster.config.read_budget;
-    const TrialReport trial = bench.run_trial(load);
+    const TrialReport trial = bench.run_trial(
+        load,
+        {arguments.is_cold, convert_to_duration(arguments.takeover_round / cluster.config.read_budget)});
     print_trial(fraction, trial);
     return trial;
   };
@@ -127,6 +132,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--cache-bytes", arguments.bench.client.cache_bytes, "Limit of each cache");
   app.add_option("--hot-copy-bytes", arguments.cluster.limits.hot_copy_bytes,
                  "Per server; 0 turns copies off");
+  app.add_flag("--cold", arguments.is_cold, "Include the warm-up in the measurement");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
   for (CLI::Option* option :
        {app.add_option("--servers", arguments.cluster.layout_server_count, "Server count, spares included"),
@@ -136,6 +142,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
         app.add_option("--rows", arguments.bench.row_count, "Rows in the table"),
         app.add_option("--rounds", arguments.round_count, "Length of a trial, of which a third is warm-up"),
         app.add_option("--round-trip-ms", arguments.round_trip_ms, "Mean network round trip"),
+        app.add_option("--takeover-round", arguments.takeover_round,
+                       "Pause a leader in this round of a trial"),
         app.add_option("--load", arguments.load, "Run one trial at this fraction of the roofline"),
         app.add_option("--initial-load", arguments.initial_load, "Start the search at this fraction"),
         app.add_option("--precision", arguments.precision, "Relative precision of the search")}) {

@@ -47,10 +47,12 @@ void SimulatedBench::kill_servers(size_t count) {
   if (count != 0) events_.run_for(cluster_.config.timing.eviction_timeout * 5 / 4);
 }
 
-TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
+TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOptions& options) {
   const Phase phase{load, trial_count_++};
   const Duration now = events_.get_time();
-  trial_ = {now, now + phase.get_duration() / 3, now + phase.get_duration()};
+  trial_ = {now, options.is_cold ? now : now + phase.get_duration() / 3, now + phase.get_duration()};
+  CoordinatorNode* const leader = options.takeover_time == Duration{} ? nullptr : cluster_.find_leader(0);
+  if (leader != nullptr) events_.schedule_after(options.takeover_time, [leader] { leader->pause(); });
   trial_.late_rounds = load.finds_goodput ? kLatencyBoundRounds : kLateRoundsOutsideSearch;
   for (uint32_t worker = 0; worker < options_.worker_count; ++worker) {
     for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite, RequestKind::kBurst}) {
@@ -81,6 +83,7 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
   if (!events_.run_until([&] { return pending_count_ == 0; }, 2 * kTimeout)) {
     cluster_.monitor.report_violation("a call did not complete after its deadline");
   }
+  if (leader != nullptr) leader->resume();
   if (load.finds_goodput) events_.run_for(4 * cluster_.config.timing.delta_retention);
 
   const auto get_quantile = [&](double quantile) {
@@ -89,6 +92,9 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load) {
   report.row_rate = static_cast<double>(trial_.verified_rows) / convert_to_rounds(duration);
   report.p50_latency = get_quantile(0.5);
   report.p99_latency = get_quantile(0.99);
+  report.max_latency = convert_to_rounds(trial_.max_latency);
+  report.late_rounds = static_cast<double>(trial_.batches_above_bound) * load.batch_size *
+                       cluster_.config.read_budget / load.rate;
   std::vector<Duration> bursts;
   for (const auto& [time, latency] : trial_.burst_latencies) bursts.push_back(latency);
   std::ranges::sort(bursts);
@@ -149,6 +155,8 @@ void SimulatedBench::record_lookup(RequestKind kind, Duration start_time, size_t
   if (start_time < trial_.measurement_time) return;
   trial_.latency.add_sample(now - start_time);
   if (convert_to_rounds(now - start_time) > trial_.late_rounds) ++trial_.late_batches;
+  if (convert_to_rounds(now - start_time) > kLatencyBoundRounds) ++trial_.batches_above_bound;
+  trial_.max_latency = std::max(trial_.max_latency, now - start_time);
   if (kind == RequestKind::kBurst) trial_.burst_latencies[start_time] = now - start_time;
 }
 

@@ -10,13 +10,21 @@ namespace batchstore::simulation {
 
 inline constexpr int kLatencyBoundRounds = 50;
 
-// Covers the last two thirds of a trial. Rates are per round, and latencies in rounds.
+struct TrialOptions {
+  bool is_cold = false;  // The measurement includes the first third of the trial.
+  // If not 0, the leader of group 0 is paused this long after the start, and until the end of the trial.
+  Duration takeover_time{};
+};
+
+// Covers the last two thirds of a trial, or all of a cold one. Rates are per round, and latencies in rounds.
 struct TrialReport {
   bool has_passed = false;
   bool is_sustained = false;
   double row_rate = 0;  // Of verified rows.
   double p50_latency = 0;
   double p99_latency = 0;
+  double max_latency = 0;
+  double late_rounds = 0;    // The lookups above the latency bound, divided by the lookups per round.
   double burst_latency = 0;  // Of a burst's slowest lookup: the median over the bursts.
   double token_rate = 0;
   double maintenance_rate = 0;
@@ -35,7 +43,7 @@ class SimulatedBench {
   SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options);
 
   void kill_servers(size_t count);
-  TrialReport run_trial(const LoadOptions& load);
+  TrialReport run_trial(const LoadOptions& load, const TrialOptions& options);
 
  private:
   struct Trial {
@@ -47,6 +55,8 @@ class SimulatedBench {
     uint64_t verified_rows = 0;
     int late_rounds = 0;
     uint64_t late_batches = 0;
+    uint64_t batches_above_bound = 0;
+    Duration max_latency{};
     bool has_failed = false;  // No further call starts.
   };
 
