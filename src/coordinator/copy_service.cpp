@@ -71,22 +71,31 @@ std::optional<HotRow> CopyService::describe_row(const RowKey& key) const {
   const Layout& layout = *environment_.layout;
   const Pattern pattern = table.placement.get_pattern(key.stripe);
   const auto slot = static_cast<Slot>(key.slot);
-  if (!table.placement.find_row(key.stripe, slot) ||
-      table.record_bytes > environment_.config.limits.hot_copy_bytes ||
+  const std::optional<uint64_t> row = table.placement.find_row(key.stripe, slot);
+  if (!row || table.record_bytes > environment_.config.limits.hot_copy_bytes ||
       group_.recovery.is_closed(key, pattern * layout.get_parameters().slot_count + slot)) {
     return std::nullopt;
   }
   return HotRow{.key = key,
                 .request = {pattern, layout.get_plain_position(pattern, slot)},
                 .holders = holders,
-                .version = has_imported_rows(table.spec.state) ? kImportedVersion : Version{}};
+                .version = table.spec.is_imported_row(*row) ? kImportedVersion : Version{}};
+}
+
+// Only a drop and a restore change a row without a commit.
+void CopyService::discard_replaced_rows() {
+  const Epoch previous_epoch = std::exchange(epoch_, group_.view.epoch);
+  if (previous_epoch == epoch_) return;
+  directory_.remove_tables([&](TableId table) {
+    return group_.tables.find_visible_table(table) == nullptr ||
+           std::ranges::any_of(group_.view.restore_cuts, [&](const RestoreCut& cut) {
+             return cut.table == table && cut.is_final && cut.end_epoch > previous_epoch;
+           });
+  });
 }
 
 void CopyService::count_requests(Round round, std::span<PlanJob* const> jobs) {
-  // A catalog change or a restore can drop or replace rows without a commit.
-  const uint64_t generation = group_.tables.get_catalog().generation;
-  if (std::exchange(catalog_generation_, generation) != generation) directory_.clear_rows();
-  if (std::exchange(restore_epoch_, group_.restore_epoch) != group_.restore_epoch) directory_.clear_rows();
+  discard_replaced_rows();
   directory_.count_requests(round, jobs, [this](const RowKey& key) { return describe_row(key); });
 }
 

@@ -29,6 +29,7 @@ class CopyService {
  private:
   CopyHost get_host(ServerId server) const;
   std::optional<HotRow> describe_row(const RowKey& key) const;
+  void discard_replaced_rows();
   CopySource get_source(CopyHost host, uint32_t offset, bool is_copy) const;
   void send_load(const PlannedLoad& load);
 
@@ -44,8 +45,7 @@ class CopyService {
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
   // Earlier rounds of a former member may have been granted for its position.
   absl::flat_hash_map<ServerId, Round> free_rounds_;
-  uint64_t catalog_generation_ = 0;
-  Epoch restore_epoch_ = 0;
+  Epoch epoch_ = 0;  // At the last discard_replaced_rows.
 };
 
 }  // namespace batchstore

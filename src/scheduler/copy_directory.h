@@ -49,11 +49,13 @@ class CopyDirectory {
   explicit CopyDirectory(uint64_t seed) : next_id_(seed) {}
 
   // Counts the `rows` of all jobs of `round`, and then sets their `hot_rows`. These stay valid until the next
-  // call or clear_rows.
+  // call or remove_tables.
   void count_requests(Round round, std::span<PlanJob* const> jobs, RowDescriber describe_row);
   // Must be called for every commit, before the next plan.
   void record_commit(const RowKey& key, Version version);
-  void clear_rows() { rows_.clear(); }
+  void remove_tables(absl::FunctionRef<bool(TableId)> should_remove) {
+    absl::erase_if(rows_, [&](const auto& entry) { return should_remove(entry.first.table); });
+  }
 
   void add_copy(HotRow& row, CopyHost host, Round ready_round);
   void record_report(CopyHost host, const RowKey& key, CopyId id, bool is_loaded);

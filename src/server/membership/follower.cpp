@@ -5,6 +5,23 @@
 #include "server/repair/digests.h"
 
 namespace batchstore {
+namespace {
+
+// Returns whether `fence` changes the catalog entry of `table`, or the progress of a restore of its rows.
+bool changes_table(const ReplicaState& state, const Fence& fence, TableId table) {
+  const TableEntry* entry = state.get_tables().find_table(table);
+  const auto spec = std::ranges::find(fence.catalog.tables, table, &TableSpec::id);
+  if (entry == nullptr || spec == fence.catalog.tables.end() || spec->generation != entry->spec.generation)
+    return true;
+  const auto list_cuts = [&](const GroupView& view) {
+    std::vector<RestoreCut> cuts = view.restore_cuts;
+    std::erase_if(cuts, [&](const RestoreCut& cut) { return cut.table != spec->get_hash_id(); });
+    return cuts;
+  };
+  return list_cuts(fence.view) != list_cuts(state.get_view());
+}
+
+}  // namespace
 
 bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
   switch (get_message_type(frame)) {
@@ -107,8 +124,8 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   const Position position = *state.find_own_position(fence.view);
   const Member& member = fence.view.members[position];
   const bool begins_session = fence.new_sessions.contains(position);
-  const bool is_continuous =
-      !begins_session && member.is_active() && fence.view.restore_cuts == state.get_view().restore_cuts;
+  const bool keeps_session = !begins_session && member.is_active();
+  const bool is_continuous = keeps_session && fence.view.restore_cuts == state.get_view().restore_cuts;
   if (!begins_session && connection != session_.get_leader_connection()) return false;
   if (member.state != state.get_member().state) {
     spdlog::info("epoch {}: position {} is {}", fence.view.epoch, position, get_state_name(member.state));
@@ -116,11 +133,12 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   monitor_.record_leader_message(connection, LeaderHealth::kHealthy);
   session_.apply_fence(connection, fence.view.epoch, member.joined_epoch != state.get_member().joined_epoch);
 
-  const bool keeps_repairs =
+  const bool keeps_comparison =
       is_continuous && fence.catalog.generation == state.get_tables().get_catalog().generation;
-  if (!keeps_repairs) repairer_.cancel_batches();
+  repairer_.cancel_batches(
+      [&](TableId table) { return !keeps_session || changes_table(state, fence, table); });
   replica_.adopt_view(fence.view, fence.catalog);
-  if (!keeps_repairs) catch_up_.start_epoch();
+  if (!keeps_comparison) catch_up_.start_epoch();
   links_.close_outdated_links();
   replicator_.start_epoch(is_continuous);
   history_query_.start_epoch();

@@ -116,8 +116,13 @@ void Repairer::finish_batch(std::list<Batch>::iterator batch) {
   if (on_progress) on_progress();
 }
 
-void Repairer::cancel_batches() {
-  while (!batches_.empty()) peer_reader_.cancel_call(batches_.front().call);
+void Repairer::cancel_batches(absl::FunctionRef<bool(TableId)> should_cancel) {
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    const Batch& batch = *next++;
+    if (!should_cancel(batch.table)) continue;
+    BATCHSTORE_PROBE("server.repair_cancelled");
+    peer_reader_.cancel_call(batch.call);
+  }
 }
 
 }  // namespace batchstore

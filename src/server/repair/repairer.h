@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 
@@ -30,8 +31,8 @@ class Repairer {
   CommitIndex get_newest_snapshot() const { return newest_snapshot_; }
   // Starts decodes as far as the window allows.
   void start_batches();
-  // Call before a new session or catalog. A decode that spans sessions could miss a commit.
-  void cancel_batches();
+  // Call before a new session, or a change of a table. A decode that spans sessions could miss a commit.
+  void cancel_batches(absl::FunctionRef<bool(TableId)> should_cancel);
 
   // Runs after each finished batch.
   std::function<void()> on_progress;

@@ -44,6 +44,19 @@ TEST_F(CatalogChange, DroppedTableTakesNoReadOrWriteInAnyGroup) {
   for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kNotFound);
 }
 
+TEST_F(CatalogChange, CancelsNoRepairOfAnotherTable) {
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  server.crash();
+  write_row(WriteKind::kPut, kRow);
+  intercept_frames(MessageType::kSymbolReply, FrameAction::kHold, server.get_name());
+  server.start();
+  wait_for_interception();
+  ASSERT_TRUE(create_table("second").ok());
+  run_for(10ms);
+  EXPECT_GT(server.get_status().pending_repairs, 0);
+  EXPECT_EQ(get_probe_count("server.repair_cancelled"), 0);
+}
+
 // The parameter is the time from the start of the replacement to a power loss, in milliseconds.
 class Replacement : public CatalogChange, public testing::WithParamInterface<int> {};
 

@@ -4,12 +4,12 @@
 #include "placement/placement.h"
 #include "protocol/copy_messages.h"
 #include "protocol/replication_messages.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
 namespace {
 
-class HotCopies : public Scenario {
+class HotCopies : public CatalogScenario {
  protected:
   void start_with_row(ClusterOptions options) {
     options.read_budget = 500;
@@ -23,12 +23,12 @@ class HotCopies : public Scenario {
     });
   }
 
-  // Reads kRow `rate` times per round, and returns the rounds until the last read has succeeded.
-  int64_t read_at_rate(int rate, int round_count) {
+  // Reads row `id` `rate` times per round, and returns the rounds until the last read has succeeded.
+  int64_t read_at_rate(int rate, int round_count, int64_t id = kRow) {
     const Duration start_time = cluster_->world.events.get_time();
     std::vector<PendingCall> calls;
     for (int round = 0; round < round_count; ++round) {
-      std::generate_n(std::back_inserter(calls), rate, [&] { return start_read({kRow}); });
+      std::generate_n(std::back_inserter(calls), rate, [&] { return start_read({id}); });
       run_for(cluster_->config.get_round_duration());
     }
     for (const PendingCall& call : calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
@@ -101,6 +101,35 @@ TEST_F(HotCopies, FollowEveryCommit) {
   EXPECT_GT(get_probe_count("copy.delta_applied"), 0);
   EXPECT_GT(get_probe_count("copy.invalidated_by_commit"), 0);
   EXPECT_EQ(get_probe_count("copy.read_refused"), 0);
+}
+
+TEST_F(HotCopies, ServeUnwrittenRowsThatWereAddedToAnImportedTable) {
+  start_with_row({});
+  Result<TableSpec> spec = cluster_->run_call<Result<TableSpec>>(
+      [&](TableCallback on_table) {
+        cluster_->clients[0].start_import("imported", {.row_count = 64, .dimension = 256},
+                                          std::move(on_table));
+      },
+      kCallTimeout);
+  ASSERT_TRUE(spec.ok());
+  TableSpec request = *spec;
+  request.options.row_count = 128;
+  const Result<Catalog> catalog = run_action(CatalogAction::kResize, request);
+  ASSERT_TRUE(catalog.ok());
+  table_ = &cluster_->add_table(*std::ranges::find(catalog->tables, request.id, &TableSpec::id));
+  EXPECT_LT(read_at_rate(6, 100, /*id=*/100), 115);
+  EXPECT_EQ(get_probe_count("copy.load_failed"), 0);
+}
+
+TEST_F(HotCopies, OutlastACatalogChangeOfAnotherTable) {
+  start_with_row({});
+  read_at_rate(6, 50);
+  const CopyId id = grants_.back().copy;
+  ASSERT_TRUE(create_table("other").ok());
+  grants_.clear();
+  read_at_rate(6, 10);
+  ASSERT_FALSE(grants_.empty());
+  EXPECT_EQ(grants_.back().copy, id);
 }
 
 TEST_F(HotCopies, OfAnEarlierLeaderAreNotRead) {
