@@ -32,7 +32,9 @@ struct OpenStore : StoreObserver {
   }
 
   void replay_record(Bytes /*record*/) override {}
-  void write_snapshot(absl::FunctionRef<void(Bytes)> /*emit_record*/) override {}
+  RecordSource capture_records() override {
+    return [](RecordSink /*emit_record*/) {};
+  }
   void on_store_failure(const absl::Status& cause) override {
     abort_on_failed_check(cause.ToString().c_str(), __FILE__, __LINE__);
   }

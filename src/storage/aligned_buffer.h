@@ -21,18 +21,21 @@ struct BlockRange {
 // Uninitialized memory, whose address and size are multiples of kBlockBytes.
 class AlignedBuffer {
  public:
+  AlignedBuffer() = default;
   explicit AlignedBuffer(size_t min_size)
       : block_count_((min_size + kBlockBytes - 1) / kBlockBytes),
         blocks_(std::make_unique_for_overwrite<Block[]>(block_count_)) {}
 
-  MutableBytes get_bytes() const { return std::as_writable_bytes(std::span(blocks_.get(), block_count_)); }
+  MutableBytes get_bytes() const {
+    return std::as_writable_bytes(std::span(blocks_.get(), blocks_ ? block_count_ : 0));
+  }
 
  private:
   struct alignas(kBlockBytes) Block {
     std::array<std::byte, kBlockBytes> bytes;
   };
 
-  size_t block_count_;
+  size_t block_count_ = 0;
   std::unique_ptr<Block[]> blocks_;
 };
 

@@ -4,6 +4,7 @@
 // is detected like any other damage.
 #pragma once
 
+#include "storage/compact_stripe_set.h"
 #include "storage/slot_format.h"
 
 namespace batchstore::storage {
@@ -20,10 +21,10 @@ struct BucketSummary {
   // Adds `entry` to the digest and the page checksum, or removes an entry that they contain.
   void toggle_entry(StripeId stripe, const IndexEntry& entry);
 
-  StripeSet present;
+  CompactStripeSet present;
   // The stripes of a dense bucket that were written only once, by the process that created the table. No
   // other image of them has ever existed, so reading them needs no index page.
-  StripeSet originals;
+  CompactStripeSet originals;
   uint64_t digest = 0;         // The XOR of the tags that are not lost.
   uint64_t page_checksum = 0;  // Covers the same entries, but is non-linear and depends on their stripes.
   uint64_t page_offset = kDensePageOffset;

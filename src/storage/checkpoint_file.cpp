@@ -37,30 +37,65 @@ BatchCursor get_first_cursor(const LogPosition& log_position) {
   return {.salt = mix_bits(log_position.cursor.salt + log_position.generation + 1)};
 }
 
+// Appends entries to the body of a checkpoint. Discards them after a failed write.
+class BodyWriter {
+ public:
+  BodyWriter(const StoreDirectory& directory, File& file, BatchCursor cursor)
+      : directory_(directory), file_(file), cursor_(cursor) {}
+
+  void append_entry(const LogEntry& entry) {
+    batch_.append_entry(entry);
+    if (batch_.is_full()) write_batch();
+  }
+  absl::Status finish_body() {
+    if (batch_.get_payload_bytes() != 0) write_batch();
+    return status_;
+  }
+  uint64_t get_batch_count() const { return cursor_.sequence; }
+  uint64_t get_payload_bytes() const { return payload_bytes_; }
+
+ private:
+  void write_batch() {
+    payload_bytes_ += batch_.get_payload_bytes();
+    const Bytes encoded = batch_.encode(cursor_, 0, batch_.get_encoded_bytes(kBlockBytes));
+    if (status_.ok()) status_ = directory_.write_file(file_, file_bytes_, encoded);
+    file_bytes_ += encoded.size();
+    ++cursor_.sequence;
+    batch_.clear();
+  }
+
+  const StoreDirectory& directory_;
+  File& file_;
+  BatchCursor cursor_;
+  Batch batch_;
+  uint64_t file_bytes_ = kBlockBytes;
+  uint64_t payload_bytes_ = 0;
+  absl::Status status_;
+};
+
 }  // namespace
 
-absl::Status write_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
-                              std::vector<Batch> batches, const LogStart& log_start) {
+absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
+                                                const std::string& temporary_name, CapturedState state,
+                                                const LogStart& log_start) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                               directory.open_file(temporary_name, OpenMode::kCreate));
   BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
-  BatchCursor cursor = get_first_cursor(log_start.position);
-  uint64_t file_bytes = kBlockBytes;
-  for (Batch& batch : batches) {
-    if (batch.get_payload_bytes() == 0) continue;
-    const Buffer encoded = std::move(batch).encode(cursor, 0, kBlockBytes);
-    BATCHSTORE_RETURN_IF_ERROR(directory.write_file(*file, file_bytes, encoded));
-    file_bytes += encoded.size();
-    ++cursor.sequence;
-  }
-  CheckpointHeader header{.log_position = log_start.position, .batch_count = cursor.sequence};
+  BodyWriter body(directory, *file, get_first_cursor(log_start.position));
+  std::exchange(state.emit_records, nullptr)([&](Bytes record) { body.append_entry(RecordEntry{record}); });
+  for (const auto& [id, table] : state.index.get_tables())
+    table.emit_entries([&](const LogEntry& entry) { body.append_entry(entry); });
+  state.index = {};  // Frees the leaves that the store has replaced meanwhile.
+  BATCHSTORE_RETURN_IF_ERROR(body.finish_body());
+  CheckpointHeader header{.log_position = log_start.position, .batch_count = body.get_batch_count()};
   header.checksum = compute_checksum(header);
   BATCHSTORE_RETURN_IF_ERROR(
       directory.write_file(*file, 0, wire::encode(header, make_alignment_field(log_start))));
   BATCHSTORE_RETURN_IF_ERROR(file->sync());
   BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
   BATCHSTORE_RETURN_IF_ERROR(directory.rename_file(temporary_name, kCheckpointName));
-  return directory.sync_directory();
+  BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
+  return CheckpointSize{body.get_payload_bytes(), std::min(state.pending_bytes, body.get_payload_bytes())};
 }
 
 absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start) {

@@ -4,6 +4,7 @@
 
 #include "storage/log_format.h"
 #include "storage/store_directory.h"
+#include "storage/store_index.h"
 
 namespace batchstore::storage {
 
@@ -15,10 +16,23 @@ struct CheckpointInfo {
   LogStart log_start;
 };
 
+// The content of a checkpoint.
+struct CapturedState {
+  RecordSource emit_records;
+  StoreIndex index;
+  uint64_t pending_bytes = 0;  // From StoreObserver::get_pending_bytes.
+};
+
+struct CheckpointSize {
+  uint64_t total_bytes = 0;
+  uint64_t pending_bytes = 0;  // The part of them that CapturedState::pending_bytes covers.
+};
+
 // Writes the file `temporary_name`, makes the directory durable, and then replaces the checkpoint atomically
-// and durably.
-absl::Status write_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
-                              std::vector<Batch> batches, const LogStart& log_start);
+// and durably. Holds one batch in memory at a time.
+absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
+                                                const std::string& temporary_name, CapturedState state,
+                                                const LogStart& log_start);
 
 // Changes the checkpoint's LogStart::batch_alignment from 0, atomically and durably.
 absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start);

@@ -23,16 +23,7 @@ constexpr uint64_t kIdleCompactionDivisor = 16;
 }  // namespace
 
 CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
-  CapturedState state{.batches = std::vector<Batch>(1)};
-  const auto emit_entry = [&batches = state.batches](const LogEntry& entry) {
-    if (batches.back().is_full()) batches.emplace_back().reserve_full_size();
-    batches.back().append_entry(entry);
-  };
-  observer.write_snapshot([&](Bytes record) { emit_entry(RecordEntry{record}); });
-  for (const auto& [id, table] : index.get_tables()) table.emit_entries(emit_entry);
-  for (const Batch& batch : state.batches) state.size.total_bytes += batch.get_payload_bytes();
-  state.size.pending_bytes = std::min(observer.get_pending_bytes(), state.size.total_bytes);
-  return state;
+  return {observer.capture_records(), index, observer.get_pending_bytes()};
 }
 
 Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
@@ -112,7 +103,7 @@ void Checkpointer::start_checkpoint() {
   last_start_time_ = store_.runtime.get_time();
   CapturedState state = capture_state(store_.observer, store_.index);
   const bool has_imports = std::exchange(imported_bytes_, 0) != 0;
-  last_size_ = state.size;
+  const auto size = std::make_shared<CheckpointSize>();
   const bool is_compaction = std::exchange(needs_compaction_, false);
   if (is_compaction) {
     BATCHSTORE_PROBE("storage.compaction");
@@ -120,14 +111,15 @@ void Checkpointer::start_checkpoint() {
   }
   const LogStart log_start = store_.log.start_generation();
   store_.buffer.run_after_flush(
-      [this, state = std::move(state), log_start]() mutable {
+      [this, state = std::move(state), log_start, size]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
-        BATCHSTORE_RETURN_IF_ERROR(
-            write_checkpoint(store_.directory, kNextCheckpointName, std::move(state.batches), log_start));
-        stored_pending_bytes_ = state.size.pending_bytes;
+        BATCHSTORE_ASSIGN_OR_RETURN(
+            *size, write_checkpoint(store_.directory, kNextCheckpointName, std::move(state), log_start));
+        stored_pending_bytes_ = size->pending_bytes;
         return absl::OkStatus();
       },
-      [this, is_compaction, has_imports, log_start, waiters = std::exchange(waiters_, {})]() mutable {
+      [this, is_compaction, has_imports, log_start, size, waiters = std::exchange(waiters_, {})]() mutable {
+        last_size_ = *size;
         if (is_compaction) store_.log.truncate_obsolete_file();
         if (has_imports) store_.log.append_entry(RequireCheckpointEntry{log_start.position.generation});
         is_running_ = false;

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "storage/store_index.h"
+#include "storage/checkpoint_file.h"
 #include "storage/write_buffer.h"
 
 namespace batchstore::storage {
@@ -18,17 +18,7 @@ struct StoreParts {
   WriteBuffer& buffer;
 };
 
-struct CheckpointSize {
-  uint64_t total_bytes = 0;
-  uint64_t pending_bytes = 0;  // The part of them that StoreObserver::get_pending_bytes covers.
-};
-
-struct CapturedState {
-  std::vector<Batch> batches;
-  CheckpointSize size;
-};
-
-// Returns the content of a checkpoint.
+// Shares the memory of the index and of the records instead of copying it.
 CapturedState capture_state(StoreObserver& observer, const StoreIndex& index);
 
 class Checkpointer {

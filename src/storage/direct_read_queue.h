@@ -36,7 +36,7 @@ class DirectReadQueue final : private DescriptorHandler {
  private:
   struct ActiveRead {
     DirectRead read;
-    AlignedBuffer buffer{0};
+    AlignedBuffer buffer;
   };
 
   explicit DirectReadQueue(EventLoop& loop);

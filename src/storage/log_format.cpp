@@ -87,29 +87,48 @@ absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosit
                   start.generation));
 }
 
+void Batch::reserve_memory(size_t size) {
+  if (size <= memory_.get_bytes().size()) return;
+  const AlignedBuffer old_memory = std::exchange(memory_, AlignedBuffer(size + payload_bytes_));
+  if (payload_bytes_ == 0) return;
+  std::ranges::copy(old_memory.get_bytes().first(sizeof(BatchHeader) + payload_bytes_),
+                    memory_.get_bytes().begin());
+}
+
+std::byte* Batch::extend_payload(size_t byte_count) {
+  const size_t offset = sizeof(BatchHeader) + payload_bytes_;
+  reserve_memory(offset + byte_count);
+  payload_bytes_ += byte_count;
+  return memory_.get_bytes().data() + offset;
+}
+
 void Batch::append_entry(const LogEntry& entry) {
   const auto type = static_cast<uint8_t>(entry.index());
-  const size_t offset = std::max(bytes_.size(), sizeof(BatchHeader));
   std::visit(
       [&](const auto& fields) {
-        const size_t size = offset + wire::get_encoded_size(type, fields);
-        if (size > bytes_.capacity()) bytes_.reserve(round_up(size + offset / 2, kBlockBytes));
-        bytes_.resize(size);
-        wire::encode_into(&bytes_[offset], type, fields);
+        wire::encode_into(extend_payload(wire::get_encoded_size(type, fields)), type, fields);
       },
       entry);
 }
 
-size_t Batch::get_payload_bytes() const { return bytes_.empty() ? 0 : bytes_.size() - sizeof(BatchHeader); }
+std::byte* Batch::append_record(size_t record_bytes) {
+  const auto type = static_cast<uint8_t>(LogEntry(RecordEntry{}).index());
+  const auto length = static_cast<uint32_t>(record_bytes);
+  wire::encode_into(extend_payload(sizeof type + sizeof length), type, length);
+  return extend_payload(record_bytes);
+}
 
-Buffer Batch::encode(BatchCursor cursor, uint64_t min_file_bytes, size_t alignment) && {
+Bytes Batch::encode(BatchCursor cursor, uint64_t min_file_bytes, size_t size) {
   BatchHeader header{
-      .sequence = cursor.sequence, .payload_bytes = get_payload_bytes(), .min_file_bytes = min_file_bytes};
-  bytes_.resize(get_encoded_bytes(alignment));
-  header.payload_checksum = hash_bytes(Bytes(bytes_).subspan(sizeof header, header.payload_bytes));
+      .sequence = cursor.sequence, .payload_bytes = payload_bytes_, .min_file_bytes = min_file_bytes};
+  BATCHSTORE_CHECK(size >= sizeof header + payload_bytes_);
+  reserve_memory(size);
+  const MutableBytes encoded = memory_.get_bytes().first(size);
+  std::ranges::fill(encoded.subspan(sizeof header + payload_bytes_), std::byte{0});
+  header.payload_checksum = hash_bytes(encoded.subspan(sizeof header, payload_bytes_));
   header.header_checksum = compute_header_checksum(header, cursor.salt);
-  wire::encode_into(bytes_.data(), header);
-  return std::move(bytes_);
+  wire::encode_into(encoded.data(), header);
+  return encoded;
 }
 
 absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchCursor& cursor,

@@ -2,7 +2,7 @@
 // docs/formats/log.md.
 #pragma once
 
-#include "storage/file_system.h"
+#include "storage/aligned_buffer.h"
 #include "storage/log_entry.h"
 
 namespace batchstore::storage {
@@ -51,19 +51,26 @@ Buffer encode_empty_log(const LogHeader& header);
 // Fails with DataLoss unless `encoded` is the header of the file `file_index` of a log that includes `start`.
 absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start);
 
+// Its memory is aligned for direct I/O, and can be reused.
 class Batch {
  public:
   void append_entry(const LogEntry& entry);
-  // Avoids reallocations in a batch that will probably fill up.
-  void reserve_full_size() { bytes_.reserve(kFullBatchBytes + kFullBatchBytes / 8); }
-  size_t get_payload_bytes() const;
+  // Appends a RecordEntry, and returns the memory for the record, which is valid until the next call.
+  std::byte* append_record(size_t record_bytes);
+  size_t get_payload_bytes() const { return payload_bytes_; }
   bool is_full() const { return get_payload_bytes() >= kFullBatchBytes; }
   size_t get_encoded_bytes(size_t alignment) const { return get_batch_bytes(get_payload_bytes(), alignment); }
-  // Returns the checksummed and padded encoding. `min_file_bytes` is a size that the file has durably.
-  Buffer encode(BatchCursor cursor, uint64_t min_file_bytes, size_t alignment) &&;
+  // Returns the checksummed encoding, padded with zeros to `size` bytes. It is valid until the next call.
+  // `min_file_bytes` is a size that the file has durably.
+  Bytes encode(BatchCursor cursor, uint64_t min_file_bytes, size_t size);
+  void clear() { payload_bytes_ = 0; }
 
  private:
-  Buffer bytes_;  // Empty, or space for the header followed by the payload.
+  void reserve_memory(size_t size);
+  std::byte* extend_payload(size_t byte_count);
+
+  AlignedBuffer memory_;  // Space for the header, followed by the payload.
+  size_t payload_bytes_ = 0;
 };
 
 // The arguments are a batch's file offset and its payload, which is valid during the call.

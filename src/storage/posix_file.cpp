@@ -81,6 +81,8 @@ class PosixFile final : public File {
   // Bypasses the page cache, which saves a third of the CPU time; see journal/symbol-store.md.
   absl::Status write_durably(uint64_t offset, Bytes data) override {
     if (!durable_descriptor_.is_open()) BATCHSTORE_RETURN_IF_ERROR(open_durable_descriptor());
+    if (reinterpret_cast<uintptr_t>(data.data()) % kBlockBytes == 0)
+      return write_fully(durable_descriptor_, offset, data);
     const AlignedBuffer blocks(data.size());
     const MutableBytes aligned_data = blocks.get_bytes().first(data.size());
     std::ranges::copy(data, aligned_data.begin());

@@ -30,7 +30,8 @@ void SymbolReader::start_read(SymbolRead read) {
     return read_slot(*table, std::move(read));
   if (!table->has_tag(read.stripe)) return report_corruption(read);
   // A scan of the bucket's symbols reads its page from the device once.
-  const bool bypasses_caches = read.mode == ReadMode::kFromDevice && summary.present.find_next(0) == index;
+  const bool bypasses_caches =
+      read.mode == ReadMode::kFromDevice && summary.present.expand_set().find_next(0) == index;
   if (const std::optional<Bytes> page =
           bypasses_caches ? std::nullopt : pages_.try_load_page(*table, bucket)) {
     return continue_with_page(*table, std::move(read), *page);

@@ -44,19 +44,23 @@ enum class ReadMode : uint8_t {
   kFromDevice,   // Bypasses the symbol cache and the page cache, unless the symbol is not yet written out.
 };
 
+using RecordSink = absl::FunctionRef<void(Bytes)>;
+// Passes records to the sink. Runs once, on any thread, and owns or shares all that it reads.
+using RecordSource = absl::AnyInvocable<void(RecordSink)>;
+
 // The store calls these on the runtime's thread.
 class StoreObserver {
  public:
   virtual ~StoreObserver() = default;
   // During open, for each store that it tries: discards the records that were replayed so far.
   virtual void begin_replay() {}
-  // During open: the records of the last snapshot, then the later records, in order.
+  // During open: the records of the last checkpoint, then the later records, in order.
   virtual void replay_record(Bytes record) = 0;
   // During open, after the last readable record. An error ends the open, and no record is changed.
   virtual absl::Status check_replayed_records() { return absl::OkStatus(); }
-  // Emits records that replace all records so far, so that the log can be truncated. Never called inside
-  // a call to the store, except open.
-  virtual void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) = 0;
+  // Returns the source of records that replace all records so far, so that the log can be truncated. It
+  // should leave copying and encoding to the source. Never called inside a call to the store, except open.
+  virtual RecordSource capture_records() = 0;
   // Returns the size of the records that the caller will turn into symbols. The store reserves space for
   // that.
   virtual uint64_t get_pending_bytes() const { return 0; }

@@ -97,12 +97,11 @@ void SymbolWriter::import_symbols(TableIndex& table, StripeId first_stripe, std:
   BATCHSTORE_CHECK(first_index + tags.size() <= shape.bucket_stripes &&
                    first_stripe + tags.size() <= kMaxStripeCount);
   BATCHSTORE_CHECK(symbols.size() == tags.size() * shape.symbol_bytes);
-  const BucketSummary summary = table.get_summary(table.get_bucket(first_stripe));
+  const bool is_packed = table.get_summary(table.get_bucket(first_stripe)).is_packed();
+  const StripeSet present = table.get_summary(table.get_bucket(first_stripe)).present.expand_set();
   for (size_t start = 0; start < tags.size();) {
     const size_t unlogged_count =
-        summary.is_packed()
-            ? 0
-            : std::min(summary.present.find_next(first_index + start) - first_index, tags.size()) - start;
+        is_packed ? 0 : std::min(present.find_next(first_index + start) - first_index, tags.size()) - start;
     const size_t count = std::max<size_t>(unlogged_count, 1);
     const Bytes run_symbols = symbols.subspan(start * shape.symbol_bytes, count * shape.symbol_bytes);
     if (unlogged_count == 0) {

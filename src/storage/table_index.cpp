@@ -3,9 +3,9 @@
 namespace batchstore::storage {
 
 const BucketSummary& TableIndex::get_summary(uint64_t bucket) const {
-  static constexpr BucketSummary kEmptySummary;
-  const auto found = buckets_.find(bucket);
-  return found == buckets_.end() ? kEmptySummary : found->second;
+  static const BucketSummary empty_summary;
+  const BucketSummary* summary = buckets_.find_summary(bucket);
+  return summary == nullptr ? empty_summary : *summary;
 }
 
 bool TableIndex::is_present(StripeId stripe) const {
@@ -26,23 +26,27 @@ std::vector<StripeId> TableIndex::list_lost_symbols() const {
 }
 
 bool TableIndex::has_tag(StripeId stripe) const {
-  return get_tagged_stripes(get_bucket(stripe)).contains(get_index_in_bucket(stripe));
+  return is_present(stripe) && !get_lost_tags(get_bucket(stripe)).contains(get_index_in_bucket(stripe));
 }
 
 std::optional<StripeId> TableIndex::find_next_symbol(StripeId stripe) const {
-  for (auto bucket = buckets_.lower_bound(get_bucket(stripe)); bucket != buckets_.end(); ++bucket) {
-    const StripeId first_stripe = bucket->first * get_shape().bucket_stripes;
-    const size_t index = bucket->second.present.find_next(std::max(stripe, first_stripe) - first_stripe);
-    if (index < kMaxBucketSymbols) return first_stripe + index;
-  }
-  return std::nullopt;
+  std::optional<StripeId> next;
+  buckets_.visit_summaries(get_bucket(stripe), [&](uint64_t bucket, const BucketSummary& summary) {
+    const StripeId first_stripe = bucket * get_shape().bucket_stripes;
+    const size_t index =
+        summary.present.expand_set().find_next(std::max(stripe, first_stripe) - first_stripe);
+    if (index < kMaxBucketSymbols) next = first_stripe + index;
+    return !next;
+  });
+  return next;
 }
 
 absl::btree_set<InstanceKey> TableIndex::list_segments() const {
   absl::btree_set<InstanceKey> segments;
-  for (const auto& [bucket, summary] : buckets_) {
+  buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
     if (!summary.is_packed()) segments.insert(locate_dense_page(definition_, bucket).segment);
-  }
+    return true;
+  });
   for (uint64_t offset = 0; offset < packed_bytes_; offset += kMaxSegmentBytes) {
     segments.insert(locate_packed_offset(get_instance(), offset).segment);
   }
@@ -127,7 +131,7 @@ std::shared_ptr<MovedPage> TableIndex::make_moved_page(const MovePageEntry& entr
 bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
   if (entry.stripe >= kMaxStripeCount || entry.symbol.size() != get_shape().symbol_bytes) return false;
   const size_t index = get_index_in_bucket(entry.stripe);
-  BucketSummary& summary = buckets_[get_bucket(entry.stripe)];
+  BucketSummary& summary = buckets_.edit_summary(get_bucket(entry.stripe));
   if (has_tag(entry.stripe)) {
     summary.toggle_entry(entry.stripe, {entry.old_tag, entry.index_entry.slot_offset});
   } else if (summary.present.contains(index)) {
@@ -135,11 +139,11 @@ bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
     lost->second.erase(index);
     if (lost->second.empty()) lost_tags_.erase(lost);
   } else {
-    summary.present.insert(index);
+    summary.present.set_membership(index, true);
     ++symbol_count_;
   }
   summary.toggle_entry(entry.stripe, entry.index_entry);
-  entry.is_original ? summary.originals.insert(index) : summary.originals.erase(index);
+  summary.originals.set_membership(index, entry.is_original);
   if (summary.is_packed()) {
     packed_bytes_ = std::max(packed_bytes_, entry.index_entry.slot_offset + get_slot_bytes(get_shape()));
   }
@@ -148,19 +152,19 @@ bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {
 
 bool TableIndex::apply_entry(const LoseTagsEntry& entry) {
   if (get_summary(entry.bucket).present.empty()) return true;
-  BucketSummary& summary = buckets_[entry.bucket];
+  BucketSummary& summary = buckets_.edit_summary(entry.bucket);
   // A packed bucket gets a new page, because buffered runs may still write to the old one.
   summary = {.present = summary.present, .originals = summary.originals, .page_offset = summary.page_offset};
-  lost_tags_[entry.bucket] = summary.present;
+  lost_tags_[entry.bucket] = summary.present.expand_set();
   return true;
 }
 
 bool TableIndex::apply_entry(const LoseSymbolEntry& entry) {
   if (is_present(entry.stripe)) return false;
-  // A new bucket is packed, and gets its page with its first write.
-  BucketSummary& summary =
-      buckets_.try_emplace(get_bucket(entry.stripe), BucketSummary{.page_offset = 0}).first->second;
-  summary.present.insert(get_index_in_bucket(entry.stripe));
+  const bool is_new = buckets_.find_summary(get_bucket(entry.stripe)) == nullptr;
+  BucketSummary& summary = buckets_.edit_summary(get_bucket(entry.stripe));
+  if (is_new) summary.page_offset = 0;  // A new bucket is packed, and gets its page with its first write.
+  summary.present.set_membership(get_index_in_bucket(entry.stripe), true);
   lost_tags_[get_bucket(entry.stripe)].insert(get_index_in_bucket(entry.stripe));
   ++symbol_count_;
   return true;
@@ -171,7 +175,7 @@ bool TableIndex::apply_entry(const MovePageEntry& entry) {
   const size_t capacity = entry.page.size() / kPackedEntryBytes;
   if (capacity > kMaxBucketSymbols || (!old_summary.is_packed() && !old_summary.present.empty()))
     return false;
-  BucketSummary& summary = buckets_[entry.bucket];
+  BucketSummary& summary = buckets_.edit_summary(entry.bucket);
   summary.page_offset = entry.page_offset;
   summary.page_capacity = static_cast<uint16_t>(capacity);
   packed_bytes_ = std::max(packed_bytes_, entry.page_offset + entry.page.size());
@@ -179,19 +183,22 @@ bool TableIndex::apply_entry(const MovePageEntry& entry) {
 }
 
 bool TableIndex::apply_entry(const BucketEntry& entry) {
-  BucketSummary summary{.digest = entry.digest,
-                        .page_checksum = entry.page_checksum,
-                        .page_offset = entry.page_offset,
-                        .page_capacity = entry.page_capacity};
+  StripeSet present;
+  StripeSet originals;
   StripeSet lost_tags;
   Bytes sets = std::as_bytes(std::span(entry.stripe_sets));
-  if (!consume_stripe_set(sets, summary.present) || !consume_stripe_set(sets, summary.originals) ||
-      !consume_stripe_set(sets, lost_tags) || buckets_.contains(entry.bucket) ||
-      summary.present.find_next(get_shape().bucket_stripes) != kMaxBucketSymbols) {
+  if (!consume_stripe_set(sets, present) || !consume_stripe_set(sets, originals) ||
+      !consume_stripe_set(sets, lost_tags) || buckets_.find_summary(entry.bucket) != nullptr ||
+      present.find_next(get_shape().bucket_stripes) != kMaxBucketSymbols) {
     return false;
   }
-  buckets_.emplace_hint(buckets_.end(), entry.bucket, summary);
-  symbol_count_ += summary.present.size();
+  buckets_.edit_summary(entry.bucket) = {.present = CompactStripeSet(present),
+                                         .originals = CompactStripeSet(originals),
+                                         .digest = entry.digest,
+                                         .page_checksum = entry.page_checksum,
+                                         .page_offset = entry.page_offset,
+                                         .page_capacity = entry.page_capacity};
+  symbol_count_ += present.size();
   if (!lost_tags.empty()) lost_tags_[entry.bucket] = lost_tags;
   return true;
 }
@@ -203,28 +210,31 @@ bool TableIndex::apply_entry(const PackedSizeEntry& entry) {
 
 void TableIndex::add_imported_symbols(StripeId first_stripe, std::span<const uint64_t> tags,
                                       bool are_originals) {
-  BucketSummary& summary = buckets_[get_bucket(first_stripe)];
-  const size_t first_index = get_index_in_bucket(first_stripe);
+  BucketSummary& summary = buckets_.edit_summary(get_bucket(first_stripe));
+  StripeSet imported;
   for (size_t i = 0; i < tags.size(); ++i) {
-    summary.present.insert(first_index + i);
-    if (are_originals) summary.originals.insert(first_index + i);
+    imported.insert(get_index_in_bucket(first_stripe) + i);
     summary.toggle_entry(first_stripe + i, {.tag = tags[i]});
   }
+  summary.present = CompactStripeSet(summary.present.expand_set() | imported);
+  if (are_originals) summary.originals = CompactStripeSet(summary.originals.expand_set() | imported);
   symbol_count_ += tags.size();
 }
 
 void TableIndex::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const {
   emit_entry(definition_);
   emit_entry(PackedSizeEntry{get_shape().id, packed_bytes_});
-  for (const auto& [bucket, summary] : buckets_) {
+  buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {
     BucketEntry entry{get_shape().id,      bucket,
                       summary.digest,      summary.page_checksum,
                       summary.page_offset, summary.page_capacity};
-    for (const StripeSet& stripes : {summary.present, summary.originals, get_lost_tags(bucket)}) {
+    for (const StripeSet& stripes :
+         {summary.present.expand_set(), summary.originals.expand_set(), get_lost_tags(bucket)}) {
       encode_stripe_set(stripes, entry.stripe_sets);
     }
     emit_entry(std::move(entry));
-  }
+    return true;
+  });
 }
 
 }  // namespace batchstore::storage

@@ -4,11 +4,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "storage/bucket_summary.h"
+#include "storage/bucket_map.h"
 #include "storage/slot_format.h"
 
 namespace batchstore::storage {
 
+// Copying takes time for every 128 to 256 buckets. The copy may be read on another thread.
 class TableIndex {
  public:
   explicit TableIndex(const CreateTableEntry& definition) : definition_(definition) {}
@@ -26,7 +27,7 @@ class TableIndex {
   StripeSet get_lost_tags(uint64_t bucket) const;
   // Returns the stripes that have an entry in the index page: they are present, and their tag is not lost.
   StripeSet get_tagged_stripes(uint64_t bucket) const {
-    return get_summary(bucket).present - get_lost_tags(bucket);
+    return get_summary(bucket).present.expand_set() - get_lost_tags(bucket);
   }
   std::vector<StripeId> list_lost_symbols() const;
   bool has_tag(StripeId stripe) const;
@@ -70,7 +71,7 @@ class TableIndex {
 
  private:
   CreateTableEntry definition_;
-  absl::btree_map<uint64_t, BucketSummary> buckets_;
+  BucketMap buckets_;
   absl::btree_map<uint64_t, StripeSet> lost_tags_;  // Only non-empty sets.
   uint64_t symbol_count_ = 0;
   uint64_t packed_bytes_ = 0;  // The end of the last allocation in the packed space.

@@ -181,17 +181,18 @@ absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
   if (write_offset_ >= log.durable_bytes)
     BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, write_offset_, reserve_));
-  Buffer encoded = std::move(closed.batch).encode(closed.position.cursor, log.durable_bytes, alignment_);
   // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
-  if (encoded.size() < kLargeBatchBytes && log.durable_bytes - write_offset_ <= kLargeBatchBytes) {
-    encoded.resize(
-        round_up(write_offset_ + std::clamp(write_offset_, kMinGrowthBytes, kMaxGrowthBytes), kBlockBytes) -
-        offset);
-  }
+  const bool appends_zeros =
+      write_offset_ - offset < kLargeBatchBytes && log.durable_bytes - write_offset_ <= kLargeBatchBytes;
+  const uint64_t end_offset =
+      appends_zeros
+          ? round_up(write_offset_ + std::clamp(write_offset_, kMinGrowthBytes, kMaxGrowthBytes), kBlockBytes)
+          : write_offset_;
+  Bytes encoded = closed.batch.encode(closed.position.cursor, log.durable_bytes, end_offset - offset);
   const auto write_encoded = [&] { return log.file->write_durably(offset, encoded); };
   absl::Status status = write_encoded();
   if (absl::IsResourceExhausted(status)) {
-    encoded.resize(write_offset_ - offset);  // Drops the zeros.
+    encoded = encoded.first(write_offset_ - offset);  // Drops the zeros.
     status = reserve_.run_with_reserve(write_encoded);
   }
   log.durable_bytes = std::max<uint64_t>(log.durable_bytes, offset + encoded.size());

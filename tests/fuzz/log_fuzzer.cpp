@@ -16,7 +16,8 @@ constexpr size_t kMaxBatchCount = 4;
 void append_batch(std::vector<Buffer>& batches, const storage::LogEntry& entry) {
   storage::Batch batch;
   batch.append_entry(entry);
-  batches.push_back(std::move(batch).encode({kSalt, batches.size()}, 0, kAlignment));
+  const Bytes encoded = batch.encode({kSalt, batches.size()}, 0, batch.get_encoded_bytes(kAlignment));
+  batches.emplace_back(encoded.begin(), encoded.end());
 }
 
 absl::Status parse_into_batches(Bytes log, std::vector<Buffer>& batches) {

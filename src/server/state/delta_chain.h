@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "common/shared_bytes.h"
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
@@ -30,11 +31,9 @@ struct Delta {
   // A leader can announce a commit again. It is visible from the first index, and stable with the last.
   CommitIndex first_index = 0;
   CommitIndex last_index = 0;
-  Buffer bytes;  // Empty if this holder has not received them.
+  SharedBytes bytes;  // Empty if this holder has not received them.
   AppliedWrites writes;
-  Duration stable_time{};  // Not stored.
-  BATCHSTORE_FIELDS(base_version, version, prepare_epoch, anchor_table, commit_state, absorption, first_index,
-                    last_index, bytes, writes)
+  Duration stable_time{};
 
   bool is_pending() const { return commit_state == CommitState::kPending; }
   bool is_stable() const { return commit_state == CommitState::kStable; }

@@ -196,6 +196,14 @@ void DeltaLedger::visit_all_deltas(DeltaVisitor visit) const {
   visit_deltas({}, {std::numeric_limits<TableId>::max(), std::numeric_limits<StripeId>::max()}, visit);
 }
 
+std::vector<std::pair<RowKey, Delta>> DeltaLedger::list_deltas() const {
+  std::vector<std::pair<RowKey, Delta>> deltas;
+  deltas.reserve(2 * stripes_.size());
+  for (const auto& [stripe, entry] : stripes_)
+    visit_stripe(stripe, [&](const RowKey& row, const Delta& delta) { deltas.emplace_back(row, delta); });
+  return deltas;
+}
+
 bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
                                absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const {
   const auto entry = stripes_.find({table.spec.id, stripe});

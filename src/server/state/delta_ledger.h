@@ -39,6 +39,8 @@ class DeltaLedger {
   // Visits the deltas of stripes `first` to `last`, inclusive.
   void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
   void visit_all_deltas(DeltaVisitor visit) const;
+  // Returns copies of all deltas, in an order that differs between runs.
+  std::vector<std::pair<RowKey, Delta>> list_deltas() const;
   const CommitSet& get_missing_commits() const { return missing_commits_; }
   bool has_missing_delta(const RowKey& row) const;
   // Returns the highest index of a delta that has been erased after its fold.

@@ -28,7 +28,7 @@ enum class RecordType : uint8_t {
   kRestores,
 };
 
-// The first record of every log and snapshot.
+// The first record of every log and checkpoint.
 struct IdentityRecord {
   static constexpr RecordType kType = RecordType::kIdentity;
   uint32_t format_version = kRecordFormatVersion;
@@ -112,15 +112,25 @@ struct CaughtUpRecord {
   BATCHSTORE_FIELDS(joined_epoch)
 };
 
-// In snapshots only.
+// In checkpoints only.
 struct DeltaRecord {
   static constexpr RecordType kType = RecordType::kDelta;
   RowKey row;
-  Delta delta;
-  BATCHSTORE_FIELDS(row, delta)
+  Version base_version = 0;  // This and the remaining fields are those of a Delta.
+  Version version = 0;
+  Epoch prepare_epoch = 0;
+  TableId anchor_table = 0;
+  CommitState commit_state = CommitState::kPending;
+  Absorption absorption = Absorption::kUnknown;
+  CommitIndex first_index = 0;
+  CommitIndex last_index = 0;
+  Bytes bytes;
+  AppliedWrites writes;
+  BATCHSTORE_FIELDS(row, base_version, version, prepare_epoch, anchor_table, commit_state, absorption,
+                    first_index, last_index, bytes, writes)
 };
 
-// In snapshots only.
+// In checkpoints only.
 struct HistoryRecord {
   static constexpr RecordType kType = RecordType::kHistory;
   CommitIndex truncated_index = 0;

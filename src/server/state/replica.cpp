@@ -57,10 +57,6 @@ void Replica::replay_record(Bytes record) {
   has_unknown_record_ = !state_->replay_record(record) || !check_replayed_records().ok();
 }
 
-void Replica::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
-  state_->write_snapshot(emit_record);
-}
-
 void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
   if (state_->get_view().epoch != 0 && state_->find_own_position(view) != state_->get_position()) {
     BATCHSTORE_PROBE("server.position_changed");

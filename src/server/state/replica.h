@@ -75,7 +75,7 @@ class Replica : private StoreObserver {
   // Refuses another server's directory, if enough of it is readable to tell, and unknown records.
   absl::Status check_replayed_records() override;
   uint64_t get_pending_bytes() const override { return state_->get_ledger().get_retained_bytes(); }
-  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override;
+  RecordSource capture_records() override { return state_->capture_records(); }
   void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }
 
   void reconcile_tables();

@@ -104,6 +104,9 @@ void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) 
 }
 
 void ReplicaState::apply_record(const PrepareRecord& record) {
+  size_t byte_count = 0;
+  for (const PrepareRecord::Entry& entry : record.deltas) byte_count += entry.bytes.size();
+  SharedBytes::Allocation allocation(byte_count);
   for (const PrepareRecord::Entry& entry : record.deltas) {
     ledger_.add_prepared(
         entry.row, {.base_version = entry.base_version,
@@ -111,7 +114,7 @@ void ReplicaState::apply_record(const PrepareRecord& record) {
                     .prepare_epoch = record.epoch,
                     .anchor_table = entry.anchor_table,
                     .absorption = record.may_be_absorbed ? Absorption::kUnknown : Absorption::kNotAbsorbed,
-                    .bytes = {entry.bytes.begin(), entry.bytes.end()},
+                    .bytes = allocation.copy_bytes(entry.bytes),
                     .writes = entry.writes});
   }
 }
@@ -129,7 +132,11 @@ void ReplicaState::apply_record(const ProgressRecord& record) {
 }
 
 void ReplicaState::apply_record(const DeltaRecord& record) {
-  ledger_.restore_delta(record.row, record.delta, environment_.runtime.get_time());
+  ledger_.restore_delta(
+      record.row,
+      {record.base_version, record.version, record.prepare_epoch, record.anchor_table, record.commit_state,
+       record.absorption, record.first_index, record.last_index, SharedBytes(record.bytes), record.writes},
+      environment_.runtime.get_time());
 }
 
 void ReplicaState::apply_record(const HistoryRecord& record) {
@@ -145,7 +152,7 @@ bool ReplicaState::replay_record(Bytes record) {
                     version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord>(*this, record);
 }
 
-void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
+void ReplicaState::emit_small_records(RecordSink emit_record) const {
   if (identity_) emit_record(encode_record(*identity_));
   if (view_.epoch == 0) return;
   emit_record(encode_record(ViewRecord{view_, tables_.get_catalog()}));
@@ -153,11 +160,26 @@ void ReplicaState::write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) {
   emit_record(encode_record(RestoresRecord{unfinished_restores_}));
   emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
   for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
+}
+
+RecordSource ReplicaState::capture_records() const {
+  std::vector<Buffer> small_records;
+  emit_small_records([&](Bytes record) { small_records.emplace_back(record.begin(), record.end()); });
   const WriteHistory& history = ledger_.get_history();
-  emit_record(encode_record(HistoryRecord{history.get_truncated_index(), history.list_entries()}));
-  ledger_.visit_all_deltas([&](const RowKey& row, const Delta& delta) {
-    emit_record(encode_record(DeltaRecord{row, delta}));
-  });
+  return [small_records = std::move(small_records), truncated_index = history.get_truncated_index(),
+          history_ring = history.get_ring(), deltas = ledger_.list_deltas()](RecordSink emit_record) mutable {
+    for (const Buffer& record : small_records) emit_record(record);
+    if (small_records.size() <= 1) return;  // The server has no view yet.
+    emit_record(encode_record(HistoryRecord{truncated_index, history_ring.list_entries()}));
+    std::ranges::sort(deltas, {}, [](const auto& entry) {
+      return DeltaId{entry.first, entry.second.version};
+    });
+    for (const auto& [row, delta] : deltas) {
+      emit_record(encode_record(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
+                                            delta.anchor_table, delta.commit_state, delta.absorption,
+                                            delta.first_index, delta.last_index, delta.bytes, delta.writes}));
+    }
+  };
 }
 
 }  // namespace batchstore

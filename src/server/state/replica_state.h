@@ -10,6 +10,7 @@
 #include "server/server_environment.h"
 #include "server/state/delta_ledger.h"
 #include "server/state/log_records.h"
+#include "storage/symbol_store.h"
 
 namespace batchstore {
 
@@ -30,7 +31,8 @@ class ReplicaState {
 
   // Returns false if `record` is not a record of this format version.
   bool replay_record(Bytes record);
-  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record);
+  // Implements StoreObserver::capture_records.
+  RecordSource capture_records() const;
 
   std::optional<Position> find_own_position(const GroupView& view) const;
 
@@ -71,6 +73,8 @@ class ReplicaState {
   }
 
  private:
+  // Emits the records of a checkpoint that precede the write history and the deltas.
+  void emit_small_records(RecordSink emit_record) const;
   void apply_restores(const GroupView& previous, bool has_rejoined);
 
   const ServerEnvironment& environment_;

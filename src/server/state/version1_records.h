@@ -103,15 +103,15 @@ struct DeltaRecord {
 inline batchstore::DeltaRecord migrate_record(const DeltaRecord& record) {
   const CommitState announced_state = record.is_stable ? CommitState::kStable : CommitState::kCommitted;
   return {.row = record.row,
-          .delta = {.base_version = record.base_version,
-                    .version = record.version,
-                    .prepare_epoch = record.prepare_epoch,
-                    .commit_state = record.index == 0 ? CommitState::kPending : announced_state,
-                    .absorption = record.is_absorbed ? Absorption::kAbsorbed : Absorption::kUnknown,
-                    .first_index = record.index,
-                    .last_index = record.index,
-                    .bytes = record.bytes,
-                    .writes = record.writes}};
+          .base_version = record.base_version,
+          .version = record.version,
+          .prepare_epoch = record.prepare_epoch,
+          .commit_state = record.index == 0 ? CommitState::kPending : announced_state,
+          .absorption = record.is_absorbed ? Absorption::kAbsorbed : Absorption::kUnknown,
+          .first_index = record.index,
+          .last_index = record.index,
+          .bytes = record.bytes,
+          .writes = record.writes};
 }
 
 }  // namespace batchstore::version1

@@ -9,20 +9,38 @@ uint64_t hash_delta(const RowKey& row, Version version) { return mix_bits(mix_bi
 
 }  // namespace
 
-void WriteHistory::add_entry(const Entry& entry) {
-  const size_t position = added_count_++ % capacity_;
-  if (position < nodes_.size()) {
-    BATCHSTORE_PROBE("history.entry_forgotten");
-    truncate_through(std::exchange(nodes_[position].entry, entry).index);
-  } else {
-    nodes_.push_back({entry});
-  }
-  if (nodes_.size() <= buckets_.size()) return link_node(nodes_[position], added_count_);
-  buckets_.assign(std::bit_ceil(nodes_.size()), {});
-  for (size_t index = 0; index < nodes_.size(); ++index) link_node(nodes_[index], index + 1);
+const WriteHistory::Node& WriteHistory::Ring::get_node(uint64_t number) const {
+  const size_t index = (number - 1) % capacity;
+  return (*chunks[index / kChunkNodes])[index % kChunkNodes];
 }
 
-void WriteHistory::link_node(Node& node, uint64_t number) {
+WriteHistory::Node& WriteHistory::Ring::edit_node(uint64_t number) {
+  const size_t index = (number - 1) % capacity;
+  if (index / kChunkNodes == chunks.size()) chunks.emplace_back();
+  return chunks[index / kChunkNodes].edit_value()[index % kChunkNodes];
+}
+
+std::vector<WriteHistory::Entry> WriteHistory::Ring::list_entries() const {
+  std::vector<Entry> entries;
+  entries.reserve(size());
+  for (uint64_t number = added_count - size() + 1; number <= added_count; ++number)
+    entries.push_back(get_node(number).entry);
+  return entries;
+}
+
+void WriteHistory::add_entry(const Entry& entry) {
+  const Entry replaced = std::exchange(ring_.edit_node(++ring_.added_count).entry, entry);
+  if (ring_.added_count > ring_.capacity) {
+    BATCHSTORE_PROBE("history.entry_forgotten");
+    truncate_through(replaced.index);
+  }
+  if (ring_.size() <= buckets_.size()) return link_node(ring_.added_count);
+  buckets_.assign(std::bit_ceil(ring_.size()), {});
+  for (uint64_t number = 1; number <= ring_.added_count; ++number) link_node(number);
+}
+
+void WriteHistory::link_node(uint64_t number) {
+  Node& node = ring_.edit_node(number);
   const std::array hashes{mix_bits(node.entry.write.request_id),
                           hash_delta(node.entry.row, node.entry.write.version)};
   for (const HashIndex index : {kByRequestId, kByDelta}) {
@@ -36,9 +54,9 @@ const WriteHistory::Entry* WriteHistory::find_entry(HashIndex index, uint64_t ha
   if (buckets_.empty()) return nullptr;
   uint32_t link = buckets_[hash & (buckets_.size() - 1)][index];
   for (uint32_t min_age = 0;;) {
-    const uint32_t age = static_cast<uint32_t>(added_count_) - link;
-    if (age < min_age || age >= nodes_.size()) return nullptr;
-    const Node& node = nodes_[(added_count_ - 1 - age) % capacity_];
+    const uint32_t age = static_cast<uint32_t>(ring_.added_count) - link;
+    if (age < min_age || age >= ring_.size()) return nullptr;
+    const Node& node = ring_.get_node(ring_.added_count - age);
     if (is_match(node.entry)) return &node.entry;
     link = node.older_links[index];
     min_age = age + 1;
@@ -59,18 +77,8 @@ bool WriteHistory::contains_delta(const DeltaId& id) const {
 }
 
 void WriteHistory::clear_entries() {
-  added_count_ = 0;
-  nodes_.clear();
+  ring_ = {.capacity = ring_.capacity};
   buckets_.clear();
-}
-
-std::vector<WriteHistory::Entry> WriteHistory::list_entries() const {
-  std::vector<Entry> entries;
-  entries.reserve(nodes_.size());
-  for (uint64_t number = added_count_ - nodes_.size(); number < added_count_; ++number) {
-    entries.push_back(nodes_[number % capacity_].entry);
-  }
-  return entries;
 }
 
 }  // namespace batchstore

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "common/copy_on_write.h"
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
@@ -18,7 +19,30 @@ class WriteHistory {
     RowKey row;
   };
 
-  explicit WriteHistory(size_t capacity) : capacity_(capacity) {}
+  // One per HashIndex. A link is the low half of the number of its entry.
+  using Links = std::array<uint32_t, 2>;
+  struct Node {
+    Entry entry;
+    Links older_links{};
+  };
+
+  // The newest nodes, which are numbered from 1. A copy shares their memory, and may be read on another
+  // thread.
+  struct Ring {
+    static constexpr size_t kChunkNodes = 256;
+
+    size_t size() const { return std::min<uint64_t>(added_count, capacity); }
+    const Node& get_node(uint64_t number) const;
+    Node& edit_node(uint64_t number);
+    // Returns the oldest first.
+    std::vector<Entry> list_entries() const;
+
+    size_t capacity = 0;
+    uint64_t added_count = 0;
+    std::vector<CopyOnWrite<std::array<Node, kChunkNodes>>> chunks;
+  };
+
+  explicit WriteHistory(size_t capacity) : ring_{.capacity = capacity} {}
 
   void add_entry(const Entry& entry);
   std::optional<Version> find_version(uint64_t request_id) const;
@@ -30,26 +54,17 @@ class WriteHistory {
   // Declares that writes committed at or before `index` may be missing.
   void truncate_through(CommitIndex index) { truncated_index_ = std::max(truncated_index_, index); }
   CommitIndex get_truncated_index() const { return truncated_index_; }
-  // Returns the oldest first.
-  std::vector<Entry> list_entries() const;
+  const Ring& get_ring() const { return ring_; }
 
  private:
   enum HashIndex : uint8_t { kByRequestId, kByDelta };
-  // One per HashIndex. A link is the low half of added_count_ after its entry was added.
-  using Links = std::array<uint32_t, 2>;
-  struct Node {
-    Entry entry;
-    Links older_links{};
-  };
 
-  void link_node(Node& node, uint64_t number);
+  void link_node(uint64_t number);
   const Entry* find_entry(HashIndex index, uint64_t hash, auto is_match) const;
 
-  size_t capacity_;
+  Ring ring_;
   CommitIndex truncated_index_ = 0;
-  uint64_t added_count_ = 0;
-  std::vector<Node> nodes_;
-  std::vector<Links> buckets_;  // A power of two, and at least as many as nodes_.
+  std::vector<Links> buckets_;  // A power of two, and at least as many as the ring has nodes.
 };
 
 }  // namespace batchstore

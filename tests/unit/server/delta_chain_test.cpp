@@ -15,7 +15,7 @@ Buffer make_record(Version version) { return wire::encode(mix_bits(version)); }
 void prepare_delta(DeltaChain& chain, Version base_version, Version version) {
   Buffer delta = make_record(base_version);
   xor_bytes(delta, make_record(version));
-  chain.add_prepared({.base_version = base_version, .version = version, .bytes = delta});
+  chain.add_prepared({.base_version = base_version, .version = version, .bytes = SharedBytes(delta)});
 }
 
 TEST(DeltaChain, AppliesAnyRangeInAnyOrder) {

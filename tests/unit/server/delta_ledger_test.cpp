@@ -16,9 +16,10 @@ constexpr CommitIndex kLaterIndex = make_stamp(2, 1);
 class DeltaLedgerTest : public testing::Test {
  protected:
   DeltaLedgerTest() {
-    ledger_.add_prepared(
-        kRow,
-        {.version = kVersion, .prepare_epoch = 1, .bytes = Buffer(1), .writes = {{kRequestId, kVersion}}});
+    ledger_.add_prepared(kRow, {.version = kVersion,
+                                .prepare_epoch = 1,
+                                .bytes = SharedBytes(Buffer(1)),
+                                .writes = {{kRequestId, kVersion}}});
     ledger_.mark_committed({.row = kRow, .version = kVersion, .index = kFirstIndex});
     mark_stable(kFirstIndex);
     store_version(kRow, kVersion);
@@ -28,7 +29,7 @@ class DeltaLedgerTest : public testing::Test {
     ledger_.add_prepared(kRow, {.base_version = kVersion,
                                 .version = kNextVersion,
                                 .prepare_epoch = epoch,
-                                .bytes = Buffer(1),
+                                .bytes = SharedBytes(Buffer(1)),
                                 .writes = {{kRequestId + 1, kNextVersion}}});
   }
   void commit_next_version(CommitIndex index) {

@@ -12,8 +12,8 @@ TEST(WriteHistory, HoldsExactlyTheNewestEntries) {
       history.add_entry({.write = {newest, newest + 1000}, .index = newest, .row = {.stripe = newest % 3}});
       const uint64_t evicted_count = newest - std::min(newest, capacity);
       ASSERT_EQ(history.get_truncated_index(), evicted_count);
-      ASSERT_EQ(history.list_entries().front().index, evicted_count + 1);
-      ASSERT_EQ(history.list_entries().back().index, newest);
+      ASSERT_EQ(history.get_ring().list_entries().front().index, evicted_count + 1);
+      ASSERT_EQ(history.get_ring().list_entries().back().index, newest);
       for (uint64_t id = 1; id <= newest + 1; ++id) {
         const bool is_held = id > evicted_count && id <= newest;
         ASSERT_EQ(history.find_version(id), is_held ? std::optional(id + 1000) : std::nullopt);
@@ -24,6 +24,18 @@ TEST(WriteHistory, HoldsExactlyTheNewestEntries) {
     history.clear_entries();
     EXPECT_EQ(history.find_version(300), std::nullopt);
   }
+}
+
+TEST(WriteHistory, ACopyOfTheRingKeepsItsEntries) {
+  WriteHistory history(600);
+  for (uint64_t id = 1; id <= 700; ++id) history.add_entry({.write = {id, id}, .index = id});
+  const WriteHistory::Ring copy = history.get_ring();
+  for (uint64_t id = 701; id <= 1400; ++id) history.add_entry({.write = {id, id}, .index = id});
+  const std::vector<WriteHistory::Entry> entries = copy.list_entries();
+  ASSERT_EQ(entries.size(), 600);
+  for (uint64_t index = 0; index < entries.size(); ++index) ASSERT_EQ(entries[index].index, index + 101);
+  EXPECT_EQ(history.find_version(1400), 1400);
+  EXPECT_EQ(history.find_version(700), std::nullopt);
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ Buffer encode_log(uint64_t salt, uint64_t batch_count) {
   for (uint64_t sequence = 0; sequence < batch_count; ++sequence) {
     Batch batch;
     batch.append_entry(DropTableEntry{7});
-    std::ranges::copy(std::move(batch).encode({salt, sequence}, 0, kAlignment), std::back_inserter(log));
+    std::ranges::copy(batch.encode({salt, sequence}, 0, batch.get_encoded_bytes(kAlignment)),
+                      std::back_inserter(log));
   }
   return log;
 }

@@ -98,7 +98,7 @@ TEST_F(PosixStoreTest, ReadsSeeTheNewestSymbolDuringFlushesAndCheckpoints) {
     ASSERT_EQ(read_symbol(kShape, tag * 7 % 37), expected_tags[tag * 7 % 37]);
     ASSERT_TRUE(tag % 10 != 0 || sync_store());
   }
-  EXPECT_GT(observer.snapshot_count, 0U);
+  EXPECT_GT(observer.checkpoint_count, 0U);
   reopen_store();
   EXPECT_EQ(observer.record_ids.size(), 600U);
   for (StripeId stripe = 0; stripe < 37; ++stripe)

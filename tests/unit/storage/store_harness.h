@@ -47,9 +47,11 @@ struct RecordList : StoreObserver {
   void replay_record(Bytes record) override {
     record_ids.push_back(decode_symbol(SymbolState::kPresent, record));
   }
-  void write_snapshot(absl::FunctionRef<void(Bytes)> emit_record) override {
-    ++snapshot_count;
-    for (const uint64_t id : record_ids) emit_record(make_record(id));
+  RecordSource capture_records() override {
+    ++checkpoint_count;
+    return [copy = *this](RecordSink emit_record) {
+      for (const uint64_t id : copy.record_ids) emit_record(copy.make_record(id));
+    };
   }
   void on_store_failure(const absl::Status& cause) override {
     EXPECT_TRUE(failure.ok()) << "a failure was reported twice";
@@ -58,7 +60,7 @@ struct RecordList : StoreObserver {
 
   size_t max_record_bytes = 64;
   std::vector<uint64_t> record_ids;
-  size_t snapshot_count = 0;
+  size_t checkpoint_count = 0;
   absl::Status failure;
 };
 
@@ -124,7 +126,7 @@ class StoreDriver {
         SymbolStore::open(*files, runtime, observer, options);
     if (!opened.ok()) return opened.status();
     store = *std::move(opened);
-    observer.snapshot_count = 0;
+    observer.checkpoint_count = 0;
     return absl::OkStatus();
   }
 

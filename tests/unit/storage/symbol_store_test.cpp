@@ -66,7 +66,7 @@ TEST_F(SymbolStoreTest, CheckpointsBoundTheLogAndScaleWithTheSnapshot) {
   ASSERT_TRUE(reopen_store().ok());
   store->create_table(kShape);
   write_synced_symbols(1, 1000);
-  EXPECT_THAT(observer.snapshot_count, testing::AllOf(testing::Gt(3U), testing::Lt(20U)));
+  EXPECT_THAT(observer.checkpoint_count, testing::AllOf(testing::Gt(3U), testing::Lt(20U)));
 }
 
 TEST_F(SymbolStoreTest, ALowWriteRateKeepsTheLogFilesSmall) {
@@ -97,7 +97,7 @@ TEST(CheckpointerTest, StoresWithEqualLogsTakeTheirFirstCheckpointsAtDifferentSi
     harness.options.checkpoint_log_bytes = 100 * kBlockBytes;
     ASSERT_TRUE(harness.reopen_store().ok());
     uint64_t batch_count = 0;
-    while (harness.observer.snapshot_count == 0) {
+    while (harness.observer.checkpoint_count == 0) {
       harness.store->append_record(harness.observer.add_record(++batch_count));
       ASSERT_TRUE(harness.sync_store());
       harness.events.run_for(std::chrono::milliseconds(100));

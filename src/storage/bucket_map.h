@@ -1,0 +1,38 @@
+// The summaries of a table's buckets, in leaves that copies of the map share. So a checkpoint copies one
+// pointer per leaf, and reads its copy on another thread.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/copy_on_write.h"
+#include "storage/bucket_summary.h"
+
+namespace batchstore::storage {
+
+// A reference to a summary is valid until the next edit_summary.
+class BucketMap {
+ public:
+  // Returns nullptr if `bucket` has no summary.
+  const BucketSummary* find_summary(uint64_t bucket) const;
+  // Inserts the summary of an empty dense bucket if `bucket` has none.
+  BucketSummary& edit_summary(uint64_t bucket);
+  // Visits the buckets from `first_bucket` on in increasing order, while `visit` returns true.
+  void visit_summaries(uint64_t first_bucket,
+                       absl::FunctionRef<bool(uint64_t, const BucketSummary&)> visit) const;
+
+ private:
+  struct Leaf {
+    size_t find_lower_bound(uint64_t bucket) const;
+
+    std::vector<uint64_t> buckets;  // Sorted.
+    std::vector<BucketSummary> summaries;
+  };
+
+  // Makes room for `bucket` in the full `leaf`, by adding a leaf after it.
+  void split_leaf(Leaf& leaf, uint64_t bucket);
+
+  // By the lowest bucket that a leaf may hold, which is 0 for the first.
+  absl::btree_map<uint64_t, CopyOnWrite<Leaf>> leaves_;
+};
+
+}  // namespace batchstore::storage
