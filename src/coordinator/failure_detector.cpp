@@ -7,34 +7,44 @@
 namespace batchstore {
 namespace {
 
-constexpr int kPeakDecayIntervals = 64;
 constexpr Duration kMinSlowMargin = std::chrono::milliseconds(5);
 constexpr int kSlowMarginRounds = 25;  // Half the latency bound.
 
+// Returns the delay that `longer_count` of `delays` exceed or equal, or 0 if there are no more than that.
+Duration select_delay(std::vector<Duration> delays, size_t longer_count) {
+  if (longer_count >= delays.size()) return {};
+  const auto selected = delays.begin() + static_cast<ptrdiff_t>(longer_count);
+  std::ranges::nth_element(delays, selected, std::greater());
+  return *selected;
+}
+
 }  // namespace
 
-void FailureDetector::record_reply(Position position, Duration round_trip, Duration sync_delay) {
+void FailureDetector::record_reply(Position position, Duration round_trip, Duration stall) {
   Record& record = records_[position];
-  record.peak_delay = std::max({record.peak_delay, round_trip, sync_delay});
+  record.peak_delay.record_delay(std::max(round_trip, stall));
   record.round_trip += (round_trip - record.round_trip) / (round_trip > record.round_trip ? 16 : 64);
 }
 
-size_t FailureDetector::get_overload_count() const {
-  const LayoutParameters& parameters = classes_.get_parameters();
-  return std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
-}
-
-void FailureDetector::update_allowance(std::span<const MemberDelay> delays) {
+void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
   std::vector<Duration> peaks;
+  std::vector<Duration> connected_delays;  // Load closes no connection.
   for (const MemberDelay& delay : delays) {
-    Duration& peak = records_[delay.position].peak_delay;
-    peaks.push_back(std::exchange(peak, peak - peak / kPeakDecayIntervals));
+    PeakDelay& peak = records_[delay.position].peak_delay;
+    peaks.push_back(peak.get_peak());
+    if (delay.is_connected) connected_delays.push_back(std::max(peak.get_peak(), delay.get_longest()));
+    peak.decay_peak();
   }
-  if (peaks.empty()) return;
-  const auto median = peaks.begin() + static_cast<ptrdiff_t>((peaks.size() - 1) / 2);
-  std::nth_element(peaks.begin(), median, peaks.end());
-  allowance_ =
-      std::clamp(4 * *median - config_.timing.lag_timeout, Duration{}, config_.timing.eviction_timeout);
+  const Timing& timing = config_.timing;
+  timeout_margin_ = compute_timeout_margin(select_delay(std::move(peaks), delays.size() / 2),
+                                           timing.lag_timeout, timing.eviction_timeout);
+  const LayoutParameters& parameters = classes_.get_parameters();
+  const size_t max_failed_count = std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
+  const Duration timeout = timing.get_blocking_timeout() + timeout_margin_;
+  blocking_timeout_ =
+      timeout + compute_timeout_margin(select_delay(std::move(connected_delays), max_failed_count), timeout,
+                                       timing.eviction_timeout);
+  if (blocking_timeout_ > timeout) BATCHSTORE_PROBE("detector.overload_suspected");
 }
 
 PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
@@ -50,27 +60,22 @@ PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
 
 MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> delays,
                                                 const WaitingWork& work) {
-  update_allowance(delays);
+  update_timeouts(delays);
   const Timing& timing = config_.timing;
-  const auto exceeds = [&](const MemberDelay& delay, Duration timeout) {
-    return std::max(delay.silence, delay.stall) > timeout + allowance_;
-  };
+  const Duration lag_timeout = timing.lag_timeout + timeout_margin_;
   MemberFailures failures;
-  size_t connected_count = 0;
   for (const MemberDelay& delay : delays) {
-    if (delay.is_connected && !delay.is_stopping && !exceeds(delay, timing.lag_timeout)) continue;
-    failures.lagging.insert(delay.position);
-    if (!delay.is_connected || delay.silence > timing.lag_timeout + allowance_)
-      failures.silent.insert(delay.position);
-    if (delay.is_connected && !delay.is_stopping) ++connected_count;
+    if (!delay.is_connected || delay.silence > lag_timeout) failures.silent.insert(delay.position);
+    if (!delay.is_connected || delay.is_stopping || delay.get_longest() > lag_timeout)
+      failures.lagging.insert(delay.position);
   }
-  const bool is_overloaded = connected_count > get_overload_count();
-  if (is_overloaded) BATCHSTORE_PROBE("detector.overload_suspected");
   const PositionSet blocking = find_blocking_members(failures.lagging, work);
   for (const MemberDelay& delay : delays) {
-    const bool is_overdue = delay.is_stopping || (exceeds(delay, timing.get_blocking_timeout()) &&
-                                                  (!delay.is_connected || !is_overloaded));
-    if (exceeds(delay, timing.eviction_timeout) || (is_overdue && blocking.contains(delay.position))) {
+    const Duration blocking_timeout =
+        delay.is_connected ? blocking_timeout_ : timing.get_blocking_timeout() + timeout_margin_;
+    if (delay.get_longest() > timing.eviction_timeout + timeout_margin_ ||
+        (blocking.contains(delay.position) &&
+         (delay.is_stopping || delay.get_longest() > blocking_timeout))) {
       failures.failed.insert(delay.position);
     }
   }

@@ -1,7 +1,9 @@
-// Classifies the active members by one measure: for how long each has owed a reply, a sync or a fetch. Pure.
+// Classifies the active members by the age of their oldest outstanding reply, sync or fetch, relative to that
+// of the members that must be healthy. Pure.
 #pragma once
 
 #include "config/cluster_config.h"
+#include "coordinator/peak_delay.h"
 #include "coordinator/row_classes.h"
 
 namespace batchstore {
@@ -9,9 +11,11 @@ namespace batchstore {
 struct MemberDelay {
   Position position = 0;
   Duration silence{};  // The age of the oldest request that it has not answered.
-  Duration stall{};    // The longest that it has owed anything else.
+  Duration stall{};    // The age of its oldest outstanding sync, fetch or disk check.
   bool is_connected = true;
   bool is_stopping = false;
+
+  Duration get_longest() const { return std::max(silence, stall); }
 };
 
 // What the lagging members may hold up.
@@ -32,33 +36,35 @@ class FailureDetector {
   FailureDetector(const RowClasses& classes, const ClusterConfig& config)
       : classes_(classes), config_(config), records_(classes.get_parameters().position_count) {}
 
-  void record_reply(Position position, Duration round_trip, Duration sync_delay);
+  void record_reply(Position position, Duration round_trip, Duration stall);
   // The position is not active, and may get another server.
   void reset_position(Position position) { records_[position] = {}; }
   // Call once per heartbeat interval, with the active members.
   MemberFailures detect_failures(std::span<const MemberDelay> delays, const WaitingWork& work);
-  // What the last detection added to every timeout, so that the lag timeout is at least four times the median
-  // member's recent delay. A load that slows most members is no failure of any.
-  Duration get_allowance() const { return allowance_; }
+  // What the last detection added to every timeout, from the median member's peak delay. A load that slows
+  // most members is no failure of any.
+  Duration get_timeout_margin() const { return timeout_margin_; }
+  // The delay after which the last detection removed a connected member that blocks work. It also follows the
+  // slowest member that must be healthy, so a load that slows more members than can fail removes none.
+  Duration get_blocking_timeout() const { return blocking_timeout_; }
   // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
   // many as leave at most f positions unused. Nearly every batch would wait for one of them.
   PositionSet find_slow_members(const PositionSet& readable) const;
 
  private:
   struct Record {
-    Duration peak_delay{};  // A decaying maximum.
+    PeakDelay peak_delay;
     Duration round_trip{};  // Rises faster than it falls, since a server speeds up without reads.
   };
 
-  // More lagging members than this are more likely overloaded than failed.
-  size_t get_overload_count() const;
-  void update_allowance(std::span<const MemberDelay> delays);
+  void update_timeouts(std::span<const MemberDelay> delays);
   PositionSet find_blocking_members(const PositionSet& lagging, const WaitingWork& work) const;
 
   const RowClasses& classes_;
   const ClusterConfig& config_;
   std::vector<Record> records_;
-  Duration allowance_{};
+  Duration timeout_margin_{};
+  Duration blocking_timeout_ = config_.timing.get_blocking_timeout();
 };
 
 }  // namespace batchstore

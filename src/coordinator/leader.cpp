@@ -49,6 +49,7 @@ void Leader::run_slice() {
   const Duration now = context_.get_time();
   if (handover_deadline_ && now >= *handover_deadline_) return step_down();
   const Duration interval = context_.get_timing().heartbeat_interval;
+  own_pauses_.record_delay(now - slice_time_);
   if (now - slice_time_ > interval) {
     context_.links.discount_pause(now - slice_time_);
     slice_time_ = now;
@@ -66,6 +67,7 @@ void Leader::run_slice() {
 
 // Each step uses the results of the earlier ones.
 void Leader::run_tick() {
+  own_pauses_.decay_peak();
   monitor_.update_failed_members();
   group_.lagging = monitor_.get_lagging();
   group_.advance_watermarks(context_.get_time());
@@ -230,8 +232,14 @@ void Leader::contact_server(ServerId server) {
   const std::optional<Position> position = find_session(server);
   if (!can_send) return;
   if (position) return send_heartbeat(*position);
-  context_.links.send_request(
-      server, LeaderProbe{.term = group_.view.term, .health = health_, .send_time = context_.get_time()});
+  context_.links.send_request(server, LeaderProbe{make_leader_stamp()});
+}
+
+LeaderStamp Leader::make_leader_stamp() const {
+  const Timing& timing = context_.get_timing();
+  return {
+      group_.view.term, health_, context_.get_time(),
+      compute_timeout_margin(own_pauses_.get_peak(), timing.get_takeover_timeout(), timing.eviction_timeout)};
 }
 
 void Leader::send_heartbeats(const PositionSet& positions) {
@@ -243,12 +251,11 @@ void Leader::send_heartbeats(const PositionSet& positions) {
 void Leader::send_heartbeat(Position position) {
   MemberSession& session = group_.sessions[position];
   Heartbeat heartbeat{.epoch = group_.view.epoch,
-                      .send_time = context_.get_time(),
-                      .health = health_,
+                      .stamp = make_leader_stamp(),
                       .probe_sequence = confirmer_.take_sequence(),
                       .should_probe_peers = monitor_.take_probe_request(position)};
-  heartbeat.rounds =
-      plans_.grant_maintenance_rounds(position, heartbeat.send_time, std::exchange(session.reply.rounds, {}));
+  heartbeat.rounds = plans_.grant_maintenance_rounds(position, heartbeat.stamp.send_time,
+                                                     std::exchange(session.reply.rounds, {}));
   if (group_.phase == LeaderPhase::kOpen && group_.joined.contains(position)) {
     heartbeat.log = group_.take_log_update(position);
     heartbeat.writes = {.accepts_writes = accepts_writes_,

@@ -44,6 +44,7 @@ class Leader {
   // Ends the server's session if its connection has closed.
   std::optional<Position> find_session(ServerId server);
   void contact_server(ServerId server);
+  LeaderStamp make_leader_stamp() const;
   void send_heartbeats(const PositionSet& positions);
   void send_heartbeat(Position position);
   void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
@@ -66,6 +67,7 @@ class Leader {
   size_t slice_count_;
   uint64_t slice_index_ = 0;
   Duration slice_time_{};
+  PeakDelay own_pauses_;  // How late slice_timer_ has fired.
   std::optional<Duration> handover_deadline_;
   SnapshotReaper snapshot_reaper_;
   PositionSet slow_members_;

@@ -10,7 +10,8 @@ MemberMonitor::MemberMonitor(const CoordinatorContext& context, const GroupState
     : context_(context), group_(group), unjoined_durations_(group.view.members.size()) {}
 
 void MemberMonitor::record_reply(Position position, const HeartbeatReply& reply) {
-  detector_.record_reply(position, context_.get_time() - reply.request_time, reply.health.sync_delay);
+  detector_.record_reply(position, context_.get_time() - reply.request_time,
+                         std::max(reply.health.sync_delay, reply.health.fetch_delay));
 }
 
 std::vector<MemberDelay> MemberMonitor::measure_delays() {
@@ -40,9 +41,8 @@ void MemberMonitor::update_failed_members() {
                          .is_throttled = group_.is_throttled()};
   if (work.is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
   const MemberFailures previous = std::exchange(failures_, detector_.detect_failures(measure_delays(), work));
-  const PositionSet partitioned = partitions_.find_partitioned_members(
-      failures_.silent, context_.get_time(),
-      context_.get_timing().get_blocking_timeout() + detector_.get_allowance());
+  const PositionSet partitioned = partitions_.find_partitioned_members(failures_.silent, context_.get_time(),
+                                                                       detector_.get_blocking_timeout());
   failures_.failed |= partitioned;
   log_changes(previous, partitioned);
 }
@@ -62,7 +62,7 @@ void MemberMonitor::log_changes(const MemberFailures& previous, const PositionSe
 
 PositionSet MemberMonitor::find_responsive_members() const {
   const Duration now = context_.get_time();
-  const Duration timeout = context_.get_timing().lag_timeout + detector_.get_allowance();
+  const Duration timeout = context_.get_timing().lag_timeout + detector_.get_timeout_margin();
   PositionSet responsive;
   for (Position position = 0; position < group_.sessions.size(); ++position) {
     if (group_.sessions[position].connection != 0 &&
@@ -89,7 +89,8 @@ PositionSet MemberMonitor::find_readable_members() const {
 bool MemberMonitor::hears_majority(Duration timeout) const {
   const auto is_heard = [&](const Member& member) {
     const ServerLink& link = context_.links.get_link(member.server);
-    return link.has_replied && link.get_silence(context_.get_time()) <= timeout + detector_.get_allowance();
+    return link.has_replied &&
+           link.get_silence(context_.get_time()) <= timeout + detector_.get_timeout_margin();
   };
   return std::cmp_greater_equal(std::ranges::count_if(group_.view.members, is_heard),
                                 context_.get_majority());
@@ -99,7 +100,7 @@ bool MemberMonitor::is_ready(ServerId server, const MemberSession* session) cons
   const ServerLink& link = context_.links.get_link(server);
   const Duration now = context_.get_time();
   const Timing& timing = context_.get_timing();
-  const Duration timeout = timing.get_blocking_timeout() + detector_.get_allowance();
+  const Duration timeout = timing.get_blocking_timeout() + detector_.get_timeout_margin();
   if (!link.has_replied || link.get_silence(now) > timeout || partitions_.is_cut_off(server)) return false;
   if (session == nullptr) {
     return link.probe_reply.is_ready &&

@@ -6,13 +6,19 @@ namespace batchstore {
 
 PositionSet PartitionDetector::find_partitioned_members(const PositionSet& excluded_positions, Duration now,
                                                         Duration timeout) {
-  if (probed_link_) {
-    if (now - probed_link_->start_time < timeout) return {};
-    return choose_side(*std::exchange(probed_link_, std::nullopt), excluded_positions);
+  // Load delays a Prepare, but only a partition keeps it from arriving while both ends probe their peers.
+  if (probed_link_ && get_stalled_holders(probed_link_->reporter).contains(probed_link_->holder)) {
+    const Duration age = now - probed_link_->start_time;
+    const bool has_expired = age >= timeout + group_.config.timing.get_settle_timeout();
+    if (age < timeout || (!has_expired && is_congested(*probed_link_))) return {};
+    const PositionSet side = choose_side(*probed_link_, excluded_positions);
+    if (!side.empty() || has_expired) probed_link_.reset();
+    return side;
   }
+  probed_link_.reset();
   const PositionSet members = group_.active - group_.lagging - excluded_positions;
   for (const Position reporter : members) {
-    const PositionSet stalled = group_.sessions[reporter].reply.health.stalled_holders & members;
+    const PositionSet stalled = get_stalled_holders(reporter) & members;
     if (stalled.empty()) continue;
     probed_link_ = {.reporter = reporter, .holder = *stalled.begin(), .start_time = now};
     probe_requests_.insert(reporter);
@@ -43,6 +49,12 @@ PositionSet PartitionDetector::get_unreachable_members(Position position) const 
     if (std::ranges::count(peers, group_.view.members[peer].server) != 0) members.insert(peer);
   }
   return members;
+}
+
+// Each member is on one side of a partition, so one end of a link across it reaches that member.
+bool PartitionDetector::is_congested(const ProbedLink& link) const {
+  const PositionSet missed = get_unreachable_members(link.reporter) & get_unreachable_members(link.holder);
+  return 2 * missed.size() >= group_.active.size();
 }
 
 // If a partition separates two sets, such as hosts or racks, each end of a link across it misses the other

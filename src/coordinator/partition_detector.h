@@ -25,7 +25,11 @@ class PartitionDetector {
     Duration start_time{};
   };
 
+  const PositionSet& get_stalled_holders(Position reporter) const {
+    return group_.sessions[reporter].reply.health.stalled_holders;
+  }
   PositionSet get_unreachable_members(Position position) const;
+  bool is_congested(const ProbedLink& link) const;
   PositionSet choose_side(const ProbedLink& link, const PositionSet& excluded_positions) const;
 
   const GroupState& group_;

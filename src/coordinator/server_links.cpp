@@ -38,6 +38,7 @@ bool ServerLinks::prepare_link(ServerId server) {
   if (link.connection == 0) {
     if (now - link.connect_time < timing.heartbeat_interval) return false;
     link.connection = environment_.network.connect(environment_.config.servers[server].address, handler_);
+    environment_.network.prioritize_connection(link.connection);
     link.connect_time = now;
     connections_[link.connection] = server;
     topology_.send_to(environment_.network, link.connection);

@@ -48,7 +48,7 @@ class ServerLinks {
   template <typename Message>
   void send_request(ServerId server, const Message& message) {
     ServerLink& link = links_.at(server);
-    link.requests.emplace_back(message.send_time, message.send_time);
+    link.requests.emplace_back(message.stamp.send_time, message.stamp.send_time);
     send_message(environment_.network, link.connection, message);
   }
 

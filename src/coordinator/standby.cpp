@@ -50,10 +50,10 @@ void Standby::run_tick() {
   const Duration interval = context_.get_timing().heartbeat_interval;
   observe_term();
   monitor_metadata_store();
+  // The newest sample is up to one interval old.
   const bool is_suspicious =
-      count_replies([&](const LeaderProbeReply& reply) {
-        return reply.leader_silence > silence_threshold_ / 2 || is_successor_requested(reply);
-      }) != 0;
+      get_leader_silence() > silence_threshold_ / 2 + interval ||
+      count_replies([&](const LeaderProbeReply& reply) { return is_successor_requested(reply); }) != 0;
   timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
   missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
   if (!missing_since_) {
@@ -70,7 +70,7 @@ void Standby::run_tick() {
 // A blocked leader still serves reads, which a successor cannot until its own view changes succeed.
 void Standby::monitor_metadata_store() {
   const auto is_blocked = [](const LeaderProbeReply& reply) {
-    return reply.leader_health == LeaderHealth::kBlocked;
+    return reply.leader_stamp.health == LeaderHealth::kBlocked;
   };
   count_replies(is_blocked) != 0 ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
 }
@@ -93,7 +93,7 @@ void Standby::probe_servers(bool probes_all) {
     const bool is_due = probes_all || !link.has_replied || sample_count < kSampledServerCount;
     if (!is_due || !context_.links.prepare_link(server)) continue;
     if (link.requests.empty()) ++sample_count;
-    context_.links.send_request(server, LeaderProbe{.send_time = context_.get_time()});
+    context_.links.send_request(server, LeaderProbe{{.send_time = context_.get_time()}});
   }
   probe_cursor_ += kSampledServerCount;
 }
@@ -107,14 +107,33 @@ size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> p
 }
 
 bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
-  return reply.has_leader_closed || reply.leader_health == LeaderHealth::kStopping ||
-         (reply.leader_health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable());
+  return reply.has_leader_closed || reply.leader_stamp.health == LeaderHealth::kStopping ||
+         (reply.leader_stamp.health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable());
 }
 
+// Stamps are compared on the leader's clock, so a server that receives old messages late proves nothing.
+Duration Standby::get_leader_silence() const {
+  const auto get_order = [&](ServerId server) {
+    const ServerLink& link = context_.links.get_link(server);
+    const LeaderStamp& stamp = link.probe_reply.leader_stamp;
+    return std::tuple(link.has_replied, stamp.term, stamp.send_time);
+  };
+  const ServerLink& link =
+      context_.links.get_link(std::ranges::max(context_.links.get_servers(), {}, get_order));
+  const LeaderProbeReply& reply = link.probe_reply;
+  if (!link.has_replied || reply.leader_stamp.term == 0 || is_successor_requested(reply))
+    return Duration::max();
+  return context_.get_time() - link.probe_reply_time + reply.leader_silence -
+         reply.leader_stamp.takeover_margin;
+}
+
+// A leader with a saturated link still reaches some server. One that reaches only a minority reports itself
+// as isolated, which counts as silence.
 bool Standby::is_leader_missing() const {
-  const Duration delay = backoff_.get_delay(context_.get_time());
+  const Duration timeout = silence_threshold_ + backoff_.get_delay(context_.get_time());
+  const bool is_silent = get_leader_silence() >= timeout;
   const auto is_missing = [&](const LeaderProbeReply& reply) {
-    return reply.leader_silence >= silence_threshold_ + delay || is_successor_requested(reply);
+    return (is_silent && reply.leader_silence >= timeout) || is_successor_requested(reply);
   };
   const size_t missing_count = count_replies(is_missing);
   return missing_count >= context_.get_majority() && missing_count > count_replies(std::not_fn(is_missing));

@@ -27,6 +27,8 @@ class Standby {
   size_t count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const;
   bool is_successor_requested(const LeaderProbeReply& reply) const;
   bool has_leader_closed() const;
+  // Returns the time since any server received the leader's newest message, less its takeover_margin.
+  Duration get_leader_silence() const;
   bool is_leader_missing() const;
   void read_view();
   absl::Status check_view(const GroupView& view, Epoch server_epoch) const;

@@ -5,10 +5,8 @@
 
 namespace batchstore {
 
-BATCHSTORE_DEFINE_PROTOBUF(LeaderProbe, term, health, send_time)
-
 BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, is_ready, leader_silence,
-                           leader_health, has_leader_closed, disk_state, catalog_version)
+                           leader_stamp, has_leader_closed, disk_state, catalog_version)
 
 BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows)
 
@@ -22,8 +20,7 @@ BATCHSTORE_DEFINE_PROTOBUF(WriteAdmission, accepts_writes, skip_limit, uncovered
 
 BATCHSTORE_DEFINE_PROTOBUF(MaintenanceRounds, idle, reserved)
 
-BATCHSTORE_DEFINE_PROTOBUF(Heartbeat, epoch, send_time, health, probe_sequence, log, writes, rounds,
-                           should_probe_peers)
+BATCHSTORE_DEFINE_PROTOBUF(Heartbeat, epoch, stamp, probe_sequence, log, writes, rounds, should_probe_peers)
 
 BATCHSTORE_DEFINE_PROTOBUF(MemberProgress, is_serving, needs_new_epoch, is_full, lacks_table, durable_index,
                            caught_up_epoch, disk_state)

@@ -15,15 +15,22 @@ enum class LeaderHealth : uint8_t {
   kStopping,  // It serves until a standby has taken over.
 };
 
+// Heads each heartbeat and probe. A server repeats the last one from a leader to the standbys.
+struct LeaderStamp {
+  Epoch term = 0;  // 0 unless from a leader.
+  LeaderHealth health = LeaderHealth::kIsolated;
+  Duration send_time{};        // On the sender's clock.
+  Duration takeover_margin{};  // Load has recently paused the leader, so standbys must wait this much longer.
+  BATCHSTORE_FIELDS(term, health, send_time, takeover_margin)
+};
+
 // Standbys ask whether the group has a leader. Leaders ask whether a server without a session is alive,
 // and servers whether they can reach it.
 struct LeaderProbe {
   static constexpr MessageType kType = MessageType::kLeaderProbe;
-  Epoch term = 0;  // 0 unless from a leader.
-  LeaderHealth health = LeaderHealth::kIsolated;
-  Duration send_time{};  // On the sender's clock.
+  LeaderStamp stamp;
+  BATCHSTORE_FIELDS(stamp)
 };
-BATCHSTORE_DECLARE_PROTOBUF(LeaderProbe);
 
 // Also the reply to a Fence or Heartbeat that the server refuses, and sent to the standbys unrequested when
 // the leader's connection closes.
@@ -33,10 +40,10 @@ struct LeaderProbeReply {
   Duration request_time = Duration::min();  // The request's send_time.
   Epoch epoch = 0;                          // This and `term` are those of the server's view.
   Epoch term = 0;
-  bool is_ready = false;      // It would answer Prepares without delay.
-  Duration leader_silence{};  // Since the last message from a leader that is not isolated.
-  LeaderHealth leader_health = LeaderHealth::kHealthy;  // In that message.
-  bool has_leader_closed = false;                       // The connection of that message has closed.
+  bool is_ready = false;           // It would answer Prepares without delay.
+  Duration leader_silence{};       // Since the last message from a leader that is not isolated.
+  LeaderStamp leader_stamp;        // Of that message.
+  bool has_leader_closed = false;  // The connection of that message has closed.
   DiskState disk_state = DiskState::kNormal;
   CatalogVersion catalog_version;  // Of the server's view.
 };
@@ -109,8 +116,7 @@ BATCHSTORE_DECLARE_PROTOBUF(MaintenanceRounds);
 struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Epoch epoch = 0;
-  Duration send_time{};  // On the leader's clock.
-  LeaderHealth health = LeaderHealth::kIsolated;
+  LeaderStamp stamp;
   uint64_t probe_sequence = 0;  // A heartbeat is also a TermProbe.
   LogUpdate log;
   WriteAdmission writes;

@@ -24,7 +24,7 @@ bool ServerTopology::handle_topology(ConnectionId connection, const Topology& to
 
 void ServerTopology::adopt_read_budget(ConnectionId connection, Bytes frame) {
   if (!requires_node_role(get_message_type(frame))) return;
-  if (LeaderProbe probe; decode_message(frame, probe) && probe.term == 0) return;  // From a standby.
+  if (LeaderProbe probe; decode_message(frame, probe) && probe.stamp.term == 0) return;  // From a standby.
   if (const auto entry = read_budgets_.find(connection); entry != read_budgets_.end())
     tracker_.set_read_budget(entry->second);
 }

@@ -43,7 +43,7 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kLeaderProbe:
       return dispatch_message<LeaderProbe>(frame, [&](auto& probe) {
         // A spare gets no heartbeats, but needs the round clock for its hot copies.
-        if (probe.term != 0) gate_.observe_heartbeat(probe.term, probe.send_time);
+        if (probe.stamp.term != 0) gate_.observe_heartbeat(probe.stamp.term, probe.stamp.send_time);
         monitor_.handle_probe(connection, probe);
       });
     case MessageType::kCopyLoad:
@@ -130,7 +130,7 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   if (member.state != state.get_member().state) {
     spdlog::info("epoch {}: position {} is {}", fence.view.epoch, position, get_state_name(member.state));
   }
-  monitor_.record_leader_message(connection, LeaderHealth::kHealthy);
+  monitor_.record_leader_message(connection, {.term = fence.view.term, .health = LeaderHealth::kHealthy});
   session_.apply_fence(connection, fence.view.epoch, member.joined_epoch != state.get_member().joined_epoch);
 
   const bool keeps_comparison =
@@ -186,11 +186,11 @@ void Follower::handle_term_probe(ConnectionId connection, const TermProbe& probe
 
 void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat) {
   if (connection != session_.get_leader_connection() || heartbeat.epoch != context_.get_epoch()) {
-    return monitor_.send_probe_reply(connection, heartbeat.send_time);
+    return monitor_.send_probe_reply(connection, heartbeat.stamp.send_time);
   }
-  monitor_.record_leader_message(connection, heartbeat.health);
+  monitor_.record_leader_message(connection, heartbeat.stamp);
   lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
-  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.send_time)) {
+  if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.stamp.send_time)) {
     gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
   }
   if (heartbeat.log.commit_index != 0) follow_log(heartbeat);
@@ -201,7 +201,7 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
       connection,
       HeartbeatReply{
           .epoch = heartbeat.epoch,
-          .request_time = heartbeat.send_time,
+          .request_time = heartbeat.stamp.send_time,
           .probe_sequence = heartbeat.probe_sequence,
           .remaining_lease = context_.get_timing().lease_duration,
           .progress = {.is_serving = session_.is_serving(),

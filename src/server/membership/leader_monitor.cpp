@@ -2,18 +2,20 @@
 
 namespace batchstore {
 
-void LeaderMonitor::record_leader_message(ConnectionId connection, LeaderHealth health) {
-  if (health == LeaderHealth::kIsolated) return;
+void LeaderMonitor::record_leader_message(ConnectionId connection, const LeaderStamp& stamp) {
+  if (stamp.health == LeaderHealth::kIsolated) return;
   leader_time_ = environment_.runtime.get_time();
   leader_connection_ = connection;
-  leader_health_ = health;
+  leader_stamp_ = stamp;
   has_leader_closed_ = false;
 }
 
 void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& probe) {
-  if (probe.term == 0) standby_connections_.insert(connection);
-  if (probe.term >= replica_.get_state().get_view().term) record_leader_message(connection, probe.health);
-  send_probe_reply(connection, probe.send_time);
+  environment_.network.prioritize_connection(connection);
+  if (probe.stamp.term == 0) standby_connections_.insert(connection);
+  if (probe.stamp.term >= replica_.get_state().get_view().term)
+    record_leader_message(connection, probe.stamp);
+  send_probe_reply(connection, probe.stamp.send_time);
 }
 
 void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_time) const {
@@ -26,7 +28,7 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
                                 .term = state.get_view().term,
                                 .is_ready = !is_stopping_ && !is_disk_stalled,
                                 .leader_silence = environment_.runtime.get_time() - leader_time_,
-                                .leader_health = leader_health_,
+                                .leader_stamp = leader_stamp_,
                                 .has_leader_closed = has_leader_closed_,
                                 .disk_state = replica_.get_disk_state(),
                                 .catalog_version = state.get_tables().get_catalog().get_version()});

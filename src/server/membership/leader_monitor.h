@@ -13,7 +13,7 @@ class LeaderMonitor {
   LeaderMonitor(const ServerEnvironment& environment, const Replica& replica)
       : environment_(environment), replica_(replica), leader_time_(environment.runtime.get_time()) {}
 
-  void record_leader_message(ConnectionId connection, LeaderHealth health);
+  void record_leader_message(ConnectionId connection, const LeaderStamp& stamp);
   void handle_probe(ConnectionId connection, const LeaderProbe& probe);
   void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min()) const;
   void handle_disconnect(ConnectionId connection);
@@ -27,7 +27,7 @@ class LeaderMonitor {
   // Of the last message from a leader that is not isolated.
   Duration leader_time_;
   ConnectionId leader_connection_ = 0;
-  LeaderHealth leader_health_ = LeaderHealth::kHealthy;
+  LeaderStamp leader_stamp_;
   bool has_leader_closed_ = false;
   absl::btree_set<ConnectionId> standby_connections_;
   bool is_stopping_ = false;

@@ -7,35 +7,45 @@ PeerProber::PeerProber(const ServerContext& context)
 
 void PeerProber::probe_all_peers() {
   for (const Member& member : context_.state.get_view().members) {
-    if (member.is_active() && member.server != context_.environment.id) {
-      unanswered_probes_.try_emplace(member.server, Probe{context_.get_time()});
-    }
+    if (!member.is_active() || member.server == context_.environment.id) continue;
+    const auto [entry, is_new] = unanswered_probes_.try_emplace(member.server, Probe{context_.get_time()});
+    if (is_new) send_probe(member.server, entry->second);
   }
-  send_probes();
 }
 
 void PeerProber::send_probes() {
-  if (unanswered_probes_.empty()) return;
+  for (auto& [server, probe] : unanswered_probes_) send_probe(server, probe);
+}
+
+void PeerProber::send_probe(ServerId server, Probe& probe) {
   Network& network = context_.environment.network;
-  for (auto& [server, probe] : unanswered_probes_) {
-    network.close(probe.connection);
-    probe.connection = network.connect(context_.environment.config.servers[server].address, *this);
-    context_.send(probe.connection, LeaderProbe{});
-  }
-  retry_timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
+  network.close(probe.connection);
+  probe.connection = network.connect(context_.environment.config.servers[server].address, *this);
+  network.prioritize_connection(probe.connection);
+  context_.send(probe.connection, LeaderProbe{});
+  if (!retry_timer_->is_set())
+    retry_timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());
 }
 
 void PeerProber::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes /*frame*/) {
   context_.environment.network.close(connection);
   absl::erase_if(unanswered_probes_,
                  [&](const auto& entry) { return entry.second.connection == connection; });
+  // While replies keep arriving, the others may only be queued behind them.
+  const Duration now = context_.get_time();
+  for (auto& [server, probe] : unanswered_probes_) {
+    if (!is_overdue(probe, now)) probe.start_time = now;
+  }
+}
+
+bool PeerProber::is_overdue(const Probe& probe, Duration now) const {
+  return now - probe.start_time >= context_.get_timing().lag_timeout;
 }
 
 std::vector<ServerId> PeerProber::list_unreachable_peers() const {
-  const Duration latest_start_time = context_.get_time() - context_.get_timing().lag_timeout;
   std::vector<ServerId> peers;
   for (const auto& [server, probe] : unanswered_probes_) {
-    if (probe.start_time <= latest_start_time) peers.push_back(server);
+    if (is_overdue(probe, context_.get_time())) peers.push_back(server);
   }
   return peers;
 }

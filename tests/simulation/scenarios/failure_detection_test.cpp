@@ -72,6 +72,75 @@ TEST_F(CpuOverload, MembersThatAreLateInTurnExtendTheEvictionTimeoutTemporarily)
   EXPECT_EQ(get_eviction_count(), 1);
 }
 
+TEST_F(CpuOverload, EvictsNoneOfManyMembersThatRecoverOneAfterAnother) {
+  start_cluster({.code = "simplex7,simplex7"});
+  for (ServerId id = 0; id < 20; ++id) {
+    cluster_->servers[id].pause();
+    cluster_->world.events.schedule_after(200ms + id * 25ms, [this, id] { cluster_->servers[id].resume(); });
+  }
+  run_for(2s);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(CpuOverload, ReplacesALeaderWithGrowingPausesOnlyWhenItStops) {
+  start_cluster({});
+  CoordinatorNode& leader = *cluster_->find_leader(0);
+  const Epoch term = cluster_->get_view(0).term;
+  for (const Duration pause : {130ms, 250ms, 350ms, 350ms}) {
+    leader.pause();
+    run_for(pause);
+    leader.resume();
+    run_for(200ms);
+  }
+  EXPECT_EQ(cluster_->get_view(0).term, term);
+  run_for(10s);
+  leader.pause();
+  run_for(300ms);
+  EXPECT_GT(cluster_->get_view(0).term, term);
+  leader.resume();
+}
+
+using Congestion = Scenario;
+
+// As with packet loss, each connection stalls for a retransmission timeout, and then runs briefly.
+TEST_F(Congestion, ReplacesNoLeaderWhoseConnectionsStallInTurn) {
+  start_cluster({.code = "simplex15"});
+  const std::string leader = cluster_->find_leader(0)->get_name();
+  const Epoch term = cluster_->get_view(0).term;
+  Links& links = cluster_->world.links;
+  for (const ServerNode& server : cluster_->servers) links.block_link(leader, server.get_name());
+  for (size_t step = 0; step < 150; ++step) {
+    const std::string server = cluster_->servers[step % cluster_->servers.size()].get_name();
+    links.unblock_link(leader, server);
+    run_for(30ms);
+    links.block_link(leader, server);
+  }
+  links.heal_partitions();
+  run_for(1s);
+  EXPECT_EQ(cluster_->get_view(0).term, term);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
+TEST_F(Congestion, DoesNotHideALeaderThatReachesOnlyAMinority) {
+  start_cluster({.code = "simplex15"});
+  const Epoch term = cluster_->get_view(0).term;
+  for (ServerId id = 0; id < 8; ++id)
+    cluster_->world.links.block_link(cluster_->find_leader(0)->get_name(), cluster_->servers[id].get_name());
+  run_for(650ms);
+  EXPECT_GT(cluster_->get_view(0).term, term);
+}
+
+// The delay stands for a queue of handshakes and Prepares, which heartbeats bypass.
+TEST_F(Congestion, BetweenServersEvictsNobodyWhilePreparesArrive) {
+  start_cluster({.code = "simplex15"});
+  cluster_->world.links.set_delay_hook([](const Host& source, const Host& destination) -> Duration {
+    return source.name.starts_with("server") && destination.name.starts_with("server") ? 200ms : 0ms;
+  });
+  measure_slowest_write(300ms, 5s);
+  cluster_->world.links.set_delay_hook(nullptr);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
 class SlowMember : public Scenario {
  protected:
   void set_delay(ServerId server, Duration delay) {

@@ -1,4 +1,6 @@
 // What writes and takeovers wait for while members of a default group fail, at once or in turn.
+#include <numeric>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -98,6 +100,18 @@ TEST_F(StaggeredFailure, ANewLeaderServesReadsWithoutTheSilentMembers) {
   cluster_->find_leader(0)->crash();
   EXPECT_LT(measure_call([&] { read_row(kRow); }), 100ms);
   run_for(kFaultInterval * kFaultCount);
+}
+
+TEST_F(StaggeredFailure, TwiceFSilentMembersDelayNoLookupBySeconds) {
+  for (ServerId index = 0; index < 2 * kFaultCount; ++index) {
+    ServerNode& server = cluster_->servers[index * 17 % cluster_->servers.size()];
+    index % 2 == 0 ? server.pause() : cluster_->world.links.isolate_host(server.get_name());
+  }
+  std::vector<int64_t> ids(64);
+  for (int64_t first_id = 0; first_id < 150; ++first_id, run_for(20ms)) {
+    std::iota(ids.begin(), ids.end(), first_id * 6);
+    EXPECT_LT(measure_call([&] { EXPECT_EQ(wait_for_call(start_read(ids)), ErrorCode::kOk); }), 500ms);
+  }
 }
 
 TEST_F(StaggeredFailure, OneSlowMemberRejoinsAndStays) {

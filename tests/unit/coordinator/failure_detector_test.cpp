@@ -50,6 +50,18 @@ TEST_F(FailureDetectorTest, TakesManyLaggingMembersForOverloadUnlessTheirConnect
   EXPECT_EQ(detect_failures(6, {.silence = 1s, .is_connected = false}).failed.size(), 6);
 }
 
+TEST_F(FailureDetectorTest, RemembersAnOverloadWhileItsLastMembersAreStillSilent) {
+  for (Position position = 3; position < 6; ++position) detector_.record_reply(position, 200ms, 0ms);
+  const MemberFailures failures = detect_failures(3, {.silence = 700ms});
+  EXPECT_EQ(failures.lagging, make_range(0, 3));
+  EXPECT_TRUE(failures.failed.empty());
+  EXPECT_EQ(detect_failures(3, {.silence = 801ms}).failed, make_range(0, 3));
+}
+
+TEST_F(FailureDetectorTest, RemovesMoreMembersThanCanFailAfterTheEvictionTimeout) {
+  EXPECT_EQ(detect_failures(6, {.silence = 2001ms}).failed, make_range(0, 6));
+}
+
 TEST_F(FailureDetectorTest, ExtendsAllTimeoutsWhileMostMembersHaveBeenSlow) {
   for (Position position = 0; position < 8; ++position) detector_.record_reply(position, 300ms, 0ms);
   EXPECT_TRUE(detect_failures(3, {.silence = 700ms}).lagging.empty());
