@@ -43,7 +43,13 @@ class StaggeredFailure : public Scenario {
 TEST_F(StaggeredFailure, WStalledHoldersDelayNoWriteAndNeedNoRepair) {
   const auto put_row = [&] { write_row(WriteKind::kPut, kRow); };
   put_row();
-  const Duration healthy_latency = measure_call(put_row);
+  std::array<Duration, 15> healthy_latencies{};
+  for (Duration& latency : healthy_latencies) {
+    latency = measure_call(put_row);
+    run_for(50ms);
+  }
+  std::ranges::sort(healthy_latencies);
+  const Duration healthy_latency = healthy_latencies[healthy_latencies.size() / 2];
   std::vector<ServerNode*> stalled;
   for (const Position holder : get_holders(kRow)) {
     if (holder != get_plain_server(kRow) && stalled.size() < 12)
