@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "simulation/cluster/final_checks.h"
+#include "simulation/simulate/fault_response_monitor.h"
 #include "simulation/simulate/random_options.h"
 
 namespace batchstore::simulation {
@@ -64,6 +65,16 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   return check_stored_symbols(cluster, client);
 }
 
+bool run_fault_free_phase(SimulatedCluster& cluster, Workload& workload) {
+  spdlog::info("phase without faults");
+  FaultResponseMonitor monitor(cluster);
+  workload.start_workers({kSurvivableTimeout, kSurvivableTimeout, /*must_reads_succeed=*/true});
+  run_faults(cluster, cluster.world.events.get_random().draw_duration(500ms, 2s));
+  if (!workload.stop_workers() || !cluster.wait_until_in_sync(kRecoveryTimeout)) return false;
+  monitor.check_counters();
+  return check_histories(cluster);
+}
+
 // Stops a minority of each group's first members before the first epoch. An import could exceed the eviction
 // limit, so the table is created.
 bool start_degraded(SimulatedCluster& cluster, Workload& workload) {
@@ -119,7 +130,8 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   using enum FaultMode;
   bool is_passing = options.mode.value_or(kOutage) == kOutage && random.draw_boolean(0.15)
                         ? start_degraded(cluster, workload) && run_phase(cluster, workload, archive, kOutage)
-                        : start_in_sync(cluster, workload);
+                        : start_in_sync(cluster, workload) &&
+                              (!random.draw_boolean(0.25) || run_fault_free_phase(cluster, workload));
   for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
     const FaultMode mode =
         random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable, kOutage});
