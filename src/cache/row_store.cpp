@@ -108,11 +108,6 @@ std::optional<RowStore::IndexedEntry> RowStore::find_entry_at(size_t offset) con
   return entry && entry->header.offset == offset ? entry : std::nullopt;
 }
 
-bool RowStore::contains_row(const RowKey& key, StampRange stamps) const {
-  const std::optional<IndexedEntry> entry = find_entry(key);
-  return entry && stamps.contains(entry->header.stamp);
-}
-
 std::optional<Version> RowStore::read_row(const RowKey& key, StampRange stamps, MutableBytes output) {
   const std::optional<IndexedEntry> entry = find_entry(key);
   if (!entry) return std::nullopt;

@@ -21,7 +21,6 @@ class RowStore {
     __builtin_prefetch(&get_bucket(hash_row_key(key)));
   }
   // Only a hint, since it does not check the content.
-  bool contains_row(const RowKey& key, StampRange stamps) const;
   // Counts a use of the row. If its stamp is in `stamps`, copies it to `output` and returns its version.
   // Otherwise `output` is unspecified.
   std::optional<Version> read_row(const RowKey& key, StampRange stamps, MutableBytes output);

@@ -3,8 +3,9 @@
 
 #include "cache/host_cache.h"
 #include "client/call.h"
+#include "client/flow/retry_budget.h"
 #include "client/links/topology_tracker.h"
-#include "client/read/lookup_queue.h"
+#include "client/read/flow_controller.h"
 #include "client/table_context.h"
 
 namespace batchstore::client {
@@ -22,7 +23,8 @@ struct ClientContext {
   ClusterFinder* finder = nullptr;  // Set if the client started without a layout.
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
-  LookupQueue lookup_queue{runtime};
+  FlowController flow_controller{runtime, config, layout};
+  RetryBudget retry_budget;
   CallRegistry calls{runtime};
 };
 

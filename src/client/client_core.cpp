@@ -26,14 +26,12 @@ struct ClientCore::State {
 
   void on_topology_change() {
     servers.on_topology_change();
-    context.lookup_queue.set_group_count(context.config.group_count);
     for (const auto& group : groups) {
       group->get_leader().on_topology_change();
-      group->get_reader().on_topology_change();
     }
     for (GroupId group = groups.size(); group < context.config.group_count; ++group) {
       groups.push_back(std::make_unique<client::GroupClient>(
-          context, group, servers, [this, group] { tables.on_view_change(group); }));
+          context, group, servers, read_sender, [this, group] { tables.on_view_change(group); }));
     }
     context.calls.notify_group_change();
   }
@@ -69,6 +67,7 @@ struct ClientCore::State {
   client::WriteWindow write_window;
   client::ServerRouter router{context, groups};
   client::ServerPool servers{context, router};
+  client::ReadSender read_sender{context, servers};
   client::TableRegistry tables{context, groups};
   std::optional<client::ClusterFinder> finder;
 };

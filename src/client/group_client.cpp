@@ -4,7 +4,8 @@
 
 namespace batchstore::client {
 
-GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers, Callback on_view_change)
+GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers, ReadSender& read_sender,
+                         Callback on_view_change)
     : context_(context),
       group_(group),
       leader_(context, group,
@@ -15,7 +16,7 @@ GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& serv
                 context_.calls.notify_group_change();
               }),
       servers_(servers),
-      reader_(context, group, leader_, servers_),
+      reader_(context, group, leader_, servers_, read_sender),
       writer_(context, leader_, servers_) {}
 
 void GroupClient::probe_servers() {

@@ -10,7 +10,8 @@ namespace batchstore::client {
 
 class GroupClient {
  public:
-  GroupClient(ClientContext& context, GroupId group, ServerPool& servers, Callback on_view_change);
+  GroupClient(ClientContext& context, GroupId group, ServerPool& servers, ReadSender& read_sender,
+              Callback on_view_change);
 
   LeaderLink& get_leader() { return leader_; }
   GroupReader& get_reader() { return reader_; }

@@ -158,19 +158,24 @@ struct CopyReadItem {
   Version min_version = 0;
 };
 
-// Each item and copy item is answered by one SymbolReply, in any order.
+// Each item and copy item is answered by one SymbolReply, in any order, unless its lifetime ends first.
 struct ReadRequest {
   static constexpr MessageType kType = MessageType::kReadRequest;
   TableId table = 0;
   Position position = 0;
   bool with_versions = false;
   bool is_datagram = false;  // The request was sent in a datagram, and its replies may be.
+  bool is_hedge = false;     // The items have no grant. Each is served in a past idle round, or gets kBusy.
+  // Nobody awaits an item for longer than this after the start of its round. 0 means no limit.
+  Duration lifetime{};
   Epoch term = 0;
   CommitIndex snapshot = 0;
   std::vector<ReadItem> items;
-  std::vector<Pin> pins;                 // The plan's pins for these items; Pin::item indexes `items`.
-  std::vector<CopyReadItem> copy_items;  // Of the other fields, only is_datagram and term apply to these.
-  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, term, snapshot, items, pins, copy_items)
+  std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
+  std::vector<CopyReadItem>
+      copy_items;  // Of the other fields, only is_datagram, lifetime and term apply to these.
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, lifetime, term, snapshot, items,
+                    pins, copy_items)
 };
 
 // Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has

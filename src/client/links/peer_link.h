@@ -41,20 +41,6 @@ class PeerLink final : private NetworkHandler {
     send_message(context_.network, connection_, message);
   }
 
-  // Like send, for symbols of `symbol_bytes`. Uses a datagram, and sets ReadRequest::is_datagram, if
-  // `allows_datagram` is set and all the replies that the server then owes fit in one. That bounds the load
-  // on the network without congestion control. With `should_hold`, the datagram waits for flush_held_read,
-  // and later requests at the same snapshot are merged into it.
-  void send_read(ReadRequest& request, size_t symbol_bytes, bool allows_datagram, Urgency urgency,
-                 bool should_hold);
-  void flush_held_read();
-  // Makes reads use the stream for a while.
-  void report_datagram_loss();
-  // The server may only be paused, so this counts as a loss only the second time without a frame in between.
-  void report_late_datagram() {
-    if (std::exchange(has_late_datagram_, true)) report_datagram_loss();
-  }
-
   // Like send, but does not copy `body` if the socket accepts it. `body` is the last field of `message`, and
   // is empty afterwards.
   template <typename Message>
@@ -70,6 +56,8 @@ class PeerLink final : private NetworkHandler {
   // a new connection recovers sooner than TCP's retransmission backoff.
   void report_silence();
 
+  // Is 0 while the link is closed.
+  ConnectionId get_connection() const { return connection_; }
   uint32_t get_index() const { return index_; }
   Duration get_reconnect_time() const { return reconnect_time_; }
   const absl::Status& get_last_error() const { return last_error_; }
@@ -77,7 +65,6 @@ class PeerLink final : private NetworkHandler {
   std::string describe_peer() const;
 
  private:
-  void send_datagram(ReadRequest& request, Urgency urgency);
   bool connect();
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
@@ -87,16 +74,12 @@ class PeerLink final : private NetworkHandler {
   ConnectionId connection_ = 0;
   uint32_t index_;
   uint32_t failure_count_ = 0;
-  bool has_late_datagram_ = false;
-  size_t unanswered_read_count_ = 0;      // Approximate after losses and duplicates.
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   std::string name_;
   std::string address_;
   Duration max_reconnect_delay_;
   Duration reconnect_time_ = Duration::min();
   absl::Status last_error_;
-  ReadRequest held_read_;  // Has no items unless a datagram is held.
-  Urgency held_urgency_ = Urgency::kImmediate;
 };
 
 }  // namespace batchstore::client

@@ -28,25 +28,12 @@ class ServerPool {
     return *link;
   }
 
-  // Sends the read that `link` holds at the end of this turn of the event loop.
-  void schedule_flush(PeerLink& link) {
-    if (holding_links_.empty()) flush_timer_->set_deadline(Duration{});
-    holding_links_.push_back(&link);
-  }
-
  private:
   static constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(800);
-
-  void flush_held_reads() {
-    for (PeerLink* link : holding_links_) link->flush_held_read();
-    holding_links_.clear();
-  }
 
   ClientContext& context_;
   PeerLink::Observer& observer_;
   std::vector<std::unique_ptr<PeerLink>> links_;
-  std::vector<PeerLink*> holding_links_;
-  std::unique_ptr<Timer> flush_timer_ = context_.runtime.create_timer([this] { flush_held_reads(); });
 };
 
 }  // namespace batchstore::client

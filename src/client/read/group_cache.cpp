@@ -20,31 +20,20 @@ cache::StampRange get_stamps_since(cache::Stamp stamp, uint64_t change_count) {
 
 }  // namespace
 
-GroupCache::GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging,
-                       WaitEndHandler on_wait_end)
+GroupCache::GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_wait_end)
     : context_(context),
       cache_(context.cache.get()),
       group_(group),
-      hedging_(hedging),
       on_wait_end_(std::move(on_wait_end)),
       poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
-
-bool GroupCache::contains_part(const ReadPart& part) const {
-  if (cache_ == nullptr) return false;
-  const cache::ChangeView view = cache_->changes.get_view(group_);
-  return std::ranges::all_of(part.targets, [&](const ReadTarget& target) {
-    const RowKey key = part.get_row_key(target);
-    return cache_->rows.contains_row(key, cache_->changes.get_valid_stamps(view, key));
-  });
-}
 
 void GroupCache::remove_part(const ReadPart& part) {
   waiters_.erase(part.options->call);
   if (!waiters_.empty()) poll_timer_->set_deadline(Duration{});  // They may be waiting for `part`.
 }
 
-Duration GroupCache::get_claim_duration(const ReadBatch& batch) const {
-  return std::max(kMinClaimDuration, 2 * hedging_.get_hedge_delay(batch.get_attempts().size()));
+Duration GroupCache::get_claim_duration(const ReadBatch& batch) {
+  return std::max(kMinClaimDuration, 2 * batch.get_flow().get_hedge_delay());
 }
 
 bool GroupCache::try_read_row(const ReadPart& part, CachedTarget& cached) {
@@ -66,8 +55,7 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
   request.cache_cursor = view.get_cursor();
   request.cache_snapshot = view.snapshot;
   request.cached_items.clear();
-  // The attempt that a hedge races is decoding in the caller's buffer.
-  if (!batch.get_options().uses_cache || batch.is_hedge()) return view;
+  if (!batch.get_options().uses_cache) return view;
 
   const ReadPart& part = batch.get_part();
   const Duration now = context_.runtime.get_time();
@@ -79,6 +67,7 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
       cache_->changes.prefetch_row(view, key);
       cache_->rows.prefetch_row(key);
     }
+    if (!attempts[index].is_open) continue;
     ReadTarget& target = *attempts[index].target;
     const RowKey key = part.get_row_key(target);
     const cache::StampRange stamps = cache_->changes.get_valid_stamps(view, key);
@@ -110,11 +99,11 @@ bool GroupCache::apply_changed_items(ReadBatch& batch, const PlanReply& reply) {
   }
   for (CachedTarget& cached : targets) {
     // If the cache followed no log at the request, only a read that is as new as the reply is current.
-    if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan_stamp, 0);
+    if (cached.stamps.last == 0) cached.stamps = get_stamps_since(batch.plan.stamp, 0);
   }
   for (const ChangedItem& change : changes) {
     ReadTarget& target = *targets[change.item].target;
-    const cache::StampRange stamps = get_stamps_since(batch.plan_stamp, reply.cache_cursor - change.cursor);
+    const cache::StampRange stamps = get_stamps_since(batch.plan.stamp, reply.cache_cursor - change.cursor);
     const cache::ClaimKey claim = cache::make_claim_key(batch.get_part().get_row_key(target), stamps.first);
     if (change.is_shared) {  // The reader claims the row only when its own reply arrives.
       BATCHSTORE_PROBE("client.shared_changed_row");
@@ -123,9 +112,10 @@ bool GroupCache::apply_changed_items(ReadBatch& batch, const PlanReply& reply) {
     } else {
       target.claim = claim;
       batch.add_attempt(target);
+      targets[change.item].target = nullptr;
     }
   }
-  std::erase_if(targets, [](const CachedTarget& cached) { return cached.target->attempt_count != 0; });
+  std::erase_if(targets, [](const CachedTarget& cached) { return cached.target == nullptr; });
   return true;
 }
 
@@ -139,15 +129,15 @@ void GroupCache::deliver_cached_targets(ReadBatch& batch) {
 void GroupCache::renew_claims(ReadBatch& batch) {
   if (cache_ == nullptr) return;
   const Duration now = context_.runtime.get_time();
-  const Duration expiry_time = batch.get_last_round_time() + get_claim_duration(batch);
+  const Duration expiry_time = batch.plan.last_round_time + get_claim_duration(batch);
   for (const ReadAttempt& attempt : batch.get_attempts()) {
     if (attempt.target->claim != 0) cache_->claims.renew_claim(attempt.target->claim, now, expiry_time);
   }
 }
 
 void GroupCache::store_row(const ReadBatch& batch, const ReadAttempt& attempt, Bytes content) {
-  if (batch.plan_stamp != 0 && batch.get_options().uses_cache) {
-    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan_stamp,
+  if (batch.plan.stamp != 0 && batch.get_options().uses_cache) {
+    cache_->rows.store_row(batch.get_part().get_row_key(*attempt.target), batch.plan.stamp,
                            attempt.trailer.version, content);
   }
   release_claim(*attempt.target);

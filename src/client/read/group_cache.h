@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/client_context.h"
-#include "client/read/hedge_policy.h"
 #include "client/read/read_batch.h"
 
 namespace batchstore::client {
@@ -15,9 +14,8 @@ class GroupCache {
   // Called when targets stop waiting for another lookup's read, with those that did not get their row.
   using WaitEndHandler = absl::AnyInvocable<void(ReadPart&, std::span<ReadTarget* const>)>;
 
-  GroupCache(ClientContext& context, GroupId group, const HedgePolicy& hedging, WaitEndHandler on_wait_end);
+  GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_wait_end);
 
-  bool contains_part(const ReadPart& part) const;
   void remove_part(const ReadPart& part);
 
   // Turns the attempts that need no read into cached targets, claims the others, and sets the cache's fields
@@ -27,7 +25,7 @@ class GroupCache {
   // stamp.
   cache::Stamp apply_reply(const cache::ChangeView& request_view, const PlanReply& reply);
   // Makes each changed target an attempt again, or lets it await another lookup's read. Requires
-  // ReadBatch::plan_stamp. Returns false, with no effect, if reply.changed_items is malformed.
+  // BatchPlan::stamp. Returns false, with no effect, if reply.changed_items is malformed.
   bool apply_changed_items(ReadBatch& batch, const PlanReply& reply);
   // Delivers each cached target, now or once its row is stored. Requires a confirmed reply.
   void deliver_cached_targets(ReadBatch& batch);
@@ -45,7 +43,7 @@ class GroupCache {
   };
 
   // Returns for how long a read is awaited after its plan request, and again after its round.
-  Duration get_claim_duration(const ReadBatch& batch) const;
+  static Duration get_claim_duration(const ReadBatch& batch);
   // Copies the row to the caller's buffer and sets cached.version, or returns false.
   bool try_read_row(const ReadPart& part, CachedTarget& cached);
   void deliver_row(ReadPart& part, const CachedTarget& cached);
@@ -55,7 +53,6 @@ class GroupCache {
   ClientContext& context_;
   cache::HostCache* cache_;  // Null without a cache.
   GroupId group_;
-  const HedgePolicy& hedging_;
   WaitEndHandler on_wait_end_;
   absl::btree_map<CallId, PartWaiters> waiters_;
   Duration last_join_time_{};

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "client/row_ids.h"
 #include "common/check.h"
 
@@ -33,47 +35,41 @@ ReadFailure get_read_failure(ReplyCode code) {
 
 }  // namespace
 
-GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerPool& servers)
+GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& leader, ServerPool& servers,
+                         ReadSender& sender)
     : context_(context),
       group_(group),
       leader_(leader),
       servers_(servers),
-      round_duration_(context.config.get_round_duration()),
-      window_(context.config, context.layout->get_parameters()),
-      hedging_(context.config, context.layout->get_parameters()),
+      sender_(sender),
       suspects_(context.layout->get_parameters()),
-      cache_(context, group, hedging_,
+      cache_(context, group,
              [this](ReadPart& part, std::span<ReadTarget* const> targets) {
                queue_targets(part, targets);
-               schedule_admission();  // Delivered rows no longer count against the part's window.
+               context_.flow_controller.schedule_steps();
              }),
-      batches_(window_, context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
-      retrier_(context, leader.get_view(), servers, batches_, cache_, hedging_, suspects_),
-      admission_timer_(context.runtime.create_timer([this] { run_admission(); })) {}
-
-void GroupReader::on_topology_change() {
-  const ClusterConfig& config = context_.config;
-  if (std::exchange(round_duration_, config.get_round_duration()) == config.get_round_duration()) return;
-  const size_t open_cost = window_.get_open_cost();
-  window_ = ReadWindow(config, context_.layout->get_parameters());
-  window_.add_open_cost(open_cost);
-  hedging_ = HedgePolicy(config, context_.layout->get_parameters());
+      batches_(context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
+      retrier_(context, leader.get_view(), sender, batches_, cache_, suspects_),
+      queue_timer_(context.runtime.create_timer([this] { request_queued_plans(); })) {
+  context.flow_controller.add_group(*this);
 }
 
-void GroupReader::add_part(ReadPart& part) {
-  admission_.add_part(part);
-  schedule_admission();
+void GroupReader::start_targets(ReadPart& part, std::span<ReadTarget> targets) {
+  ReadBatch& batch = batches_.create_batch(part);
+  for (ReadTarget& target : targets) batch.add_attempt(target);
+  request_plan(batch);
 }
 
 void GroupReader::remove_part(ReadPart& part) {
-  admission_.remove_part(part);
   cache_.remove_part(part);
   while (!part.batches.empty()) {
     ReadBatch& batch = *batches_.find_batch(part.batches.back());
+    if (batch.get_phase() >= ReadBatch::Phase::kPlanning &&
+        context_.runtime.get_time() >= part.options->deadline)
+      part.flow->get_window().record_overload(batch.get_open_count());
     for (const ReadAttempt& attempt : batch.get_attempts()) cache_.release_claim(*attempt.target);
-    batches_.release_batch(batch);
+    release_batch(batch);
   }
-  schedule_admission();
 }
 
 Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const {
@@ -88,61 +84,44 @@ void GroupReader::on_view_change() {
   for (ReadBatch* const batch : batches_.list_batches(ReadBatch::Phase::kDelayed)) {
     if (batch->get_retry_state().cause == RetryCause::kTransient) batch->set_timer(Duration{});
   }
-  schedule_admission();
+  if (!queued_batches_.empty()) queue_timer_->set_deadline(Duration{});
+  context_.flow_controller.schedule_steps();
 }
 
-void GroupReader::schedule_admission() {
-  if (queued_batches_.empty() && !admission_.has_waiting_parts()) return;
-  if (!admission_timer_->is_set()) admission_timer_->set_deadline(Duration{});
+void GroupReader::settle_batch(ReadBatch& batch) {
+  batch.is_complete() ? release_batch(batch) : batch.update_window();
+  context_.flow_controller.schedule_steps();
 }
 
-bool GroupReader::is_plan_late() const {
-  constexpr Duration kPromptPlanTime = std::chrono::milliseconds(2);
-  return !pending_plans_.empty() &&
-         std::max(context_.runtime.get_time() - pending_plans_.front().send_time, last_plan_latency_) >
-             round_duration_ + kPromptPlanTime + 2 * base_plan_latency_.value_or(Duration{});
-}
-
-void GroupReader::run_admission() {
-  if (!channel_.require_route() || is_plan_late()) return;
-  for (; !queued_batches_.empty(); queued_batches_.pop_front()) {
-    if (ReadBatch* const batch = batches_.find_batch(queued_batches_.front())) request_plan(*batch);
-  }
-  admission_.admit_targets([&](ReadPart& part, std::span<ReadTarget> targets) {
-    ReadBatch& batch = batches_.create_batch(part);
-    batch.new_target_count = targets.size();
-    for (ReadTarget& target : targets) batch.add_attempt(target);
-    request_plan(batch);
-  });
+void GroupReader::release_batch(ReadBatch& batch) {
+  for (SymbolRead& read : batch.get_reads()) sender_.finish_read(read);
+  batches_.release_batch(batch);
 }
 
 void GroupReader::queue_batch(ReadBatch& batch) {
   batch.mark_queued();
+  batch.update_window();
   queued_batches_.push_back(batch.get_id());
-  schedule_admission();
-}
-
-void GroupReader::release_if_complete(ReadBatch& batch) {
-  if (!batch.is_complete()) return;
-  batches_.release_batch(batch);
-  schedule_admission();
+  queue_timer_->set_deadline(Duration{});
 }
 
 void GroupReader::queue_targets(ReadPart& part, std::span<ReadTarget* const> targets) {
-  const size_t plan_rows = window_.get_plan_rows(part.options->reply_bytes);
-  for (size_t first = 0; first < targets.size(); first += plan_rows) {
-    ReadBatch& batch = batches_.create_batch(part);
-    for (ReadTarget* const target : targets.subspan(first, std::min(plan_rows, targets.size() - first))) {
-      batch.add_attempt(*target);
-    }
-    queue_batch(batch);
+  if (targets.empty()) return;
+  ReadBatch& batch = batches_.create_batch(part);
+  for (ReadTarget* const target : targets) batch.add_attempt(*target);
+  queue_batch(batch);
+}
+
+void GroupReader::request_queued_plans() {
+  for (; !queued_batches_.empty() && require_route(); queued_batches_.pop_front()) {
+    if (ReadBatch* const batch = batches_.find_batch(queued_batches_.front())) request_plan(*batch);
   }
 }
 
 void GroupReader::on_batch_timer(ReadBatch& batch) {
   if (batch.get_phase() == ReadBatch::Phase::kDelayed) return queue_batch(batch);
   retrier_.check_late_reads(batch);
-  release_if_complete(batch);
+  settle_batch(batch);
 }
 
 bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequest& request) {
@@ -161,24 +140,25 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
 }
 
 void GroupReader::request_plan(ReadBatch& batch) {
-  batch.close_obsolete_attempts();
-  // A batch from before the cluster had a read budget can be too large for one plan.
-  for (size_t index = kMaxBudgetedPlanItems;
-       round_duration_ != Duration{} && index < batch.get_attempts().size(); ++index) {
-    if (ReadAttempt& attempt = batch.get_attempts()[index]; attempt.is_open)
-      retrier_.retry_attempt(batch, attempt, ReadFailure::kLost);
-  }
-  if (batch.is_complete()) return batches_.release_batch(batch);
   const ReadOptions& options = batch.get_options();
+  // The limit falls when the cluster gets a read budget.
+  const size_t plan_rows = context_.flow_controller.get_plan_rows(options.reply_bytes);
+  std::vector<ReadTarget*> excess_targets;
+  for (ReadAttempt& attempt : std::views::reverse(batch.get_attempts())) {
+    if (batch.get_open_count() <= plan_rows) break;
+    if (attempt.is_open && batch.close_attempt(attempt)) excess_targets.push_back(attempt.target);
+  }
+  queue_targets(batch.get_part(), excess_targets);
   const Duration now = context_.runtime.get_time();
   PlanRequest& request = plan_request_;
-  pending_plans_.push_back({batch.get_id(), now, cache_.prepare_request(batch, request)});
-  batch.begin_planning(fill_exclusions(batch, now, request));
+  pending_plans_.push_back({batch.get_id(), cache_.prepare_request(batch, request)});
+  batch.begin_planning(fill_exclusions(batch, now, request), now);
+  batch.update_window();
   request.table = options.table->spec.id;
   request.creation_id = options.table->spec.creation_id;
   request.is_background = options.is_background;
   request.refusal_count = batch.get_retry_state().refusal_count;
-  request.remaining_rounds = count_rounds(options.deadline - now, round_duration_);
+  request.remaining_rounds = count_rounds(options.deadline - now, context_.config.get_round_duration());
   request.items.clear();
   for (const ReadAttempt& attempt : batch.get_attempts()) {
     const Position position = request.items.emplace_back(attempt.target->item).position;
@@ -197,33 +177,26 @@ bool GroupReader::handle_plan(BatchId batch_id, const PlanReply& plan) {
   if (const auto pending = std::ranges::find(pending_plans_, batch_id, &PendingPlan::batch);
       pending != pending_plans_.end()) {
     cache_view = pending->cache_view;
-    const Duration latency = context_.runtime.get_time() - pending->send_time;
-    if (plan.code != ReplyCode::kRetry) base_plan_latency_ = std::min(base_plan_latency_.value_or(latency), latency);
-    last_plan_latency_ = latency;
     pending_plans_.erase(pending);
   }
-  schedule_admission();
   // Also if the call has finished, because later replies do not repeat these changes.
   const bool has_changes = plan.code == ReplyCode::kOk || plan.code == ReplyCode::kBusy;
   const cache::Stamp stamp = has_changes ? cache_.apply_reply(cache_view, plan) : 0;
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr) return true;
-  batch->plan_stamp = stamp;
+  batch->plan.stamp = stamp;
   if (!apply_plan(*batch, plan)) return false;
-  release_if_complete(*batch);
+  settle_batch(*batch);
   return true;
 }
 
 bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
   ReadPart& part = batch.get_part();
   const TableContext& table = *part.options->table;
-  const size_t row_count = batch.get_attempts().size() + batch.get_cached_targets().size();
   switch (plan.code) {
     case ReplyCode::kOk:
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
-      window_.record_plan(plan, row_count);
-      context_.lookup_queue.record_admission(part, std::exchange(batch.new_target_count, 0));
       start_reads(batch, plan);
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       break;
@@ -231,9 +204,7 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       ++context_.statistics.busy_replies;
-      window_.record_busy();
-      if (!part.options->is_background) context_.lookup_queue.record_refusal(part);
-      retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * round_duration_);
+      retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * context_.config.get_round_duration());
       break;
     case ReplyCode::kUnknownTable:
       part.sink->complete_part(make_table_dropped_status(table));
@@ -254,23 +225,16 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
 void GroupReader::handle_confirmation(BatchId batch_id, bool is_confirmed) {
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr || batch->get_phase() != ReadBatch::Phase::kReading) return;
-  if (!is_confirmed) {
-    revoke_plan(*batch);
-  } else {
+  if (is_confirmed) {
     batch->confirm_plan();
     cache_.deliver_cached_targets(*batch);
+  } else {
+    BATCHSTORE_PROBE("client.plan_revoked");
+    const std::vector<ReadTarget*> targets = batch->revoke_plan();
+    for (ReadTarget* const target : targets) cache_.release_claim(*target);
+    queue_targets(batch->get_part(), targets);
   }
-  release_if_complete(*batch);
-}
-
-void GroupReader::revoke_plan(ReadBatch& batch) {
-  BATCHSTORE_PROBE("client.plan_revoked");
-  ReadPart& part = batch.get_part();
-  // An attempt that lost against an unconfirmed row must not decode in the caller's buffer beside a new one.
-  for (const BatchId id : part.batches) batches_.find_batch(id)->close_obsolete_attempts();
-  const std::vector<ReadTarget*> targets = batch.revoke_plan();
-  for (ReadTarget* const target : targets) cache_.release_claim(*target);
-  queue_targets(part, targets);
+  settle_batch(*batch);
 }
 
 void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
@@ -280,36 +244,41 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
     return retrier_.repeat_lost_plan(batch);
   }
   const Duration now = context_.runtime.get_time();
-  batch.begin_reading(plan, leader_.get_view(), now, round_duration_);
+  const ReadOptions& options = batch.get_options();
+  const Duration round_duration = context_.config.get_round_duration();
+  batch.begin_reading(plan, leader_.get_view(), now, round_duration);
+  const bool has_several_plans =
+      batch.get_part().targets.size() > context_.flow_controller.get_plan_rows(options.reply_bytes);
+  batch.plan.timing =
+      batch.get_flow().record_plan(now, {.latency = now - batch.plan.request_time,
+                                         .timeout = options.deadline - options.start_time,
+                                         .round_duration = round_duration,
+                                         .backlog = batch.plan.last_round_time - now,
+                                         .is_bulk = has_several_plans || options.is_background,
+                                         .read_count = batch.get_reads().size(),
+                                         .cached_row_count = batch.get_cached_targets().size()});
   cache_.renew_claims(batch);
-  batch.close_obsolete_attempts();
   for (ReadAttempt& attempt : batch.get_attempts()) {
-    if (!attempt.is_open || attempt.set_size != 0) continue;
+    if (attempt.set_size != 0) continue;
     retrier_.retry_attempt(
         batch, attempt,
         batch.excludes_suspects() ? ReadFailure::kUndecodableWithSuspects : ReadFailure::kUndecodable);
   }
-  retrier_.watch_reads(batch, now);
-
-  // With a read budget, a plan has about one row per server. A stream merges the requests of a large lookup's
-  // plans into one packet, however many replies they ask for.
-  const ReadPart& part = batch.get_part();
-  const bool has_parallel_plans =
-      part.batches.size() > 1 && part.targets.size() > window_.get_plan_rows(part.options->reply_bytes);
-  const ReadSender::Options options{
-      // A second attempt must not be lost like the first: restarted servers ignore datagrams, but reset a
-      // stream.
-      .allows_datagrams =
-          !has_parallel_plans && !batch.is_hedge() && batch.get_retry_state().retry_count == 0,
-      .urgency = hedging_.get_urgency(batch.get_reads().size()),
+  ReadRetrier::watch_reads(batch);
+  const ReadSender::Options send_options{
+      .copy_grants = plan.copy_grants,
+      // With a read budget, a plan has about one row per server. A stream merges the requests of a large
+      // lookup's plans into one packet, however many replies they ask for.
+      .allows_datagrams = !has_several_plans || batch.get_part().batches.size() == 1,
       // The next plan may be in the same packet as this one, and name the same servers.
       .should_hold = !pending_plans_.empty()};
-  sender_.send_reads(batch, plan, options, [&](const SymbolRead& read) {
+  sender_.send_reads(batch, send_options, [&](const SymbolRead& read) {
     retrier_.retry_attempt(batch, batch.get_attempt(read), ReadFailure::kDisconnected, read.source);
   });
 }
 
 bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
+  sender_.record_reply(server);
   if (reply.code == ReplyCode::kOk) {
     ++context_.statistics.symbols_read;
     suspects_.remove_suspect(server);
@@ -323,18 +292,18 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
   ReadAttempt& attempt = batch->get_attempt(read);
   prefetch_next_reads(*batch, read);
   if (reply.code == ReplyCode::kOk && reply.symbol.size() != batch->get_options().reply_bytes) return false;
-  if (std::exchange(read.is_answered, true) || !attempt.is_open) return true;
+  const bool was_outstanding = batch->is_outstanding(read);
+  sender_.finish_read(read);
+  if (!was_outstanding) return true;
 
-  if (attempt.target->is_done) {
-    batch->close_attempt(attempt);
-  } else if (reply.code != ReplyCode::kOk) {
-    if (reply.code == ReplyCode::kBusy) ++context_.statistics.busy_replies;
+  if (reply.code != ReplyCode::kOk) {
+    if (reply.code == ReplyCode::kBusy && !attempt.is_hedge) ++context_.statistics.busy_replies;
     retrier_.retry_attempt(*batch, attempt, get_read_failure(reply.code), read.source);
   } else {
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
     if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
   }
-  release_if_complete(*batch);
+  settle_batch(*batch);
   return true;
 }
 
@@ -347,8 +316,15 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
     return retrier_.retry_attempt(batch, attempt, ReadFailure::kVerification,
                                   batch.get_reads()[read_index].source);
   }
-  batch.close_attempt(attempt);
-  if (!batch.is_hedge()) retrier_.record_latency(batch, attempt);
+  if (!attempt.is_hedge) {
+    const Duration now = context_.runtime.get_time();
+    const Duration latency = now - batch.plan.arrival_time;
+    const Duration round_time =
+        std::ranges::max(batch.get_reads(attempt), {}, &SymbolRead::round_time).round_time;
+    batch.get_flow().record_row(now, batch.plan.timing, latency, round_time - batch.plan.arrival_time);
+    if (batch.get_open_count() == 1) batch.get_flow().record_batch(latency);
+    context_.retry_budget.record_success(attempt.set_size);
+  }
   cache_.store_row(batch, attempt, content);
   batch.complete_target(attempt, content);
 }
@@ -362,7 +338,7 @@ void GroupReader::on_server_failure(const PeerLink& server) {
       if (read.source.server != server.get_index() || !batch->is_outstanding(read)) continue;
       retrier_.retry_attempt(*batch, batch->get_attempt(read), ReadFailure::kDisconnected, read.source);
     }
-    release_if_complete(*batch);
+    settle_batch(*batch);
   }
 }
 

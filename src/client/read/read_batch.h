@@ -2,8 +2,7 @@
 #pragma once
 
 #include "client/read/read_part.h"
-#include "client/read/read_window.h"
-#include "client/retry_policy.h"
+#include "client/read/retry_policy.h"
 #include "protocol/group_view.h"
 
 namespace batchstore::client {
@@ -12,8 +11,9 @@ struct SymbolRead {
   uint32_t attempt = 0;    // Into ReadBatch::get_attempts.
   uint32_t next_read = 0;  // The next from the same server; the last refers to itself.
   ReadSource source;
-  uint32_t round_offset = 0;
-  bool is_datagram = false;  // It may be lost without a disconnection.
+  Duration round_time{};      // When its granted round starts, or when a hedge was sent.
+  uint16_t round_offset = 0;  // Of a symbol's grant.
+  bool is_datagram = false;   // It may be lost without a disconnection.
   bool is_answered = false;
 };
 
@@ -26,11 +26,25 @@ struct CachedTarget {
   Duration min_wait_time{};        // Until then it waits for another lookup's read even without a claim.
 };
 
-// A target whose row is in the caller's buffer, and is delivered once its plan is confirmed. It counts as
-// done.
+// A target whose row is in the caller's buffer, and is delivered once its plan is confirmed.
 struct UnconfirmedRow {
   ReadTarget* target = nullptr;
   Version version{};
+};
+
+// What a batch keeps of its plan, for its reads and their hedges.
+struct BatchPlan {
+  Epoch term = 0;
+  CommitIndex snapshot = 0;
+  Round round = 0;
+  PositionSet readable;
+  std::vector<Pin> pins;
+  Duration request_time{};
+  Duration arrival_time{};
+  Duration last_round_time{};
+  PlanTiming timing;
+  Duration loss_timeout{};  // A datagram that is unanswered this long after its round is abandoned.
+  cache::Stamp stamp = 0;
 };
 
 // A tag is (batch id, index of the read). A batch id modulo the number of groups is its group.
@@ -43,96 +57,90 @@ constexpr BatchId get_tag_batch(uint64_t tag) { return tag >> kReadIndexBits; }
 constexpr size_t get_tag_read_index(uint64_t tag) { return tag & ((uint64_t{1} << kReadIndexBits) - 1); }
 
 // Phases advance in the order of the enum, except that a batch whose plan request fails is delayed again.
-// Invariant: the window holds the cost of the open attempts of exactly the batches in kPlanning and kReading.
+// Invariant: a target is in at most one batch, where it has one planned attempt and at most one open hedge.
 class ReadBatch {
  public:
   enum class Phase : uint8_t { kDelayed, kQueued, kPlanning, kReading };
 
   // `on_timer` runs at the end of a delay, and in kReading at the deadline given to set_timer.
-  ReadBatch(ReadWindow& window, Runtime& runtime, absl::AnyInvocable<void(ReadBatch&)>& on_timer);
+  ReadBatch(Runtime& runtime, absl::AnyInvocable<void(ReadBatch&)>& on_timer);
 
   // Starts a use of the batch, in kDelayed with no timer set.
-  void assign_part(BatchId id, ReadPart& part, const RetryState& retry, bool is_hedge);
+  void assign_part(BatchId id, ReadPart& part, const RetryState& retry);
   // Ends the use. The vectors keep their capacity, so a steady load allocates nothing.
   void clear();
+  // Makes the part's window count the rows that are unfinished now.
+  void update_window();
 
   // Requires a phase before kReading.
   void add_attempt(ReadTarget& target);
-  void close_attempt(ReadAttempt& attempt);
-  // Closes the attempts whose target another attempt has delivered.
-  void close_obsolete_attempts();
+  // Requires kReading, and an open planned attempt without a rival. Invalidates references to attempts and
+  // reads.
+  void add_hedge(uint32_t attempt_index, const PositionSet& set, const GroupView& view, Duration now);
+  // Returns whether the target is left without an attempt.
+  bool close_attempt(ReadAttempt& attempt);
 
   // The cached targets become attempts again.
   void delay_until(Duration deadline, const RetryState& retry);
   void mark_queued();
   // Removes the closed attempts, so that the others are the plan's items.
-  void begin_planning(bool excludes_suspects);
-  // Returns whether `plan` has a well-formed entry for each attempt.
-  bool is_plan_valid(const PlanReply& plan, size_t position_count) const;
+  void begin_planning(bool excludes_suspects, Duration now);
+  // Returns whether `reply` has a well-formed entry for each attempt.
+  bool is_plan_valid(const PlanReply& reply, size_t position_count) const;
   // Requires a valid plan. An attempt for which it has no source gets a set_size of 0.
-  void begin_reading(const PlanReply& plan, const GroupView& view, Duration now, Duration round_duration);
+  void begin_reading(const PlanReply& reply, const GroupView& view, Duration now, Duration round_duration);
   void set_timer(Duration deadline);
-  // Delivers the target of a closed and verified attempt, or keeps its row while the plan is unconfirmed.
-  void complete_target(const ReadAttempt& attempt, Bytes content);
+  // Closes a verified attempt and its rival. Delivers the target, or keeps its row while the plan is
+  // unconfirmed.
+  void complete_target(ReadAttempt& attempt, Bytes content);
   // Delivers the unconfirmed rows.
   void confirm_plan();
-  // Makes the batch complete, and returns the targets that are left without a row or an attempt.
+  // Makes the batch complete, and returns its targets that were not delivered.
   std::vector<ReadTarget*> revoke_plan();
 
   BatchId get_id() const { return id_; }
   ReadPart& get_part() const { return *part_; }
+  ReadFlow& get_flow() const { return *part_->flow; }
   const ReadOptions& get_options() const { return *part_->options; }
   Phase get_phase() const { return phase_; }
   const RetryState& get_retry_state() const { return retry_; }
-  bool is_hedge() const { return is_hedge_; }
   bool excludes_suspects() const { return excludes_suspects_; }
-  bool has_open_attempts() const { return open_count_ != 0; }
+  // The targets that have an open attempt.
+  size_t get_open_count() const { return open_count_; }
   bool is_complete() const {
     return open_count_ == 0 && cached_targets_.empty() && unconfirmed_rows_.empty();
   }
   std::span<ReadAttempt> get_attempts() { return attempts_; }
   std::span<const ReadAttempt> get_attempts() const { return attempts_; }
   std::span<SymbolRead> get_reads() { return reads_; }
+  std::span<SymbolRead> get_reads(const ReadAttempt& attempt) {
+    return get_reads().subspan(attempt.first_read, attempt.set_size);
+  }
   ReadAttempt& get_attempt(const SymbolRead& read) { return attempts_[read.attempt]; }
   bool is_outstanding(const SymbolRead& read) const {
     return !read.is_answered && attempts_[read.attempt].is_open;
   }
   std::vector<CachedTarget>& get_cached_targets() { return cached_targets_; }
-  // Returns when the round that was granted to `read` starts.
-  Duration get_round_time(const SymbolRead& read) const {
-    return plan_time_ + read.round_offset * round_duration_;
-  }
-  Duration get_last_round_time() const { return last_round_time_; }
-  Duration get_backlog() const { return last_round_time_ - plan_time_; }
   Duration get_timer_deadline() const { return timer_deadline_; }
 
-  size_t new_target_count = 0;      // The targets whose first plan request LookupQueue awaits.
+  BatchPlan plan;
   std::vector<BatchId> successors;  // The batches that collect its failed attempts.
-  cache::Stamp plan_stamp = 0;      // Of its plan reply.
 
  private:
-  size_t get_attempt_cost() const { return phase_ >= Phase::kPlanning ? row_cost_ : 0; }
-  void set_phase(Phase phase);
-
-  ReadWindow& window_;
   std::unique_ptr<Timer> timer_;
   BatchId id_ = 0;
   ReadPart* part_ = nullptr;
   Phase phase_ = Phase::kDelayed;
-  bool is_hedge_ = false;
   bool excludes_suspects_ = false;
   bool is_unconfirmed_ = false;
   RetryState retry_;
-  size_t row_cost_ = 0;
   size_t open_count_ = 0;
+  size_t window_row_count_ = 0;
   std::vector<ReadAttempt> attempts_;
   std::vector<SymbolRead> reads_;
   std::vector<CachedTarget> cached_targets_;
   std::vector<UnconfirmedRow> unconfirmed_rows_;
-  Buffer scratch_;
-  Duration plan_time_{};
-  Duration round_duration_{};
-  Duration last_round_time_{};
+  std::vector<Buffer> scratch_buffers_;
   Duration timer_deadline_{};
 };
 

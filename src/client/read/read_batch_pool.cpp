@@ -7,13 +7,12 @@ constexpr size_t kMaxFreeBatches = 64;
 
 }  // namespace
 
-ReadBatch& ReadBatchPool::create_batch(ReadPart& part, const RetryState& retry, bool is_hedge) {
-  if (free_batches_.empty())
-    free_batches_.push_back(std::make_unique<ReadBatch>(window_, runtime_, on_timer_));
+ReadBatch& ReadBatchPool::create_batch(ReadPart& part, const RetryState& retry) {
+  if (free_batches_.empty()) free_batches_.push_back(std::make_unique<ReadBatch>(runtime_, on_timer_));
   const BatchId id = std::exchange(next_id_, get_tag_batch(make_read_tag(next_id_ + kMaxGroupCount, 0)));
   ReadBatch& batch = *batches_.emplace_hint(batches_.end(), id, std::move(free_batches_.back()))->second;
   free_batches_.pop_back();
-  batch.assign_part(id, part, retry, is_hedge);
+  batch.assign_part(id, part, retry);
   part.batches.push_back(id);
   return batch;
 }

@@ -9,11 +9,10 @@ namespace batchstore::client {
 
 class ReadBatchPool {
  public:
-  ReadBatchPool(ReadWindow& window, Runtime& runtime, GroupId group,
-                absl::AnyInvocable<void(ReadBatch&)> on_timer)
-      : window_(window), runtime_(runtime), on_timer_(std::move(on_timer)), next_id_(group) {}
+  ReadBatchPool(Runtime& runtime, GroupId group, absl::AnyInvocable<void(ReadBatch&)> on_timer)
+      : runtime_(runtime), on_timer_(std::move(on_timer)), next_id_(group) {}
 
-  ReadBatch& create_batch(ReadPart& part, const RetryState& retry = {}, bool is_hedge = false);
+  ReadBatch& create_batch(ReadPart& part, const RetryState& retry = {});
   // Returns nullptr if the batch has been released.
   ReadBatch* find_batch(BatchId id) const;
   // `batch` may be destroyed.
@@ -21,7 +20,6 @@ class ReadBatchPool {
   std::vector<ReadBatch*> list_batches(ReadBatch::Phase phase) const;
 
  private:
-  ReadWindow& window_;
   Runtime& runtime_;
   absl::AnyInvocable<void(ReadBatch&)> on_timer_;
   BatchId next_id_;  // Modulo kMaxGroupCount, the group.

@@ -33,20 +33,7 @@ void ReadCall::submit_targets() {
     if (!part.targets.empty()) ++open_part_count_;
   }
   if (options_.target_count == 0) return finish({});
-  if (options_.is_background) return start_parts();
-  context_.lookup_queue.add_call(queue_entry_);
-}
-
-bool ReadCall::is_cached() const {
-  return std::ranges::all_of(
-      parts_, [&](const ReadPart& part) { return groups_[part.group]->get_reader().is_cached(part); });
-}
-
-void ReadCall::start_parts() {
-  has_started_parts_ = true;
-  for (ReadPart& part : parts_) {
-    if (!part.targets.empty()) groups_[part.group]->get_reader().add_part(part);
-  }
+  context_.flow_controller.add_call(flow_entry_);
 }
 
 void ReadCall::complete_part(Status result) {
@@ -55,7 +42,7 @@ void ReadCall::complete_part(Status result) {
 }
 
 void ReadCall::stop() {
-  context_.lookup_queue.remove_call(queue_entry_);
+  context_.flow_controller.remove_call(flow_entry_);
   for (ReadPart& part : parts_) {
     if (!part.targets.empty()) groups_[part.group]->get_reader().remove_part(part);
   }
@@ -63,15 +50,15 @@ void ReadCall::stop() {
 
 Status ReadCall::describe_timeout() const {
   Status status{ErrorCode::kTimeout, ""};
-  if (!has_started_parts_) {
-    const GroupId group = context_.lookup_queue.find_limiting_group(queue_entry_);
-    status = groups_[group]->get_reader().describe_delay(parts_[group], RetryCause::kBusy);
-  }
+  const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
+  if (blocked_part != nullptr && !flow_entry_.has_started)
+    status = groups_[blocked_part->group]->get_reader().describe_delay(*blocked_part, RetryCause::kBusy);
+  const RetryCause cause = flow_entry_.is_overdue ? RetryCause::kBusy : RetryCause::kNone;
   size_t done_count = 0;
   for (const ReadPart& part : parts_) {
     done_count += part.done_count;
     if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size()) {
-      status = groups_[part.group]->get_reader().describe_delay(part);
+      status = groups_[part.group]->get_reader().describe_delay(part, cause);
     }
   }
   status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count,

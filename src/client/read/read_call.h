@@ -23,10 +23,6 @@ class ReadCall : public Call, protected ReadSink {
   virtual Status get_final_status() const { return {}; }
 
  private:
-  // Returns whether every target is expected to be a cache hit.
-  bool is_cached() const;
-  // Hands each part to its group's reader.
-  void start_parts();
   void complete_part(Status result) override;
   Status describe_timeout() const override;
 
@@ -34,10 +30,8 @@ class ReadCall : public Call, protected ReadSink {
   const GroupClients& groups_;
   ReadOptions options_;
   std::vector<ReadPart> parts_;  // By group.
-  LookupQueue::Entry queue_entry_{options_, parts_, [this] { start_parts(); },
-                                  [this] { return is_cached(); }};
+  FlowController::Entry flow_entry_{options_, parts_};
   size_t open_part_count_ = 0;
-  bool has_started_parts_ = false;
 };
 
 }  // namespace batchstore::client

@@ -5,6 +5,7 @@
 
 #include "cache/claim_table.h"
 #include "client/read/peer_reader.h"
+#include "client/read/read_flow.h"
 #include "client/table_context.h"
 #include "protocol/read_messages.h"
 
@@ -18,22 +19,26 @@ struct ReadTarget {
   PlanItem item;
   uint64_t row = 0;           // Of a lookup.
   uint32_t index = 0;         // Into the call's ids or stripes.
-  uint8_t attempt_count = 0;  // In progress. Above 1 while it is hedged.
-  bool is_done = false;
   bool has_waited = false;    // For another lookup's read. It does not join a second one.
   cache::ClaimKey claim = 0;  // 0 unless other lookups may be waiting for its read.
 };
+
+inline constexpr uint32_t kNoAttempt = UINT32_MAX;
 
 // One attempt to read a target from one recovery set or hot copy.
 struct ReadAttempt {
   ReadTarget* target = nullptr;
   std::byte* buffer = nullptr;  // Where it decodes: the caller's buffer, or the batch's scratch memory.
   RowTrailer trailer;
-  Version min_version = 0;  // Of a hot copy, which passes the hash check even if it is stale.
-  uint32_t first_read = 0;  // Into ReadBatch::get_reads.
+  Version min_version = 0;      // Of a hot copy, which passes the hash check even if it is stale.
+  uint32_t first_read = 0;      // Into ReadBatch::get_reads.
+  uint32_t item = 0;            // Of the plan, and so the index of the planned attempt.
+  uint32_t rival = kNoAttempt;  // The other open attempt of the target.
   uint16_t set_size = 0;
   uint16_t received_count = 0;
   bool is_open = true;
+  bool is_hedge = false;
+  bool needs_plan = false;    // A hedge of this attempt has failed.
   bool has_conflict = false;  // Two symbols disagree on the version of a row.
 };
 
@@ -79,7 +84,6 @@ struct ReadPart {
   }
   void complete_target(const ReadAttempt& attempt, Bytes content) {
     sink->deliver_attempt(attempt, content);
-    attempt.target->is_done = true;
     if (++done_count == targets.size()) sink->complete_part({});
   }
   // Both are for lookups only.
@@ -93,9 +97,8 @@ struct ReadPart {
   const ReadOptions* options = nullptr;
   ReadSink* sink = nullptr;
   GroupId group = 0;
-  bool was_refused = false;  // By the leader, at least once.
+  ReadFlow* flow = nullptr;
   std::vector<ReadTarget> targets;
-  size_t pending_count = 0;  // See LookupQueue.
   size_t admitted_count = 0;
   size_t done_count = 0;
   absl::InlinedVector<BatchId, 2> batches;

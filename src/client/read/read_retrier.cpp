@@ -8,180 +8,205 @@
 namespace batchstore::client {
 namespace {
 
-constexpr Backoff kReadBackoff{std::chrono::milliseconds(2), std::chrono::milliseconds(200)};
-constexpr Duration kMaxLateCheckDelay = std::chrono::milliseconds(100);
-// A read that is this late is taken to be lost, not queued.
-constexpr Duration kReadLossTimeout = std::chrono::milliseconds(250);
-constexpr uint8_t kMaxConcurrentAttempts = 3;
+// A call always has time for a hedge and a few retries, however slow earlier reads were.
+Duration get_hedge_delay(const ReadBatch& batch) {
+  const ReadOptions& options = batch.get_options();
+  return std::min(batch.get_flow().get_hedge_delay(), (options.deadline - options.start_time) / 8);
+}
+
+// A retry waits longer, so that a path that is slower than measured still completes a read.
+Duration apply_backoff(const ReadBatch& batch, Duration timeout) {
+  return batch.get_retry_state().retry_count == 0 ? timeout : 2 * timeout;
+}
 
 }  // namespace
 
-// The first retry is immediate, unless `min_delay` is set.
-Duration ReadRetrier::draw_retry_time(const RetryState& retry, Duration min_delay) const {
-  Runtime& runtime = context_.runtime;
-  Duration delay = add_jitter(runtime, 2 * min_delay);
-  if (retry.retry_count > 1) delay += kReadBackoff.draw_delay(runtime, retry.retry_count - 2);
-  return runtime.get_time() + delay;
+Duration ReadRetrier::draw_retry_time(const ReadBatch& batch, const RetryState& retry,
+                                      bool is_immediate) const {
+  const Duration now = context_.runtime.get_time();
+  if (is_immediate) return now;
+  const Backoff backoff{get_hedge_delay(batch), 2 * kTargetQueueDelay};
+  return now + backoff.draw_delay(context_.runtime, retry.retry_count - 1);
 }
 
 void ReadRetrier::delay_plan(ReadBatch& batch, const RetryState& retry, Duration deadline) {
-  for (const ReadAttempt& attempt : batch.get_attempts()) {
-    if (attempt.target->attempt_count == 1) cache_.release_claim(*attempt.target);
-  }
+  for (const ReadAttempt& attempt : batch.get_attempts()) cache_.release_claim(*attempt.target);
   batch.delay_until(deadline, retry);
 }
 
 void ReadRetrier::repeat_lost_plan(ReadBatch& batch) {
   const RetryState retry = compute_retry_state(batch.get_retry_state(), ReadFailure::kLost);
-  delay_plan(batch, retry, draw_retry_time(retry, Duration{}));
+  delay_plan(batch, retry, draw_retry_time(batch, retry, retry.retry_count == 1));
 }
 
+// The leader spaces the retries of lookups itself, so backoff or jitter would only reorder them.
 void ReadRetrier::repeat_refused_plan(ReadBatch& batch, Duration delay) {
+  batch.get_flow().get_window().record_overload(batch.get_open_count());
   RetryState retry = batch.get_retry_state();
-  if (batch.get_options().is_background) {
-    retry = compute_retry_state(retry, ReadFailure::kBusy);
-    return delay_plan(batch, retry, draw_retry_time(retry, delay));
-  }
-  // The leader spaces the retries of lookups itself, so backoff or jitter would only reorder them.
   retry.cause = RetryCause::kBusy;
-  ++retry.refusal_count;
+  if (batch.get_options().is_background) {
+    delay = add_jitter(context_.runtime, 2 * delay);
+  } else {
+    ++retry.refusal_count;
+  }
   delay_plan(batch, retry, context_.runtime.get_time() + delay);
 }
 
 // Attempts that fail in the same way share a batch.
 void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFailure failure,
                                 ReadSource source) {
-  ReadPart& part = batch.get_part();
+  if (attempt.is_hedge) {
+    ReadAttempt& original = batch.get_attempts()[attempt.item];
+    original.needs_plan = true;
+  } else if (failure == ReadFailure::kBusy || failure == ReadFailure::kLost) {
+    batch.get_flow().get_window().record_overload(1);
+  }
+  if (!batch.close_attempt(attempt)) return;
   ReadTarget& target = *attempt.target;
-  batch.close_attempt(attempt);
-  if (target.is_done || target.attempt_count > 0) return;
   cache_.release_claim(target);
   const RetryState retry = compute_retry_state(batch.get_retry_state(), failure, source);
+  const bool is_immediate = retry.retry_count == 1 && failure != ReadFailure::kBusy &&
+                            context_.retry_budget.try_spend(context_.runtime.get_time(), 1);
   for (const BatchId id : batch.successors) {
     ReadBatch* const successor = batches_.find_batch(id);
     if (successor != nullptr && successor->get_phase() < ReadBatch::Phase::kPlanning &&
         successor->get_retry_state() == retry) {
-      return successor->add_attempt(target);
+      successor->add_attempt(target);
+      return successor->update_window();
     }
   }
-  ReadBatch& successor = batches_.create_batch(part, retry);
+  ReadBatch& successor = batches_.create_batch(batch.get_part(), retry);
   batch.successors.push_back(successor.get_id());
   successor.add_attempt(target);
-  successor.set_timer(
-      draw_retry_time(retry, failure == ReadFailure::kBusy ? kReadBackoff.first_delay : Duration{}));
+  successor.update_window();
+  successor.set_timer(draw_retry_time(batch, retry, is_immediate));
 }
 
-// A hedge joins the end of the backlog, so it cannot make up for a delay that is much shorter.
-Duration ReadRetrier::get_hedge_delay(ReadBatch& batch) const {
-  return std::max(hedging_.get_hedge_delay(batch.get_reads().size()), batch.get_backlog() / 4);
-}
-
-void ReadRetrier::watch_reads(ReadBatch& batch, Duration now) {
-  const size_t read_count = batch.get_reads().size();
-  if (batch.is_hedge())
-    hedging_.charge_tokens(read_count - std::min(read_count, batch.get_attempts().size()));
-  batch.set_timer(now + get_hedge_delay(batch));
-}
-
-void ReadRetrier::record_latency(ReadBatch& batch, const ReadAttempt& finished_attempt) {
-  const Duration now = context_.runtime.get_time();
-  const std::span<const SymbolRead> reads = batch.get_reads();
-  const auto last_read = std::ranges::max_element(
-      reads.subspan(finished_attempt.first_read, finished_attempt.set_size), {}, &SymbolRead::round_offset);
-  hedging_.earn_tokens(finished_attempt.set_size);
-  hedging_.record_attempt(reads.size(), now - batch.get_round_time(*last_read));
-  if (!batch.has_open_attempts()) hedging_.record_batch(reads.size(), now - batch.get_last_round_time());
+// Under overload the windows keep the queues at the target delay, which must not look like a loss.
+void ReadRetrier::watch_reads(ReadBatch& batch) {
+  const Duration hedge_delay = get_hedge_delay(batch);
+  batch.plan.loss_timeout = apply_backoff(batch, hedge_delay + 2 * batch.plan.timing.target_delay);
+  batch.set_timer(batch.plan.arrival_time + hedge_delay);
 }
 
 void ReadRetrier::check_late_reads(ReadBatch& batch) {
-  batch.close_obsolete_attempts();
   const Duration now = context_.runtime.get_time();
   const Duration delay = get_hedge_delay(batch);
   Duration first_round_time = Duration::max();
   for (const SymbolRead& read : batch.get_reads()) {
-    if (batch.is_outstanding(read)) first_round_time = std::min(first_round_time, batch.get_round_time(read));
+    if (batch.is_outstanding(read)) first_round_time = std::min(first_round_time, read.round_time);
   }
   if (first_round_time == Duration::max()) return;
-  if (now < first_round_time + delay) return batch.set_timer(first_round_time + delay);
+  const Duration latency = now - first_round_time;
+  if (latency < delay) return batch.set_timer(first_round_time + delay);
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
-  if (now - batch.get_timer_deadline() < std::max(delay, (now - first_round_time) / 4)) {
+  if (now - batch.get_timer_deadline() < std::max(delay, latency / 4)) {
     retry_lost_datagrams(batch, now);
-    hedge_late_reads(batch, now);
+    if (latency >= batch.plan.loss_timeout || !is_general_delay(batch, now - delay))
+      hedge_late_reads(batch, now);
   }
-  const Duration overdue = std::min(now - batch.get_last_round_time(), kMaxLateCheckDelay);
-  batch.set_timer(now + std::max(delay, overdue) / 2);
+  batch.set_timer(now + std::max(delay, std::min(latency, kTargetQueueDelay)) / 2);
 }
 
-// A hedge normally covers a lost datagram sooner, but hedges have a budget and need another recovery set.
+// By now the server has dropped such a read if it was only queued, so the retry adds no work.
 void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
-  const Duration timeout = get_hedge_delay(batch) + kReadLossTimeout;
   for (const SymbolRead& read : batch.get_reads()) {
-    if (!read.is_datagram || !batch.is_outstanding(read) || now < batch.get_round_time(read) + timeout)
+    if (!read.is_datagram || !batch.is_outstanding(read) || now < read.round_time + batch.plan.loss_timeout)
       continue;
     BATCHSTORE_PROBE("client.retried_lost_datagram");
-    servers_.get_server_link(read.source.server).report_datagram_loss();
-    // The read may be queued, not lost. Without this sample the timeout would never outgrow the queue.
-    hedging_.record_attempt(batch.get_reads().size(), now - batch.get_round_time(read));
+    sender_.report_late_read(batch, read, now);
+    batch.get_flow().record_abandoned_read(batch.plan.timing, now - read.round_time);
     retry_attempt(batch, batch.get_attempt(read), ReadFailure::kLost);
   }
 }
 
-std::vector<ServerId> ReadRetrier::find_late_servers(ReadBatch& batch, Duration now) const {
-  const Duration due_time = now - get_hedge_delay(batch);
+bool ReadRetrier::is_general_delay(ReadBatch& batch, Duration due_time) const {
   absl::btree_set<ServerId> due_servers;
   absl::btree_set<ServerId> late_servers;
-  Duration first_round_time = due_time;
   for (const SymbolRead& read : batch.get_reads()) {
-    if (batch.get_round_time(read) > due_time) continue;
+    if (read.round_time > due_time) continue;
     due_servers.insert(read.source.server);
-    if (!batch.is_outstanding(read)) continue;
-    late_servers.insert(read.source.server);
-    first_round_time = std::min(first_round_time, batch.get_round_time(read));
-    servers_.get_server_link(read.source.server).report_silence();
+    if (batch.is_outstanding(read)) late_servers.insert(read.source.server);
   }
-  if (due_time - first_round_time < kReadLossTimeout &&
-      hedging_.is_general_delay(late_servers.size(), due_servers.size())) {
-    BATCHSTORE_PROBE("client.withheld_hedges");
-    return {};
-  }
-  return {late_servers.begin(), late_servers.end()};
+  const size_t fault_limit = context_.layout->get_parameters().fault_limit;
+  if (late_servers.size() <= std::max({fault_limit, due_servers.size() / 2, size_t{1}})) return false;
+  BATCHSTORE_PROBE("client.withheld_hedges");
+  return true;
 }
 
-// The late attempts continue, and the first attempt to finish delivers the target. At the limit of attempts,
-// a hedge that has outlasted kReadLossTimeout gives way to a new one: otherwise a target whose attempts all
-// have a stalled server would wait until a connection is closed.
 void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {
-  const std::vector<ServerId> late_servers = find_late_servers(batch, now);
-  if (late_servers.empty()) return;
-  const uint8_t max_attempt_count = batch.is_hedge() ? kMaxConcurrentAttempts - 1 : 1;
-  const bool is_replaceable = batch.is_hedge() && now - batch.get_last_round_time() > kReadLossTimeout;
-  RetryState retry = batch.get_retry_state();
-  std::vector<ReadAttempt*> late_attempts;
+  const Duration due_time = now - get_hedge_delay(batch);
+  PositionSet avoided = batch.get_retry_state().excluded;
+  std::vector<uint32_t> late_attempts;
   for (const SymbolRead& read : batch.get_reads()) {
-    if (!batch.is_outstanding(read) || !std::ranges::binary_search(late_servers, read.source.server))
-      continue;
-    ReadAttempt& attempt = batch.get_attempt(read);
-    if (late_attempts.empty() || late_attempts.back() != &attempt) {
-      const bool is_at_limit = attempt.target->attempt_count > max_attempt_count;
-      if ((is_at_limit && !is_replaceable) || !hedging_.try_start_hedge(now)) continue;
-      late_attempts.push_back(&attempt);
-    }
-    exclude_source(retry, read.source);
-    if (read.is_datagram) servers_.get_server_link(read.source.server).report_late_datagram();
+    if (read.is_answered || read.round_time > due_time) continue;
+    if (read.source.position != kCopyPosition) avoided.insert(read.source.position);
+    if (!batch.is_outstanding(read)) continue;
+    sender_.report_late_read(batch, read, now);
     suspects_.add_suspect(read.source.server, view_, now + SuspectList::kSuspicionDuration);
+    if (late_attempts.empty() || late_attempts.back() != read.attempt) late_attempts.push_back(read.attempt);
   }
-  if (late_attempts.empty()) return;
-  BATCHSTORE_PROBE("client.hedged_read");
-  context_.statistics.hedged_reads += late_attempts.size();
-  ReadBatch& hedge = batches_.create_batch(batch.get_part(), retry, /*is_hedge=*/true);
-  for (ReadAttempt* const attempt : late_attempts) {
-    if (attempt->target->attempt_count > max_attempt_count) {
+  std::vector<ServerId> other_suspects;
+  avoided |= suspects_.list_suspects(now, other_suspects);
+  if (const std::optional<Position> position = batch.get_options().excluded_position)
+    avoided.insert(*position);
+  for (Position position = 0; position < view_.members.size(); ++position) {
+    if (!batch.plan.readable.contains(position)) avoided.insert(position);
+  }
+
+  const auto first_read = static_cast<uint32_t>(batch.get_reads().size());
+  for (const uint32_t index : late_attempts) hedge_attempt(batch, index, avoided, now);
+  if (first_read == batch.get_reads().size()) return;
+  sender_.send_reads(batch, {.first_read = first_read}, [&](const SymbolRead& read) {
+    retry_attempt(batch, batch.get_attempt(read), ReadFailure::kDisconnected, read.source);
+  });
+}
+
+// A hedge races the planned attempt, and replaces a late hedge. Without one, the target gets a new plan once
+// waiting has cost as much as that would.
+void ReadRetrier::hedge_attempt(ReadBatch& batch, uint32_t attempt_index, const PositionSet& avoided,
+                                Duration now) {
+  ReadAttempt& late = batch.get_attempts()[attempt_index];
+  if (!late.is_open || (!late.is_hedge && late.rival != kNoAttempt)) return;
+  const uint32_t item = late.item;
+  const ReadAttempt& original = batch.get_attempts()[item];
+  const std::optional<PositionSet> set = choose_recovery_set(late.target->item, avoided);
+  if (set && original.is_open && !original.needs_plan && !batch.get_options().is_background) {
+    if (!context_.retry_budget.try_spend(now, set->size())) return;
+    BATCHSTORE_PROBE("client.hedged_read");
+    ++context_.statistics.hedged_reads;
+    if (late.is_hedge) {
       BATCHSTORE_PROBE("client.replaced_stalled_hedge");
-      batch.close_attempt(*attempt);
+      batch.close_attempt(late);
+    } else {
+      batch.get_flow().record_abandoned_read(batch.plan.timing, now - batch.get_reads(late)[0].round_time);
     }
-    hedge.add_attempt(*attempt->target);
+    return batch.add_hedge(item, *set, view_, now);
   }
-  hedge.set_timer(now);
+  // If the plan offers no other set, the view may have changed since.
+  const Duration backlog = batch.plan.last_round_time - batch.plan.arrival_time;
+  const Duration timeout =
+      set ? apply_backoff(batch, backlog + 2 * get_hedge_delay(batch)) : batch.plan.loss_timeout;
+  if (now < batch.get_reads(late)[0].round_time + timeout || !context_.retry_budget.try_spend(now, 1)) return;
+  BATCHSTORE_PROBE("client.replanned_late_read");
+  retry_attempt(batch, late, ReadFailure::kLate);
+}
+
+// Random, since all clients hedge the same hot rows.
+std::optional<PositionSet> ReadRetrier::choose_recovery_set(const PlanItem& item,
+                                                            const PositionSet& avoided) {
+  const SymbolRequest request{item.pattern, item.position};
+  context_.layout->list_recovery_sets(request, recovery_sets_);
+  std::erase_if(recovery_sets_, [&](std::span<const Position> set) {
+    return std::ranges::any_of(set, [&](Position position) { return avoided.contains(position); });
+  });
+  if (recovery_sets_.empty()) return context_.layout->find_recovery_set(request, avoided);
+  const size_t smallest_count = std::ranges::count(recovery_sets_, recovery_sets_[0].size(),
+                                                   [](std::span<const Position> set) { return set.size(); });
+  PositionSet set;
+  for (const Position position : recovery_sets_[context_.runtime.generate_random() % smallest_count])
+    set.insert(position);
+  return set;
 }
 
 }  // namespace batchstore::client

@@ -31,9 +31,17 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   auto pin = request_.pins.begin();
   for (size_t index = 0; index < request_.items.size(); ++index) {
     const ReadItem& item = request_.items[index];
-    Read read{connection,   item.tag,          {request_.table, item.stripe}, request_.snapshot,
-              now,          request_.position, request_.with_versions,        request_.is_datagram,
-              request_.term};
+    Read read{connection,
+              item.tag,
+              {request_.table, item.stripe},
+              request_.snapshot,
+              now,
+              request_.position,
+              request_.with_versions,
+              request_.is_datagram,
+              request_.term,
+              request_.lifetime,
+              request_.is_hedge};
     const bool is_valid = access == ReplyCode::kOk && context_.is_own_stripe(*table, item.stripe);
     for (; pin != request_.pins.end() && pin->item <= index; ++pin) {
       if (pin->item != index || pin->slot >= kMaxSlots) return false;
@@ -58,6 +66,7 @@ void ReadService::start_copy_reads(ConnectionId connection, Duration arrival_tim
               .arrival_time = arrival_time,
               .is_datagram = request_.is_datagram,
               .term = request_.term,
+              .lifetime = request_.lifetime,
               .copy = item.copy,
               .min_version = item.min_version};
     copies_.wait_for_copy(
@@ -127,13 +136,24 @@ void ReadService::admit_read(Read read, Round round) {
     return send_error(read, ReplyCode::kBusy);
   }
   const StripeKey stripe = read.stripe;
-  switch (gate_.admit_read(read.term, round, stripe)) {
+  const Duration lifetime = read.lifetime;
+  const RoundGate::Admission admission = read.is_hedge ? gate_.admit_hedge(read.term, stripe)
+                                                       : gate_.admit_read(read.term, round, stripe, lifetime);
+  if (admission != RoundGate::Admission::kMustQueue) return finish_admission(std::move(read), admission);
+  gate_.queue_read(round, stripe, lifetime,
+                   [this, read = std::move(read)](RoundGate::Admission result) mutable {
+                     finish_admission(std::move(read), result);
+                   });
+}
+
+void ReadService::finish_admission(Read read, RoundGate::Admission admission) {
+  switch (admission) {
     case RoundGate::Admission::kPassed:
       return load_and_reply(std::move(read));
+    case RoundGate::Admission::kExpired:  // A reply would cost nearly as much as the symbol.
+      BATCHSTORE_PROBE("gate.read_expired");
+      return;
     case RoundGate::Admission::kMustQueue:
-      return gate_.queue_read(round, stripe, [this, read = std::move(read)](bool has_token) mutable {
-        has_token ? load_and_reply(std::move(read)) : send_error(read, ReplyCode::kRetry);
-      });
     case RoundGate::Admission::kQueueFull:
       return send_error(read, ReplyCode::kBusy);
     case RoundGate::Admission::kInvalidGrant:
@@ -172,7 +192,7 @@ void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes s
 }
 
 void ReadService::send_error(const Read& read, ReplyCode code) {
-  if (code == ReplyCode::kBusy) ++status_.busy_replies;
+  if (code == ReplyCode::kBusy && !read.is_hedge) ++status_.busy_replies;
   send_reply(read, code, {});
 }
 

@@ -35,6 +35,8 @@ class ReadService {
     bool with_versions = false;
     bool is_datagram = false;
     Epoch term = 0;
+    Duration lifetime{};
+    bool is_hedge = false;
     CopyId copy = 0;  // 0 for a symbol.
     Version min_version = 0;
     absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
@@ -45,6 +47,7 @@ class ReadService {
   void start_copy_reads(ConnectionId connection, Duration arrival_time);
   void send_copy(const Read& read, Bytes record);
   void admit_read(Read read, Round round);
+  void finish_admission(Read read, RoundGate::Admission admission);
   void load_and_reply(Read read);
   void send_symbol(const Read& read, const TableEntry& table, Bytes stored);
   void send_error(const Read& read, ReplyCode code);

@@ -40,7 +40,7 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
     spare_rounds_.clear();
     queued_read_count_ = 0;
     for (auto& [round, read] : std::exchange(queue_, {})) {
-      if (read.on_token) read.on_token(false);
+      if (read.on_token) read.on_token(Admission::kInvalidGrant);
     }
   }
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
@@ -69,6 +69,16 @@ Duration RoundGate::get_token_time(uint32_t token_count) const {
   return bucket_full_time_ - round_duration_ * (environment_.config.limits.token_burst - token_count);
 }
 
+bool RoundGate::is_expired(Round round, Duration lifetime, Duration now) const {
+  return lifetime != Duration{} && now - get_round_start(round) > lifetime;
+}
+
+// An early read takes a token that would overflow the bucket, so it delays no other.
+Duration RoundGate::get_service_time(Round round, bool is_read) const {
+  const Duration granted_time = std::max(get_round_start(round), get_token_time(1));
+  return is_read ? std::min(granted_time, bucket_full_time_) : granted_time;
+}
+
 void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now) {
   bucket_full_time_ = std::max(bucket_full_time_, now) + round_duration_;
   was_last_token_maintenance_ = is_maintenance;
@@ -78,7 +88,7 @@ void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, 
   }
 }
 
-RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey stripe) {
+RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey stripe, Duration lifetime) {
   if (term != term_) return Admission::kInvalidGrant;
   if (round_duration_ == Duration{}) {
     spend_token(0, stripe, false, environment_.on_token ? environment_.runtime.get_time() : Duration{});
@@ -88,16 +98,28 @@ RoundGate::Admission RoundGate::admit_read(Epoch term, Round round, StripeKey st
   if (!claim_round(round)) return Admission::kInvalidGrant;
   newest_read_round_ = std::max(newest_read_round_, round);
   const Duration now = environment_.runtime.get_time();
+  if (is_expired(round, lifetime, now)) return Admission::kExpired;
   const bool is_first = queue_.empty() || round < queue_.begin()->first;
-  if (!is_first || now < get_round_start(round) || now < get_token_time(1)) return Admission::kMustQueue;
+  if (!is_first || now < get_service_time(round, true)) return Admission::kMustQueue;
   spend_token(round, stripe, false, now);
   return Admission::kPassed;
 }
 
-void RoundGate::queue_read(Round round, StripeKey stripe, GateCallback on_token) {
-  if (on_token) ++queued_read_count_;
-  queue_.emplace(round, QueuedRead{stripe, std::move(on_token)});
-  wake_at(std::max(get_round_start(round), get_token_time(1)));
+RoundGate::Admission RoundGate::admit_hedge(Epoch term, StripeKey stripe) {
+  if (term != term_ || round_duration_ == Duration{}) return admit_read(term, 0, stripe);
+  const Duration now = environment_.runtime.get_time();
+  if (spare_rounds_.size() <= kUrgentRoundReserve / 2 || now < get_token_time(1))
+    return Admission::kQueueFull;
+  spend_token(spare_rounds_.front(), stripe, false, now);
+  spare_rounds_.pop_front();
+  return Admission::kPassed;
+}
+
+void RoundGate::queue_read(Round round, StripeKey stripe, Duration lifetime, GateCallback on_token) {
+  const bool is_read = static_cast<bool>(on_token);
+  if (is_read) ++queued_read_count_;
+  queue_.emplace(round, QueuedRead{stripe, lifetime, std::move(on_token)});
+  wake_at(get_service_time(round, is_read));
 }
 
 void RoundGate::request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token) {
@@ -111,7 +133,7 @@ void RoundGate::add_maintenance_rounds(std::span<const Round> idle, std::span<co
     if (claim_round(round)) spare_rounds_.push_back(round);
   }
   for (const Round round : reserved) {
-    if (claim_round(round)) queue_read(round, {}, nullptr);
+    if (claim_round(round)) queue_read(round, {}, {}, nullptr);
   }
   wake_at({});
 }
@@ -149,8 +171,10 @@ void RoundGate::run_queue_head(Duration now) {
   auto head = queue_.extract(queue_.begin());
   if (head.mapped().on_token) {
     --queued_read_count_;
+    if (is_expired(head.key(), head.mapped().lifetime, now))
+      return head.mapped().on_token(Admission::kExpired);
     spend_token(head.key(), head.mapped().stripe, false, now);
-    head.mapped().on_token(true);
+    head.mapped().on_token(Admission::kPassed);
   } else if ((!urgent_waiters_.empty() || !background_waiters_.empty()) && count_lag_rounds(1) == 0) {
     BATCHSTORE_PROBE("gate.reserved_round_used");
     run_maintenance(urgent_waiters_.empty() ? background_waiters_ : urgent_waiters_, head.key(), now);
@@ -170,7 +194,8 @@ Duration RoundGate::run_next_waiter(Duration now) {
       get_start(!urgent_waiters_.empty() && (is_unlimited || !spare_rounds_.empty()), get_token_time(1));
   const Duration read_start =
       queue_.empty() ? Duration::max()
-                     : get_start(true, std::max(get_round_start(queue_.begin()->first), get_token_time(1)));
+                     : get_start(true, get_service_time(queue_.begin()->first,
+                                                        static_cast<bool>(queue_.begin()->second.on_token)));
   const Duration background_start =
       get_start(!background_waiters_.empty() && (is_unlimited || spare_rounds_.size() > kUrgentRoundReserve),
                 get_token_time(background_tokens));

@@ -1,5 +1,6 @@
-// Enforces a server's read budget: one symbol per (term, round), none before its round starts, and at most
-// w + burst symbols in any w rounds of the server's own clock. Without a budget it only counts.
+// Enforces a server's read budget: one symbol per (term, round), and at most w + burst symbols in any w
+// rounds of the server's own clock. A read goes before its round only if it is the next, and a whole round
+// has passed since the last token was due. Without a budget the gate only counts.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,20 +15,24 @@ namespace batchstore {
 
 class RoundGate {
  public:
-  // Receives false if the term ended before a token was spent.
-  using GateCallback = absl::AnyInvocable<void(bool)>;
-  enum class Admission : uint8_t { kPassed, kMustQueue, kQueueFull, kInvalidGrant };
+  enum class Admission : uint8_t { kPassed, kMustQueue, kQueueFull, kInvalidGrant, kExpired };
+  // Receives kPassed, kExpired, or kInvalidGrant if the term ended before a token was spent.
+  using GateCallback = absl::AnyInvocable<void(Admission)>;
 
   RoundGate(const ServerEnvironment& environment, ServerStatus& status);
 
   // Follows the leader's clock. A new term fails all queued reads. Returns false for an earlier term.
   bool observe_heartbeat(Epoch term, Duration leader_time);
 
-  // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read.
-  Admission admit_read(Epoch term, Round round, StripeKey stripe);
+  // Consumes the grant (term, round). kPassed has spent a token; after kMustQueue, call queue_read. A read
+  // expires, and costs no token, `lifetime` after the start of its round, unless that is 0.
+  Admission admit_read(Epoch term, Round round, StripeKey stripe, Duration lifetime = {});
+  // Like admit_read for a read without a grant, which gets a past idle round and a token at once or not at
+  // all.
+  Admission admit_hedge(Epoch term, StripeKey stripe);
   // Whether admit_read passes every read of `term`, as it does without a read budget.
   bool admits_all_reads(Epoch term) const { return term == term_ && round_duration_ == Duration{}; }
-  void queue_read(Round round, StripeKey stripe, GateCallback on_token);
+  void queue_read(Round round, StripeKey stripe, Duration lifetime, GateCallback on_token);
   size_t get_queued_read_count() const { return queued_read_count_; }
 
   // Calls `on_token`, never inline, after spending a token in a round that the leader has given this server
@@ -49,6 +54,7 @@ class RoundGate {
 
   struct QueuedRead {
     StripeKey stripe;
+    Duration lifetime{};
     GateCallback on_token;  // Empty for a reserved maintenance round.
   };
   struct Maintenance {
@@ -62,6 +68,9 @@ class RoundGate {
 
   bool claim_round(Round round);
   Duration get_round_start(Round round) const;
+  bool is_expired(Round round, Duration lifetime, Duration now) const;
+  // Returns when a read or a reserved round may run if it is the first in the queue.
+  Duration get_service_time(Round round, bool is_read) const;
   // Returns when the bucket will hold `token_count` tokens.
   Duration get_token_time(uint32_t token_count) const;
   void spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now);

@@ -125,12 +125,11 @@ TEST_F(CacheCoherence, FillThatRacesACommitIsDiscarded) {
   read_row(kRow, 2);
 }
 
-TEST_F(CacheCoherence, HedgeDoesNotRevalidateAStaleFill) {
+TEST_F(CacheCoherence, LaterPlanDoesNotRevalidateAStaleFill) {
   const PendingCall& call = start_lookup({kRow});
   const auto slow_reads = answer_plan(take_message<PlanRequest>());
   commit_row(kRow);
   read_row(kRow + 1, 1);
-  answer_plan(take_message<PlanRequest>());
   versions_[kRow] = 1;
   answer_reads(slow_reads);
   expect_rows(call, 1);

@@ -60,14 +60,14 @@ TEST_F(UnconfirmedPlan, IsRepeatedIfTheLeaderIsLost) {
   expect_rows(*call_, 2);
 }
 
-TEST_F(UnconfirmedPlan, RowOfARefusedHedgeIsReadAgain) {
-  send_confirmation(request_, ReplyCode::kOk);
-  const auto hedge = take_message<PlanRequest>();
-  answer_reads(answer_unconfirmed(hedge));
-  send_confirmation(hedge, ReplyCode::kRetry);
-  EXPECT_FALSE(call_->result);
+TEST_F(UnconfirmedPlan, RowOfItsHedgeWaitsForItsConfirmation) {
+  const auto hedges = wait_for_reads();
+  ASSERT_FALSE(hedges.empty());
+  answer_reads(hedges);
+  commit_both_rows();
+  send_confirmation(request_, ReplyCode::kRetry);
   serve_until_complete(*call_);
-  expect_rows(*call_);
+  expect_rows(*call_, 2);
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <numeric>
-
 #include "unit/client/scripted_cluster.h"
 
 namespace batchstore::client {
@@ -28,15 +26,17 @@ TEST_F(DatagramRead, UsesTheStreamWhileTheOwedRepliesFillADatagram) {
   EXPECT_EQ(core_->get_statistics().datagram_reads, 2);
 }
 
-TEST_F(DatagramRead, IsRepeatedOnTheStreamIfNoHedgeCanReplaceIt) {
-  request_row();
+TEST_F(DatagramRead, IsRepeatedAfterItsLifetimeIfNoHedgeCanReplaceIt) {
   for (Member& member : view_.members) member.state = MemberState::kOut;
   view_.members[get_plain_position(kRow)].state = MemberState::kInSync;
   const Duration start_time = get_time();
+  const Duration lifetime = request_row().message.lifetime;
+  EXPECT_LT(lifetime, 250ms);
+  const auto retry = take_message<PlanRequest>(500ms);
+  EXPECT_GE(get_time() - start_time, lifetime);
+  answer_reads(answer_plan(retry));
   serve_until_complete(calls_.back());
   expect_rows(calls_.back());
-  EXPECT_LT(get_time() - start_time, 500ms);
-  EXPECT_EQ(core_->get_statistics().datagram_reads, 1);
 }
 
 class PlansArriveTogether : public DatagramRead {
@@ -84,22 +84,22 @@ using LargeLookup = ScriptedCluster;
 TEST_F(LargeLookup, SendsTheReadsOfParallelPlansOnTheStream) {
   network_.datagram_capacity = 1452;
   start_client({.cache_bytes = 0}, 500);
-  std::vector<int64_t> ids(65);
-  std::iota(ids.begin(), ids.end(), 0);
-  start_lookup(ids);
+  start_lookup(make_id_range(65));
   const auto plans = network_.take_messages<PlanRequest>();
   ASSERT_EQ(plans.at(1).message.items.size(), 1);
   EXPECT_FALSE(answer_plan(plans[1]).at(0).message.is_datagram);
 }
 
-TEST_F(DatagramRead, IsHedgedOnTheStream) {
-  const size_t capacity = network_.datagram_capacity;
-  request_row();
-  const auto hedge = take_message<PlanRequest>();
-  network_.datagram_capacity = capacity;  // Only the late server's connection is suspended.
-  const auto reads = answer_plan(hedge);
-  ASSERT_FALSE(reads.empty());
-  for (const auto& read : reads) EXPECT_FALSE(read.message.is_datagram);
+TEST_F(DatagramRead, IsHedgedWithDatagramsUntilItsServerIsLateTwice) {
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(request_row().message.is_datagram);
+    const auto hedges = wait_for_reads();
+    EXPECT_EQ(hedges.at(0).message.is_datagram,
+              index == 0);  // The scripted network suspends all connections.
+    answer_reads(hedges);
+    run_for(1s);
+  }
+  EXPECT_FALSE(request_row().message.is_datagram);
 }
 
 TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
@@ -110,9 +110,11 @@ TEST_F(DatagramRead, IsTurnedOffByTheClusterFile) {
 }
 
 TEST_F(DatagramRead, IsDeferrableOnlyWhileLookupsAreSlow) {
+  for (Member& member : view_.members) member.state = MemberState::kOut;  // Prevents hedges.
+  view_.members[get_plain_position(kRow)].state = MemberState::kInSync;
   const auto slow = request_row();
   EXPECT_EQ(network_.last_urgency, Urgency::kImmediate);
-  run_for(3 * kMaxDatagramDeferral);
+  run_for(20 * kMaxDatagramDeferral);
   answer_reads({slow});
   const auto deferred = request_row();
   EXPECT_EQ(network_.last_urgency, Urgency::kDeferrable);

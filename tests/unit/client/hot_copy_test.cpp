@@ -80,7 +80,7 @@ TEST_F(HotCopyRead, AvoidsALostCopyAndThenAllCopies) {
 TEST_F(HotCopyRead, IsHedgedAndItsServerAvoidedByLaterPlans) {
   const PendingCall& call = start_lookup({kRow});
   grant_copy(take_message<PlanRequest>(), kSpare);
-  answer_reads(answer_plan(take_message<PlanRequest>()));
+  answer_reads(wait_for_reads());
   expect_rows(call);
   start_lookup({kRow});
   EXPECT_THAT(take_message<PlanRequest>().message.excluded_servers, ::testing::ElementsAre(kSpare));

@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <numeric>
-
 #include "protocol/row_values.h"
 #include "unit/client/scripted_cluster.h"
 
@@ -10,12 +8,6 @@ namespace {
 
 using ::testing::ElementsAre;
 using Lookup = ScriptedCluster;
-
-std::vector<int64_t> make_id_range(size_t count) {
-  std::vector<int64_t> ids(count);
-  std::iota(ids.begin(), ids.end(), 0);
-  return ids;
-}
 
 TEST_F(Lookup, RejectsAnIdOutOfRangeBeforeSendingAnything) {
   start_client();
@@ -135,38 +127,6 @@ TEST_F(Lookup, RetriesAfterTheLeadersDelayAndReportsBusyAtTheDeadline) {
   EXPECT_EQ(core_->get_statistics().busy_replies, 10);
 }
 
-TEST_F(Lookup, WaitsForARefusedLookupUnlessAllItsRowsAreCached) {
-  start_client({}, 500);
-  serve_until_complete(start_lookup({kRow}));
-  start_lookup({kRow + 1});
-  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy, /*retry_after_rounds=*/500);
-  const PendingCall& held = start_lookup({kRow, kRow + 2}, 100ms);
-  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
-  const PendingCall& cached = start_lookup({kRow});
-  answer_plan(take_message<PlanRequest>(1ms));
-  expect_rows(cached);
-  run_for(100ms);
-  expect_failure(held, ErrorCode::kBusy, "group 0 is overloaded");
-}
-
-TEST_F(Lookup, HeldLookupsStartInOrderExceptThosePastHalfTheirTimeout) {
-  start_client({.cache_bytes = 0}, 500);
-  start_lookup({kRow});
-  refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy, /*retry_after_rounds=*/50);
-  start_lookup(make_id_range(4), 150ms);
-  start_lookup(make_id_range(2), 10s);
-  start_lookup(make_id_range(3), 1s);
-  std::vector<size_t> plan_sizes;
-  for (Duration elapsed{}; elapsed < 150ms; elapsed += 1ms) {
-    for (const auto& plan : network_.take_messages<PlanRequest>()) {
-      plan_sizes.push_back(plan.message.items.size());
-      answer_reads(answer_plan(plan));
-    }
-    run_for(1ms);
-  }
-  EXPECT_THAT(plan_sizes, ElementsAre(1, 2, 3, 4));
-}
-
 TEST_F(Lookup, ReportsTooManyFailuresAsUnavailable) {
   start_client();
   for (Member& member : view_.members) member.state = MemberState::kOut;
@@ -181,59 +141,6 @@ TEST_F(Lookup, ReportsADroppedTable) {
   refuse_plan(take_message<PlanRequest>(), ReplyCode::kUnknownTable);
   run_for(1ms);
   expect_failure(call, ErrorCode::kNotFound, "'items' was dropped");
-}
-
-TEST_F(Lookup, WindowGrowsWithoutBacklogAndShrinksOnBusy) {
-  start_client({.cache_bytes = 0}, 500);
-  const PendingCall& call = start_lookup(make_id_range(20'000));
-  auto plans = network_.take_messages<PlanRequest>();
-  EXPECT_EQ(plans.size(), 2);
-  for (int round = 0; round < 4; ++round) {
-    for (const auto& plan : plans) answer_reads(answer_plan(plan));
-    plans = network_.take_messages<PlanRequest>();
-  }
-  ASSERT_EQ(plans.size(), 4);
-  refuse_plan(plans[0], ReplyCode::kBusy);
-  refuse_plan(plans[1], ReplyCode::kBusy);
-  answer_reads(answer_plan(plans[2]));
-  answer_reads(answer_plan(plans[3]));
-  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
-
-  start_lookup({kRow});  // A small lookup does not wait behind the large one.
-  const auto small_plan = take_message<PlanRequest>();
-  EXPECT_EQ(small_plan.message.items.size(), 1);
-  answer_reads(answer_plan(small_plan));
-  serve_until_complete(call);
-  expect_rows(call);
-}
-
-TEST_F(Lookup, HoldsNewPlanRequestsWhileOneIsLate) {
-  start_client({.cache_bytes = 0}, 500);
-  start_lookup({kRow});
-  const auto late_plan = take_message<PlanRequest>();
-  run_for(10ms);
-  start_lookup({kRow + 1});
-  start_lookup({kRow + 2});
-  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
-  answer_reads(answer_plan(late_plan));
-  EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 2);
-}
-
-TEST_F(Lookup, HoldsNewPlanRequestsAfterALatePlanUntilOneIsPrompt) {
-  start_client({.cache_bytes = 0}, 500);
-  for (const Duration latency : {0ms, 10ms}) {
-    start_lookup({kRow});
-    const auto plan = take_message<PlanRequest>();
-    run_for(latency);
-    answer_reads(answer_plan(plan));
-  }
-  start_lookup({kRow});
-  const auto prompt_plan = take_message<PlanRequest>();
-  start_lookup({kRow + 1});
-  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
-  answer_reads(answer_plan(prompt_plan));
-  start_lookup({kRow + 2});
-  EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 2);
 }
 
 TEST_F(Lookup, DecodesASymbolOnlyFromSourcesAtEqualVersions) {

@@ -57,6 +57,7 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
   if (request.change_log_id == change_log_id_)
     reply.changes.assign(changes_.begin() + static_cast<int64_t>(request.cache_cursor), changes_.end());
   PositionSet down = view_.get_positions(MemberState::kOut);
+  reply.readable = view_.get_positions(MemberState::kInSync);
   for (const Position position : request.excluded) down.insert(position);
   std::vector<PlanItem> items = request.items;
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
@@ -80,6 +81,15 @@ std::vector<Sent<ReadRequest>> ScriptedCluster::answer_plan(const Sent<PlanReque
   network_.deliver_message(request.connection, make_plan(request.message));
   run_for(200us);
   return network_.take_messages<ReadRequest>();
+}
+
+std::vector<Sent<ReadRequest>> ScriptedCluster::wait_for_reads(Duration timeout) {
+  std::vector<Sent<ReadRequest>> reads = network_.take_messages<ReadRequest>();
+  for (Duration elapsed{}; reads.empty() && elapsed < timeout; elapsed += 100us) {
+    run_for(100us);
+    reads = network_.take_messages<ReadRequest>();
+  }
+  return reads;
 }
 
 void ScriptedCluster::refuse_plan(const Sent<PlanRequest>& request, ReplyCode code,
@@ -130,6 +140,7 @@ void ScriptedCluster::serve_until_complete(const PendingCall& call) {
     for (const auto& request : network_.take_messages<PlanRequest>()) {
       if (!silent_hosts_.contains(request.host)) answer_reads(answer_plan(request));
     }
+    if (const auto hedges = network_.take_messages<ReadRequest>(); !hedges.empty()) answer_reads(hedges);
   }
 }
 

@@ -1,6 +1,7 @@
 // A client core whose cluster is played by the test: one simplex7 group with two coordinators.
 #pragma once
 
+#include <numeric>
 #include <set>
 
 #include "cache/shared_segment.h"
@@ -17,6 +18,12 @@ using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
 inline constexpr size_t kRowBytes = 32;
 inline constexpr int64_t kRow = 5;
+
+inline std::vector<int64_t> make_id_range(size_t count) {
+  std::vector<int64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), 0);
+  return ids;
+}
 
 struct PendingCall {
   CallId id = 0;
@@ -51,6 +58,8 @@ class ScriptedCluster : public ::testing::Test {
   PlanReply make_plan(const PlanRequest& request) const;
   // Returns the resulting ReadRequests.
   std::vector<Sent<ReadRequest>> answer_plan(const Sent<PlanRequest>& request);
+  // Runs the client until it has sent reads, and returns none after `timeout`.
+  std::vector<Sent<ReadRequest>> wait_for_reads(Duration timeout = 1s);
   void refuse_plan(const Sent<PlanRequest>& request, ReplyCode code, uint32_t retry_after_rounds = 5);
   Buffer make_symbol(StripeId stripe, Position position, bool with_versions) const;
   // Serves the rows as they are in `versions_`.

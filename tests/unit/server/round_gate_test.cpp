@@ -22,10 +22,11 @@ class RoundGateTest : public testing::Test {
     gate_->observe_heartbeat(1, kRound * uint64_t{kStart});
   }
   void run_rounds(int count) { world_.events.run_for(kRound * count); }
-  Admission read_symbol(Round round, Epoch term = 1) {
-    const Admission admission = gate_->admit_read(term, round, {});
+  Admission read_symbol(Round round, Epoch term = 1, Duration lifetime = {}) {
+    const Admission admission = gate_->admit_read(term, round, {}, lifetime);
     if (admission == Admission::kMustQueue) {
-      gate_->queue_read(round, {}, [this](bool has_token) { failed_count_ += has_token ? 0 : 1; });
+      gate_->queue_read(round, {}, lifetime,
+                        [this](Admission result) { failed_count_ += result == Admission::kPassed ? 0 : 1; });
     }
     return admission;
   }
@@ -58,12 +59,43 @@ TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbe
   EXPECT_EQ(read_symbol(~Round{0}), Admission::kInvalidGrant);
 }
 
-TEST_F(RoundGateTest, HoldsAReadUntilItsRoundStarts) {
+TEST_F(RoundGateTest, ServesEarlyReadsAtOnePerRoundWithoutTheBurst) {
   start_gate(16);
-  EXPECT_EQ(read_symbol(kStart + 10), Admission::kMustQueue);
+  EXPECT_EQ(read_symbol(kStart + 30), Admission::kPassed);
+  for (Round round = kStart + 31; round < kStart + 40; ++round)
+    EXPECT_EQ(read_symbol(round), Admission::kMustQueue);
   run_rounds(12);
-  ASSERT_EQ(tokens_.size(), 1U);
-  EXPECT_GE(tokens_[0].time, start_time_ + 10 * kRound);
+  ASSERT_EQ(tokens_.size(), 10U);
+  for (size_t index = 1; index < tokens_.size(); ++index)
+    EXPECT_GE(tokens_[index].time - tokens_[index - 1].time, kRound);
+}
+
+TEST_F(RoundGateTest, ExpiredReadsCostNoToken) {
+  start_gate(1);
+  run_rounds(100);
+  EXPECT_EQ(read_symbol(kStart, 1, 50 * kRound), Admission::kExpired);
+  for (Round round = kStart + 60; round < kStart + 80; ++round) read_symbol(round, 1, 50 * kRound);
+  process_.get_runtime().pause();
+  run_rounds(100);
+  process_.get_runtime().resume();
+  run_rounds(1);
+  EXPECT_EQ(tokens_.size(), 1U);
+  EXPECT_EQ(failed_count_, 19);
+}
+
+TEST_F(RoundGateTest, HedgesSpendPastIdleRoundsAndLeaveSomeToWrites) {
+  start_gate(16);
+  EXPECT_EQ(gate_->admit_hedge(1, {}), Admission::kQueueFull);
+  std::vector<Round> idle_rounds;
+  for (Round round = kStart; round < kStart + 10; ++round) idle_rounds.push_back(round);
+  gate_->add_maintenance_rounds(idle_rounds, {});
+  EXPECT_EQ(gate_->admit_hedge(2, {}), Admission::kInvalidGrant);
+  while (gate_->admit_hedge(1, {}) == Admission::kPassed) continue;
+  ASSERT_EQ(tokens_.size(), 2U);
+  EXPECT_NE(tokens_[0].round, tokens_[1].round);
+  gate_->request_maintenance({}, true, [] {});
+  run_rounds(1);
+  EXPECT_EQ(tokens_.size(), 3U);
 }
 
 TEST_F(RoundGateTest, LateGrantsExceedOneSymbolPerRoundOnlyByTheBurst) {
@@ -91,6 +123,7 @@ TEST_F(RoundGateTest, ReportsItsLagAndItsNewestRead) {
 TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
   config_.limits.queued_reads = 2;
   start_gate(16);
+  EXPECT_EQ(read_symbol(kStart), Admission::kPassed);
   EXPECT_EQ(read_symbol(kStart + 5), Admission::kMustQueue);
   EXPECT_EQ(read_symbol(kStart + 6), Admission::kMustQueue);
   EXPECT_EQ(read_symbol(kStart + 7), Admission::kQueueFull);
@@ -98,11 +131,12 @@ TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
 
 TEST_F(RoundGateTest, ANewTermFailsQueuedReads) {
   start_gate(16);
+  read_symbol(kStart);
   read_symbol(kStart + 5);
   gate_->observe_heartbeat(2, Duration{});
   run_rounds(10);
   EXPECT_EQ(failed_count_, 1);
-  EXPECT_TRUE(tokens_.empty());
+  EXPECT_EQ(tokens_.size(), 1U);
 }
 
 TEST_F(RoundGateTest, MaintenanceWaitsForARoundFromTheLeader) {

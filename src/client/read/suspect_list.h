@@ -1,7 +1,7 @@
 // The servers that recently were late or disconnected, which the plans of one group should avoid. Pure.
 #pragma once
 
-#include "client/retry_policy.h"
+#include "client/read/retry_policy.h"
 #include "protocol/group_view.h"
 
 namespace batchstore::client {

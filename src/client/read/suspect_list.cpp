@@ -1,4 +1,4 @@
-#include "client/links/suspect_list.h"
+#include "client/read/suspect_list.h"
 
 #include <algorithm>
 

@@ -34,7 +34,8 @@ struct ReadSource {
 
 enum class ReadFailure : uint8_t {
   kLost,                     // The plan or a datagram was lost, or the plan cannot be used.
-  kBusy,                     // The source, or for a background read the leader, answered kBusy.
+  kLate,                     // The source is a suspect.
+  kBusy,                     // The source answered kBusy.
   kGrantRefused,             // The source answered kRetry.
   kSymbolMissing,            // The source answered with any other error.
   kDisconnected,             // The connection to the source failed.

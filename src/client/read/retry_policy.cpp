@@ -1,4 +1,4 @@
-#include "client/retry_policy.h"
+#include "client/read/retry_policy.h"
 
 #include <fmt/core.h>
 
@@ -19,6 +19,7 @@ RetryState compute_retry_state(RetryState previous, ReadFailure failure, ReadSou
   const bool is_repeated = retry.retry_count++ > 0;
   switch (failure) {
     case ReadFailure::kLost:
+    case ReadFailure::kLate:
       retry.cause = RetryCause::kTransient;
       break;
     case ReadFailure::kBusy:

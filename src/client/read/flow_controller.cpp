@@ -1,0 +1,151 @@
+#include "client/read/flow_controller.h"
+
+#include <bit>
+
+#include "client/read/group_reader.h"
+#include "common/check.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr size_t kMinBudgetedPlanRows = 64;
+// These keep the replies within the servers' send queues, and small rows within their read queues.
+constexpr size_t kWindowBytesPerServer = kMaxQueuedReplyBytes / 8;
+constexpr size_t kMaxWindowBytes = size_t{64} << 20U;
+constexpr size_t kMinRowCost = 2048;
+// Bounds each search for a call that avoids the blocked groups.
+constexpr size_t kMaxSkippedCalls = 16;
+
+std::pair<Duration, CallId> get_arrival_key(const FlowController::Entry& call) {
+  return {call.options.start_time, call.options.call};
+}
+
+std::pair<Duration, CallId> get_deadline_key(const FlowController::Entry& call) {
+  return {call.options.deadline, call.options.call};
+}
+
+}  // namespace
+
+FlowController::FlowController(Runtime& runtime, const ClusterConfig& config,
+                               const std::shared_ptr<const Layout>& layout)
+    : runtime_(runtime), config_(config), layout_(layout), timer_(runtime.create_timer([this] {
+        for (SizeClass& size_class : size_classes_) advance_class(size_class);
+      })) {}
+
+size_t FlowController::get_max_rows(size_t reply_bytes) const {
+  const size_t server_count = std::max(layout_->get_parameters().position_count, 4U);
+  return std::min(kWindowBytesPerServer * server_count, kMaxWindowBytes) / std::max(reply_bytes, kMinRowCost);
+}
+
+size_t FlowController::get_plan_rows(size_t reply_bytes) const {
+  if (config_.read_budget == 0) return std::min(get_max_rows(reply_bytes) / 2, kMaxPlanItems);
+  // A row takes at most one read from each server, so such a plan fits an empty queue.
+  const size_t server_count = layout_->get_parameters().position_count;
+  return std::min<size_t>(std::clamp(2 * server_count, kMinBudgetedPlanRows, kMaxBudgetedPlanItems),
+                          config_.limits.queued_reads);
+}
+
+void FlowController::add_call(Entry& call) {
+  const size_t doubling_count = std::bit_width((call.options.target_count - 1) / kMaxBudgetedPlanItems);
+  const size_t size_index = std::min((doubling_count + 2) / 3, kSizeClassCount - 1);
+  call.class_index = call.options.is_background ? kSizeClassCount : size_index;
+  SizeClass& size_class = size_classes_[call.class_index];
+  const size_t plan_rows = get_plan_rows(call.options.reply_bytes);
+  while (size_class.flows.size() < call.parts.size())
+    size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
+  for (ReadPart& part : call.parts) part.flow = &size_class.flows[part.group];
+  size_class.recent_calls[get_arrival_key(call)] = &call;
+  ++waiting_count_;
+  schedule_steps();
+}
+
+void FlowController::remove_call(Entry& call) {
+  SizeClass& size_class = size_classes_[call.class_index];
+  waiting_count_ -= size_class.recent_calls.erase(get_arrival_key(call)) +
+                    size_class.overdue_calls.erase(get_deadline_key(call));
+  schedule_steps();
+}
+
+void FlowController::schedule_steps() {
+  if (waiting_count_ != 0 && !timer_->is_set()) timer_->set_deadline(Duration{});
+}
+
+// A call that overtakes another may fill only half of a window, so it cannot starve one that needs more
+// groups.
+const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_overtaking) const {
+  const size_t max_rows = get_max_rows(call.options.reply_bytes);
+  const ReadPart* blocked_part = nullptr;
+  for (const ReadPart& part : call.parts) {
+    if (part.admitted_count == part.targets.size()) continue;
+    const CongestionWindow& window = part.flow->get_window();
+    // Rows in a backoff count against their own call only.
+    const size_t open_rows = std::max(window.get_open_cost(), part.admitted_count - part.done_count);
+    // Every group without a route starts its search now.
+    if (!readers_[part.group]->require_route() ||
+        (blocked_part == nullptr &&
+         open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows))) {
+      blocked_part = &part;
+    }
+  }
+  return blocked_part;
+}
+
+bool FlowController::advance_call(Entry& call, bool is_overtaking) {
+  const size_t plan_rows = get_plan_rows(call.options.reply_bytes);
+  while (find_blocked_part(call, is_overtaking) == nullptr) {
+    call.has_started = true;
+    bool has_more_steps = false;
+    for (ReadPart& part : call.parts) {
+      const size_t row_count =
+          std::min({part.targets.size() - part.admitted_count, plan_rows,
+                    std::max(part.flow->get_window().get_size(), kMaxBudgetedPlanItems)});
+      if (row_count == 0) continue;
+      const size_t first_index = std::exchange(part.admitted_count, part.admitted_count + row_count);
+      readers_[part.group]->start_targets(part, std::span(part.targets).subspan(first_index, row_count));
+      if (part.admitted_count < part.targets.size()) has_more_steps = true;
+    }
+    if (has_more_steps) continue;
+    --waiting_count_;
+    return true;
+  }
+  BATCHSTORE_PROBE("client.lookup_held");
+  return false;
+}
+
+// In order of arrival, except that an overdue lookup goes last. Otherwise a standing queue would start every
+// lookup just before its deadline, and none would complete.
+void FlowController::advance_class(SizeClass& size_class) {
+  CallsByTime& recent = size_class.recent_calls;
+  const Duration now = recent.empty() ? Duration{} : runtime_.get_time();
+  size_t skipped_count = 0;
+  for (auto entry = recent.begin(); entry != recent.end() && skipped_count < kMaxSkippedCalls;) {
+    Entry& call = *entry->second;
+    if (!call.has_started && now - call.options.start_time > call.options.deadline - now) {
+      call.is_overdue = true;
+      size_class.overdue_calls[get_deadline_key(call)] = &call;
+    } else if (!advance_call(call, /*is_overtaking=*/skipped_count != 0)) {
+      ++skipped_count;
+      ++entry;
+      continue;
+    }
+    entry = recent.erase(entry);
+  }
+  // A group that is down can hold any number of calls in front of those that do not need it.
+  if (recent.size() > skipped_count) advance_newest_calls(size_class, recent);
+  advance_newest_calls(size_class, size_class.overdue_calls);
+}
+
+void FlowController::advance_newest_calls(SizeClass& size_class, CallsByTime& calls) {
+  const bool is_overtaking = !size_class.recent_calls.empty();
+  size_t skipped_count = 0;
+  for (auto entry = calls.end(); entry != calls.begin() && skipped_count < kMaxSkippedCalls;) {
+    --entry;
+    if (advance_call(*entry->second, is_overtaking || skipped_count != 0)) {
+      entry = calls.erase(entry);
+    } else {
+      ++skipped_count;
+    }
+  }
+}
+
+}  // namespace batchstore::client

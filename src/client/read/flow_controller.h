@@ -1,0 +1,71 @@
+// Decides when the rows of a client's lookups start, so that overload waits here and not in the cluster.
+// See journal/flow-control.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+
+#include "client/read/read_part.h"
+
+namespace batchstore::client {
+
+class GroupReader;
+
+// A call advances by steps of one plan in each of its groups, and takes a step only if all their windows have
+// room. So under overload the groups work on the same lookups. A row counts against its window until it is
+// complete, except during the backoff after a failure.
+class FlowController {
+ public:
+  struct Entry {
+    const ReadOptions& options;
+    std::span<ReadPart> parts;  // By group.
+    size_t class_index = 0;
+    bool has_started = false;
+    bool is_overdue = false;  // It spent over half of its timeout here before its first step.
+  };
+
+  // `config` and `layout` are read at each use.
+  FlowController(Runtime& runtime, const ClusterConfig& config, const std::shared_ptr<const Layout>& layout);
+
+  // In the order of the groups.
+  void add_group(GroupReader& reader) { readers_.push_back(&reader); }
+  void add_call(Entry& call);
+  void remove_call(Entry& call);
+  // Call when rows have stopped counting, or a group may have a route again.
+  void schedule_steps();
+
+  // Returns the most rows of one plan request.
+  size_t get_plan_rows(size_t reply_bytes) const;
+  // Returns a part that keeps `call` from its next step, or null.
+  const ReadPart* find_blocked_part(const Entry& call, bool is_overtaking = false) const;
+
+ private:
+  using CallsByTime = absl::btree_map<std::pair<Duration, CallId>, Entry*>;
+
+  // Lookups whose sizes differ by less than a factor of 8. A lookup waits only for those of its own class.
+  struct SizeClass {
+    std::deque<ReadFlow> flows;  // By group.
+    CallsByTime recent_calls;    // By arrival time.
+    CallsByTime overdue_calls;   // By deadline.
+  };
+  static constexpr size_t kSizeClassCount = 4;
+
+  size_t get_max_rows(size_t reply_bytes) const;
+  // Takes all the steps that the windows allow. Returns whether the call has none left.
+  bool advance_call(Entry& call, bool is_overtaking);
+  void advance_class(SizeClass& size_class);
+  // Advances the newest of `calls`, as overtakers while `size_class` has recent calls.
+  void advance_newest_calls(SizeClass& size_class, CallsByTime& calls);
+
+  Runtime& runtime_;
+  const ClusterConfig& config_;
+  const std::shared_ptr<const Layout>& layout_;
+  std::unique_ptr<Timer> timer_;
+  std::vector<GroupReader*> readers_;
+  std::array<SizeClass, kSizeClassCount + 1> size_classes_;  // The last has the background calls.
+  size_t waiting_count_ = 0;
+};
+
+}  // namespace batchstore::client

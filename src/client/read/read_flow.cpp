@@ -1,0 +1,83 @@
+#include "client/read/read_flow.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace batchstore::client {
+namespace {
+
+// The latency bound. Small lookups may fill most of it with backlog, since the leader refuses the rest. Bulk
+// reads leave it to them, and keep only enough for the planner to prefer direct reads.
+constexpr uint32_t kLatencyBoundRounds = 50;
+constexpr uint32_t kTargetBacklogRounds = 40;
+constexpr uint32_t kBulkBacklogRounds = 12;
+
+// Unlike a mean, a quantile ignores the paused servers, as long as they get fewer reads than it leaves out.
+constexpr double kLatencyQuantile = 0.8;
+constexpr double kQuantileStep = 0.25;  // The relative change for a batch of one read.
+// Queueing delays have long tails, in which a hedge would only lengthen the queues.
+constexpr int kQueueDelayFactor = 4;
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
+constexpr int kMinHedgeRounds = 4;
+
+}  // namespace
+
+PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
+  plan_base_.add_sample(now, plan.latency);
+  round_duration_ = plan.round_duration;
+  if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
+  const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
+  const PlanTiming timing{
+      .plan_queue_delay = plan.latency - plan_base_.get_value(),
+      .target_delay =
+          std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * round_duration_), plan.timeout / 4),
+      .max_window_factor = compute_window_factor(
+          plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * round_duration_,
+          base_latency),
+      .read_count = plan.read_count};
+  window_.record_completion(
+      plan.cached_row_count,
+      std::min(compute_window_factor(timing.plan_queue_delay, timing.target_delay, base_latency),
+               timing.max_window_factor));
+  return timing;
+}
+
+void ReadFlow::record_row(Duration now, const PlanTiming& timing, Duration latency, Duration round_delay) {
+  read_base_.add_sample(now, latency);
+  update_quantile(timing.read_count, latency - round_delay);
+  const Duration queue_delay =
+      timing.plan_queue_delay + std::max(latency - round_delay - read_base_.get_value(), Duration{});
+  const double factor = compute_window_factor(queue_delay, timing.target_delay,
+                                              plan_base_.get_value() + read_base_.get_value());
+  window_.record_completion(1, std::min(factor, timing.max_window_factor));
+}
+
+// The steps up and down cancel when kLatencyQuantile of the samples are below the estimate. The reads of one
+// batch are correlated, so their steps are smaller.
+void ReadFlow::update_quantile(size_t read_count, Duration latency) {
+  const double direction = latency > read_quantile_ ? kLatencyQuantile : kLatencyQuantile - 1;
+  const double step = kQuantileStep / static_cast<double>(size_t{1} << (std::bit_width(read_count) / 2));
+  read_quantile_ = std::max(std::chrono::duration_cast<Duration>(read_quantile_ * (1 + direction * step)),
+                            kMinHedgeDelay / (2 * kQueueDelayFactor));
+}
+
+void ReadFlow::record_batch(Duration latency) {
+  last_batch_ = latency;
+  batch_mean_ += (latency - batch_mean_) / 8;
+}
+
+Duration ReadFlow::get_hedge_delay() const {
+  const Duration base = read_base_.get_value();
+  return base + std::max({kQueueDelayFactor * (read_quantile_ - base), base / 2,
+                          kMinHedgeDelay + kMinHedgeRounds * round_duration_});
+}
+
+Urgency ReadFlow::get_urgency() const {
+  // With a budget, a deferred read would miss its round. The factor keeps deferrals from sustaining
+  // themselves.
+  return round_duration_ == Duration{} && std::min(batch_mean_, last_batch_) >= 2 * kMaxDatagramDeferral
+             ? Urgency::kDeferrable
+             : Urgency::kImmediate;
+}
+
+}  // namespace batchstore::client

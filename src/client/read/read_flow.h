@@ -1,0 +1,64 @@
+// What a client has measured about its lookups of one size class in one group: how many rows may be
+// unfinished, and when a read is late or lost. Pure. See journal/flow-control.md.
+#pragma once
+
+#include "client/flow/congestion_window.h"
+#include "io/network.h"
+
+namespace batchstore::client {
+
+// How the reads of one plan are judged.
+struct PlanTiming {
+  Duration plan_queue_delay{};  // Of the plan itself.
+  Duration target_delay{};
+  double max_window_factor = 0;  // What the plan's backlog allows.
+  size_t read_count = 0;
+};
+
+class ReadFlow {
+ public:
+  explicit ReadFlow(size_t initial_row_count) : window_(kMinWindowRows, initial_row_count) {}
+
+  // Its costs are rows.
+  CongestionWindow& get_window() { return window_; }
+
+  struct PlanSample {
+    Duration latency{};
+    Duration timeout{};         // Of the call.
+    Duration round_duration{};  // 0 without a read budget.
+    Duration backlog{};         // Until the last granted round.
+    bool is_bulk = false;       // The call needs several plans in this group, or has background priority.
+    size_t read_count = 0;
+    size_t cached_row_count = 0;
+  };
+  PlanTiming record_plan(Duration now, const PlanSample& plan);
+  // A row arrived `latency` after its plan, and was granted a round that started `round_delay` after it.
+  void record_row(Duration now, const PlanTiming& timing, Duration latency, Duration round_delay);
+  // A read is still unanswered `latency` after its round, and will give no other sample.
+  void record_abandoned_read(const PlanTiming& timing, Duration latency) {
+    update_quantile(timing.read_count, latency);
+  }
+  // The last row of a plan arrived `latency` after it.
+  void record_batch(Duration latency);
+
+  // Returns how long after its round a read is late.
+  Duration get_hedge_delay() const;
+  // Returns kDeferrable if a deferral is short beside the present latency.
+  Urgency get_urgency() const;
+
+ private:
+  // A lookup starts when the previous one has fewer stragglers than this.
+  static constexpr size_t kMinWindowRows = 8;
+
+  void update_quantile(size_t read_count, Duration latency);
+
+  CongestionWindow window_;
+  BaseLatency plan_base_;
+  BaseLatency read_base_;
+  Duration round_duration_{};
+  Duration read_quantile_{};  // 0 before the first plan.
+  Duration batch_mean_{};
+  Duration last_batch_{};
+};
+
+}  // namespace batchstore::client

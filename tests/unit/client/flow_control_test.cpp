@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include "client/flow/congestion_window.h"
+#include "unit/client/scripted_cluster.h"
+
+namespace batchstore::client {
+namespace {
+
+class FlowControl : public ScriptedCluster {
+ protected:
+  void SetUp() override { start_client({.cache_bytes = 0}, 500); }
+
+  // Completes the pending plans `latency` later, and returns the number of their rows.
+  size_t serve_window(Duration latency) {
+    std::vector<Sent<ReadRequest>> reads;
+    const auto plans = network_.take_messages<PlanRequest>();
+    run_for(latency);
+    size_t row_count = 0;
+    for (const auto& plan : plans) {
+      row_count += plan.message.items.size();
+      std::ranges::copy(answer_plan(plan), std::back_inserter(reads));
+    }
+    answer_reads(reads);
+    return row_count;
+  }
+
+  // Leaves the smallest window, filled by a lookup that is retried after `retry_after_rounds`.
+  void fill_window(uint32_t retry_after_rounds) {
+    start_lookup(make_id_range(64));
+    for (int index = 0; index < 4; ++index) refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy);
+    refuse_plan(take_message<PlanRequest>(), ReplyCode::kBusy, retry_after_rounds);
+  }
+};
+
+TEST_F(FlowControl, CountsALookupUntilItsRowsArrive) {
+  for (int index = 0; index < 3; ++index) start_lookup(make_id_range(64));
+  const auto plans = network_.take_messages<PlanRequest>();
+  ASSERT_EQ(plans.size(), 2);
+  const auto reads = answer_plan(plans[0]);
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  answer_reads(reads);
+  EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 1);
+}
+
+TEST_F(FlowControl, WindowGrowsOnASlowPathAndShrinksWhenQueuesForm) {
+  start_lookup(make_id_range(50'000), 100s);
+  size_t row_count = 0;
+  for (int round_trip = 0; round_trip < 6; ++round_trip) row_count = serve_window(120ms);
+  EXPECT_GT(row_count, 1000);
+  for (int round_trip = 0; round_trip < 10; ++round_trip)
+    row_count = serve_window(120ms + 4 * kTargetQueueDelay);
+  EXPECT_LE(row_count, 64);
+}
+
+TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {
+  const PendingCall& call = start_lookup(make_id_range(20'000));
+  for (const auto& plan : network_.take_messages<PlanRequest>()) refuse_plan(plan, ReplyCode::kBusy, 100);
+  start_lookup({kRow});
+  const auto small_plan = take_message<PlanRequest>(1ms);
+  EXPECT_EQ(small_plan.message.items.size(), 1);
+  answer_reads(answer_plan(small_plan));
+  serve_until_complete(call);
+  expect_rows(call);
+}
+
+TEST_F(FlowControl, HeldLookupFailsWithBusy) {
+  fill_window(/*retry_after_rounds=*/500);
+  const PendingCall& held = start_lookup({kRow}, 100ms);
+  run_for(100ms);
+  EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
+  expect_failure(held, ErrorCode::kBusy, "group 0 is overloaded");
+}
+
+TEST_F(FlowControl, HeldLookupsStartInOrderExceptThosePastHalfTheirTimeout) {
+  fill_window(/*retry_after_rounds=*/50);
+  start_lookup(make_id_range(4), 150ms);
+  start_lookup(make_id_range(2), 10s);
+  start_lookup(make_id_range(3), 1s);
+  std::vector<size_t> plan_sizes;
+  for (Duration elapsed{}; elapsed < 150ms; elapsed += 1ms) {
+    for (const auto& plan : network_.take_messages<PlanRequest>()) {
+      plan_sizes.push_back(plan.message.items.size());
+      answer_reads(answer_plan(plan));
+    }
+    run_for(1ms);
+  }
+  EXPECT_THAT(plan_sizes, ::testing::ElementsAre(64, 2, 3, 4));
+}
+
+TEST_F(FlowControl, UnreadableRowsHoldBackNoOtherLookup) {
+  for (Member& member : view_.members) member.state = MemberState::kOut;
+  for (int index = 0; index < 10; ++index) {
+    start_lookup(make_id_range(64));
+    serve_window(0ms);
+  }
+  start_lookup({kRow});
+  const auto plans = network_.take_messages<PlanRequest>();
+  EXPECT_EQ(std::ranges::count(plans, 1, [](const auto& plan) { return plan.message.items.size(); }), 1);
+}
+
+TEST(CongestionWindowTest, GrowsOnlyWhileItIsUsed) {
+  CongestionWindow window(8, 100);
+  window.add_open_cost(10);
+  window.record_completion(10, 2);
+  EXPECT_EQ(window.get_size(), 100);
+  window.add_open_cost(90);
+  window.record_completion(100, 2);
+  EXPECT_EQ(window.get_size(), 200);
+}
+
+TEST(CongestionWindowTest, CompetingClientsApproachEqualSharesAtTheTargetDelay) {
+  constexpr Duration kServiceTime = 200us;
+  std::array windows{CongestionWindow(8, 8), CongestionWindow(8, 5000)};
+  Duration delay{};
+  for (int round_trip = 0; round_trip < 200; ++round_trip) {
+    delay = kServiceTime * (windows[0].get_size() + windows[1].get_size());
+    for (CongestionWindow& window : windows) {
+      const size_t cost = window.get_size();
+      window.add_open_cost(cost);
+      window.record_completion(cost, compute_window_factor(delay, kTargetQueueDelay, {}));
+      window.remove_open_cost(cost);
+    }
+  }
+  EXPECT_LT(std::chrono::abs(delay - kTargetQueueDelay), kTargetQueueDelay / 10);
+  EXPECT_GT(windows[0].get_size(), windows[1].get_size() * 9 / 10);
+}
+
+TEST(BaseLatencyTest, FollowsAPathThatBecomesSlower) {
+  BaseLatency base;
+  base.add_sample(0s, 1ms);
+  for (Duration now = 1s; now < 20s; now += 1s) base.add_sample(now, 200ms);
+  EXPECT_EQ(base.get_value(), 1ms);
+  base.add_sample(20s, 300ms);
+  EXPECT_EQ(base.get_value(), 200ms);
+}
+
+}  // namespace
+}  // namespace batchstore::client
