@@ -88,6 +88,7 @@ struct GroupState {
   PositionSet responsive;  // They have a session and answer in time.
   PositionSet lagging;
   PositionSet readable;
+  PositionSet slow;  // Readable, but avoided.
 
   uint32_t skip_limit = 0;          // The lower w of the view and the one being written.
   CommitIndex inherited_index = 0;  // Of the last commit that was announced again.

@@ -129,12 +129,12 @@ LeaderHealth Leader::compute_health() const {
 void Leader::update_readable_positions() {
   group_.responsive = monitor_.find_responsive_members();
   group_.readable = monitor_.find_readable_members();
-  slow_members_ = monitor_.find_slow_members();
+  group_.slow = monitor_.find_slow_members();
   PositionSet down;
   for (Position position = 0; position < group_.sessions.size(); ++position) {
     if (!group_.readable.contains(position)) down.insert(position);
   }
-  plans_.get_scheduler().set_down_positions(down, slow_members_);
+  plans_.get_scheduler().set_down_positions(down, group_.slow);
 }
 
 bool Leader::needs_new_epoch() const {
@@ -388,7 +388,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.accepts_writes = accepts_writes_ && status.accepts_reads;
   status.view = group_.view;
   status.readable = group_.readable;
-  status.slow = slow_members_;
+  status.slow = group_.slow;
   status.full_disks = full_disks_;
   status.has_closed_rows = group_.recovery.has_closed_rows();
   const PositionSet silent = group_.view.get_positions(MemberState::kInSync) - group_.responsive;

@@ -70,7 +70,6 @@ class Leader {
   PeakDelay own_pauses_;  // How late slice_timer_ has fired.
   std::optional<Duration> handover_deadline_;
   SnapshotReaper snapshot_reaper_;
-  PositionSet slow_members_;
   PositionSet full_disks_;  // Of active members that no view is about to evict.
   LeaderHealth health_ = LeaderHealth::kHealthy;
   bool accepts_writes_ = false;  // GroupState::accepts_writes at the last apply_events.

@@ -199,7 +199,7 @@ void PlanService::send_plan(Request& request, Round round) {
   changes_.list_changes(request.connection, message, reply_);
   reply_.changed_items.swap(request.changed_items);
   reply_.round = round;
-  reply_.readable = group_.readable;
+  reply_.readable = group_.readable - group_.slow;
   reply_.set_sizes.swap(job.set_sizes);
   reply_.grants.swap(job.grants);
   reply_.copy_grants.clear();
