@@ -113,7 +113,8 @@ class Table {
   // Client::drop_table frees it.
   Result<Table> create_snapshot(const std::string& name) const;
   // Returns all rows, their versions and the optimizer states to those of the table's newest snapshot,
-  // `name`. After kOutcomeUnknown, all or none of the rows are restored, and the call must be repeated.
+  // `name`. The table's writes that are in progress fail, and change nothing afterwards. After
+  // kOutcomeUnknown, the cluster restores all rows or none, and never after a repetition of the call.
   Status restore_snapshot(const std::string& name) const;
   bool is_snapshot() const;
 
@@ -157,6 +158,11 @@ struct TableWrite {
   OptimizerStep step;  // For kGradient.
   std::optional<Table>
       optimizer_state;  // For kGradient, except with kSgd: table.open_optimizer_state(step.kind).
+};
+
+struct TableSnapshot {
+  Table table;
+  std::string name;  // Of the snapshot.
 };
 
 // Supplies the rows of an import.
@@ -206,6 +212,11 @@ class Client {
   Status drop_table(const std::string& name) const;
   Status rename_table(const std::string& name, const std::string& new_name,
                       IfExists if_exists = IfExists::kFail) const;
+
+  // Like Table::create_snapshot and Table::restore_snapshot, for distinct tables of this client. All tables
+  // share one instant, and the call takes effect on all or none.
+  Result<std::vector<Table>> create_snapshots(std::span<const TableSnapshot> snapshots) const;
+  Status restore_snapshots(std::span<const TableSnapshot> snapshots) const;
 
   // One call on rows of several tables of this client. It completes when every table's share has ended, with
   // kOutcomeUnknown if any share did, else with the first error. If one write is invalid or has a non-finite

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "client/catalog/snapshot_call.h"
+#include "client/catalog/catalog_call.h"
 #include "client/catalog/table_registry.h"
 #include "client/connect_call.h"
 #include "client/import/import_call.h"
@@ -114,22 +114,19 @@ CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
       client::DecodeArguments{position, stripes, std::move(on_symbol)}, std::move(on_complete));
 }
 
-CallId ClientCore::update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
-                                  absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
-  return state_->start_call<client::CatalogCall>(get_required_role(action), deadline, action, table,
-                                                 std::move(on_complete));
+CallId ClientCore::submit_command(CatalogCommand command, Duration deadline,
+                                  absl::AnyInvocable<void(Result<CatalogReply>)> on_complete) {
+  const Role role = get_required_role(command);
+  return state_->start_call<client::CatalogCall>(role, deadline, std::move(command), std::move(on_complete));
 }
 
-CallId ClientCore::change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
-                                   Duration deadline,
-                                   absl::AnyInvocable<void(Result<TableSpec>)> on_complete) {
-  return state_->start_call<client::SnapshotCall>(get_required_role(action), deadline, action,
-                                                  TableSpec{.id = table.id,
-                                                            .name = name,
-                                                            .creation_id = table.creation_id,
-                                                            .lease_milliseconds = table.lease_milliseconds,
-                                                            .lease_states = table.lease_states},
-                                                  std::move(on_complete));
+CallId ClientCore::update_catalog(CatalogCommand command, Duration deadline,
+                                  absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
+  return submit_command(std::move(command), deadline,
+                        [on_complete = std::move(on_complete)](Result<CatalogReply> reply) mutable {
+                          reply.ok() ? on_complete(std::move(reply->catalog))
+                                     : on_complete(reply.get_status());
+                        });
 }
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,

@@ -13,6 +13,7 @@
 #include "config/cluster_config.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/write_messages.h"
 
@@ -46,12 +47,12 @@ class ClientCore final : public PeerReader {
                      Bytes inputs, std::span<uint64_t> versions, Duration deadline,
                      StatusCallback on_complete);
 
-  CallId update_catalog(CatalogAction action, const TableSpec& table, Duration deadline,
+  // A change completes when the cluster has taken all its steps and every group serves the result.
+  CallId submit_command(CatalogCommand command, Duration deadline,
+                        absl::AnyInvocable<void(Result<CatalogReply>)> on_complete);
+  // Like submit_command, but yields only the catalog.
+  CallId update_catalog(CatalogCommand command, Duration deadline,
                         absl::AnyInvocable<void(Result<Catalog>)> on_complete);
-  // `action` is kCreateSnapshot, which yields the snapshot `name` of `table`, or kBeginRestore. A new
-  // snapshot takes the lease fields of `table`.
-  CallId change_snapshot(CatalogAction action, const TableSpec& table, const std::string& name,
-                         Duration deadline, absl::AnyInvocable<void(Result<TableSpec>)> on_complete);
 
   // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,

@@ -48,9 +48,8 @@ std::vector<NodeReply> AdminClient::query_status(const std::vector<Node>& nodes)
 }
 
 absl::Status AdminClient::activate_groups(const Node& leader) {
-  const CatalogRequest request{.action = CatalogAction::kAddGroups,
-                               .change_id = loop_->generate_random(),
-                               .group_count = config_.group_count};
+  const CatalogRequest request{.command = AddGroups{config_.group_count},
+                               .change_id = loop_->generate_random()};
   const NodeReply reply = exchange_messages({leader}, request).front();
   const auto* catalog_reply = reply.ok() ? std::get_if<CatalogReply>(&*reply) : nullptr;
   if (catalog_reply != nullptr && catalog_reply->code == ReplyCode::kOk) return absl::OkStatus();

@@ -7,6 +7,7 @@
 
 #include "cluster/node.h"
 #include "io/event_loop.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/status_messages.h"
 

@@ -42,12 +42,10 @@ uint32_t CatalogService::count_active_groups() const {
                                 catalog_.group_count);
 }
 
-CatalogReply CatalogService::make_reply(CatalogAction action,
-                                        const absl::StatusOr<CatalogReply>& result) const {
+CatalogReply CatalogService::make_reply(bool is_list, const absl::StatusOr<CatalogReply>& result) const {
   // Only the active groups have applied every acknowledged change.
   const bool may_use_cache =
-      action == CatalogAction::kList &&
-      environment_.config.coordinators[environment_.index].group < count_active_groups();
+      is_list && environment_.config.coordinators[environment_.index].group < count_active_groups();
   const absl::Status status = result.ok() || may_use_cache ? check_groups_known() : result.status();
   if (!status.ok())
     return {.code = absl::IsAborted(status) ? ReplyCode::kBusy : ReplyCode::kRetry,
@@ -70,24 +68,19 @@ void CatalogService::refresh_catalog(absl::AnyInvocable<void(const absl::Status&
 void CatalogService::handle_request(const CatalogRequest& request, ReplyCallback on_reply) {
   if (operations_.size() >= kMaxQueuedOperations) return on_reply({request.request_id, ReplyCode::kBusy});
   enqueue_operation(
-      {request, [this, request_id = request.request_id, action = request.action,
+      {request, [this, request_id = request.request_id, is_list = is_any_of<ListTables>(request.command),
                  on_reply = std::move(on_reply)](const absl::StatusOr<CatalogReply>& result) mutable {
-         CatalogReply reply = make_reply(action, result);
+         CatalogReply reply = make_reply(is_list, result);
          reply.request_id = request_id;
          on_reply(std::move(reply));
        }});
 }
 
-void CatalogService::drop_import(TableId table) {
-  const auto entry = std::ranges::find(catalog_.tables, table, &TableSpec::id);
-  if (entry == catalog_.tables.end()) return;
-  handle_request({.action = CatalogAction::kDrop,
-                  .table = {.id = table,
-                            .state = TableState::kImporting,
-                            .creation_id = entry->creation_id,
-                            .generation = entry->generation},
-                  .change_id = environment_.runtime.generate_random()},
-                 [](const CatalogReply&) {});
+void CatalogService::submit_command(CatalogCommand command, ReplyCallback on_reply) {
+  handle_request({.command = std::move(command),
+                  .change_id = environment_.runtime.generate_random(),
+                  .base_version = catalog_.get_version()},
+                 std::move(on_reply));
 }
 
 void CatalogService::enqueue_operation(Operation operation) {
@@ -98,7 +91,7 @@ void CatalogService::enqueue_operation(Operation operation) {
 void CatalogService::read_catalog() {
   // Lists that are already waiting share this read, so that 300 clients starting together cost a few reads.
   const auto is_list = [](const Operation& operation) {
-    return operation.request.action == CatalogAction::kList;
+    return is_any_of<ListTables>(operation.request.command);
   };
   active_operation_count_ =
       std::max<size_t>(std::ranges::find_if_not(operations_, is_list) - operations_.begin(), 1);
@@ -126,7 +119,7 @@ void CatalogService::handle_stored_catalog(StoredCatalog stored) {
                     stored.value.omitted_tables.size(), kRebuildAdvice)));
   }
   if (catalog.generation > catalog_.generation) catalog_ = catalog;
-  if (operations_.front().request.action == CatalogAction::kList) return finish_operations(CatalogReply{});
+  if (is_any_of<ListTables>(operations_.front().request.command)) return finish_operations(CatalogReply{});
   apply_operation(std::move(stored));
 }
 

@@ -6,7 +6,7 @@
 
 #include "coordinator/coordinator_environment.h"
 #include "metadata/catalog_store.h"
-#include "protocol/metadata_messages.h"
+#include "protocol/catalog_messages.h"
 
 namespace batchstore {
 
@@ -31,11 +31,14 @@ class CatalogService {
   // Calls `on_read` with the status of a read that started after this call.
   void refresh_catalog(absl::AnyInvocable<void(const absl::Status&)> on_read);
 
-  // While the store is down, kList yields the cached catalog, which is current only if this coordinator still
-  // leads. `on_reply` may run inside the call.
+  // While the store is down, ListTables yields the cached catalog, which is current only if this coordinator
+  // still leads. `on_reply` may run inside the call.
   void handle_request(const CatalogRequest& request, ReplyCallback on_reply);
-  // Makes one attempt to drop `table`, unless it has been published or, if temporary, renewed.
-  void drop_import(TableId table);
+  // Makes one attempt to apply a command of this coordinator, which has decided on get_catalog().
+  void submit_command(
+      CatalogCommand command, ReplyCallback on_reply = [](const CatalogReply&) {});
+
+  uint32_t count_active_groups() const;
 
  private:
   struct Operation {
@@ -44,8 +47,7 @@ class CatalogService {
     int conflict_count = 0;
   };
 
-  uint32_t count_active_groups() const;
-  CatalogReply make_reply(CatalogAction action, const absl::StatusOr<CatalogReply>& result) const;
+  CatalogReply make_reply(bool is_list, const absl::StatusOr<CatalogReply>& result) const;
   void enqueue_operation(Operation operation);
   void read_catalog();
   void handle_stored_catalog(StoredCatalog stored);

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "config/cluster_layout.h"
-#include "coordinator/import_registry.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader_announcer.h"
+#include "coordinator/operation_service.h"
 #include "coordinator/standby.h"
 #include "node/frame_guard.h"
 
@@ -48,16 +48,14 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   bool is_leader() const { return leader_ && !leader_->is_deposed(); }
 
   void start_leading(const ViewProposal& view, int64_t revision) {
-    if (environment_.config.coordinators[environment_.index].group == kImportRegistryGroup) {
-      imports_ = std::make_unique<ImportRegistry>(environment_.runtime, catalog_);
-    }
     leader_ = std::make_unique<Leader>(context_, view, revision, *cleanup_timer_);
+    if (context_.get_group() == kOperationGroup) operations_.emplace(context_, *leader_);
     announcer_.announce_term(view.view.term);
   }
 
   void finish_term() {
+    operations_.reset();
     leader_.reset();
-    imports_.reset();
     stop_timer_ ? stop_timer_->set_deadline({}) : standby_.start_watching();
   }
 
@@ -73,7 +71,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
     announcer_.remove_connection(connection);
-    if (!server && imports_) imports_->handle_disconnect(connection);
+    if (!server && operations_) operations_->handle_disconnect(connection);
     if (!server) return;
     const bool had_replied = links_.get_link(*server).has_replied;
     if (had_replied) {
@@ -111,14 +109,18 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }
     if (get_message_type(frame) == MessageType::kImportPartRequest) {
-      if (!imports_) return redirect_request<ImportPartRequest, ImportPartReply>(connection, frame);
-      return dispatch_message<ImportPartRequest>(frame, [&](auto& request) {
-        ImportPartReply reply = imports_->handle_request(connection, request);
-        // The part stays registered, but its client must look for a successor.
-        if (reply.code == ReplyCode::kOk && !(leader_ && leader_->is_leading()))
-          reply.code = ReplyCode::kRetry;
-        context_.send(connection, reply);
-      });
+      if (!operations_) return redirect_request<ImportPartRequest, ImportPartReply>(connection, frame);
+      return dispatch_message<ImportPartRequest>(
+          frame, [&](const auto& request) { operations_->handle_request(connection, request); });
+    }
+    if (ProgressRequest request; decode_message(frame, request)) {
+      handle_progress_request(connection, request);
+      return true;
+    }
+    if (CatalogRequest request; is_leader() && decode_message(frame, request) &&
+                                is_any_of<AwaitChange, RenewLease>(request.command)) {
+      if (operations_) operations_->handle_request(connection, request);
+      return operations_.has_value();
     }
     if (is_leader()) return leader_->handle_client_frame(connection, frame);
     return dispatch_message<GroupLoad>(frame, [](const GroupLoad&) {}) ||
@@ -127,6 +129,12 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
            redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
            dispatch_message<DrainRequest>(
                frame, [&](auto&) { context_.send(connection, DrainReply{ReplyCode::kNotLeader}); });
+  }
+
+  void handle_progress_request(ConnectionId connection, const ProgressRequest& request) {
+    if (!is_leader()) return;
+    if (request.generation > catalog_.get_catalog().generation) catalog_.refresh_if_idle();
+    if (const std::optional<ProgressReply> reply = leader_->get_progress()) context_.send(connection, *reply);
   }
 
   template <typename Request, typename Reply>
@@ -145,8 +153,8 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
-  std::unique_ptr<ImportRegistry> imports_;
   std::unique_ptr<Leader> leader_;
+  std::optional<OperationService> operations_;
   std::unique_ptr<Timer> cleanup_timer_;
   std::unique_ptr<Timer> stop_timer_;  // Null until the shutdown begins.
 };

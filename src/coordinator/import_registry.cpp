@@ -6,11 +6,8 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxRegisteredParts = size_t{16} * kMaxImportParts;
-constexpr Duration kSweepInterval = std::chrono::milliseconds(250);
-// How long part 0 may take to find a new leader, and to reconnect to this one. Counted in sweeps and not in
-// time, so that a pause of this process drops nothing.
-constexpr uint32_t kRegistrationSweeps = 120;
-constexpr uint32_t kReconnectSweeps = 6;
+// How long part 0 may take to reconnect to this leader.
+constexpr Duration kReconnectTimeout = std::chrono::milliseconds(1500);
 
 bool have_equal_shapes(const ImportPartRequest& left, const ImportPartRequest& right) {
   const auto tie_shape = [](const ImportPartRequest& request) {
@@ -28,20 +25,15 @@ std::string describe_shape(const ImportPartRequest& request) {
 
 }  // namespace
 
-ImportRegistry::ImportRegistry(Runtime& runtime, CatalogService& catalog)
-    : runtime_(runtime),
-      catalog_(catalog),
-      sweep_timer_(runtime.create_timer([this] { drop_orphaned_imports(); })) {
-  sweep_timer_->set_deadline(runtime_.get_time() + kSweepInterval);
-}
-
-ImportPartReply ImportRegistry::handle_request(ConnectionId connection, const ImportPartRequest& request) {
-  ImportPartReply reply = register_part(connection, request);
+ImportPartReply ImportRegistry::handle_request(ConnectionId connection, const ImportPartRequest& request,
+                                               const Catalog& catalog, Duration now) {
+  ImportPartReply reply = register_part(connection, request, catalog, now);
   reply.request_id = request.request_id;
   return reply;
 }
 
-ImportPartReply ImportRegistry::register_part(ConnectionId connection, const ImportPartRequest& request) {
+ImportPartReply ImportRegistry::register_part(ConnectionId connection, const ImportPartRequest& request,
+                                              const Catalog& catalog, Duration now) {
   if (!is_valid_part(request.part) || !validate_table(request.table.name, request.table.options).ok()) {
     return {.code = ReplyCode::kInvalidArgument, .cause = "the part or the table is invalid"};
   }
@@ -50,7 +42,6 @@ ImportPartReply ImportRegistry::register_part(ConnectionId connection, const Imp
                                           part->second.request.process_id == request.process_id) {
     return {.code = ReplyCode::kInvalidArgument, .cause = part->second.conflict};
   }
-  const Catalog& catalog = catalog_.get_catalog();
   if (request.table.id != 0 && request.table.id < catalog.next_table_id) {
     const auto table = std::ranges::find(catalog.tables, request.table.id, &TableSpec::id);
     if (table == catalog.tables.end()) {
@@ -68,7 +59,11 @@ ImportPartReply ImportRegistry::register_part(ConnectionId connection, const Imp
             .cause = fmt::format("another process has taken over part {}", request.part.index)};
   }
   const bool has_new_hash = previous == nullptr || previous->content_hash != request.content_hash;
-  parts_[key] = {request, connection, runtime_.get_time()};
+  parts_[key] = {request, connection, now};
+  if (request.part.index == 0) {
+    leases_.set_remaining_time(request.table.id,
+                               std::max(Duration(request.timeout_nanoseconds), kOperationLeaseDuration));
+  }
   if (has_new_hash && request.content_hash != 0) compare_content_hashes(request);
   return summarize_parts(request);
 }
@@ -130,30 +125,15 @@ void ImportRegistry::handle_disconnect(ConnectionId connection) {
   std::erase_if(parts_, [&](const auto& entry) {
     const Part& part = entry.second;
     if (part.connection != connection) return false;
-    if (part.request.part.index == 0) remaining_sweeps_[part.request.table.id] = kReconnectSweeps;
+    if (part.request.part.index == 0) leases_.set_remaining_time(part.request.table.id, kReconnectTimeout);
     return true;
   });
 }
 
-void ImportRegistry::drop_orphaned_imports() {
-  const Duration now = runtime_.get_time();
-  sweep_timer_->set_deadline(now + kSweepInterval);
+void ImportRegistry::remove_silent_parts(Duration now) {
   std::erase_if(parts_, [&](const auto& entry) {
     return now - entry.second.request_time > Duration(entry.second.request.timeout_nanoseconds);
   });
-  for (const TableSpec& table : catalog_.get_catalog().tables) {
-    if (is_published(table.state) || find_part(table.name, 0) != nullptr) {
-      remaining_sweeps_.erase(table.id);
-    } else {
-      remaining_sweeps_.try_emplace(table.id, kRegistrationSweeps);
-    }
-  }
-  for (auto& [table, sweep_count] : remaining_sweeps_) {
-    if (--sweep_count != 0) continue;
-    BATCHSTORE_PROBE("coordinator.orphaned_import_dropped");
-    catalog_.drop_import(table);
-  }
-  std::erase_if(remaining_sweeps_, [](const auto& entry) { return entry.second == 0; });
 }
 
 }  // namespace batchstore

@@ -1,20 +1,22 @@
-// Tells each part of a running import about the other parts, and drops the imports that no process runs.
+// Tells each part of a running import about the other parts, and renews the lease of its table. Pure.
 #pragma once
 
 #include <map>
 
-#include "coordinator/catalog_service.h"
+#include "coordinator/lease_registry.h"
 #include "protocol/import_part_messages.h"
 
 namespace batchstore {
 
-// Exists while its coordinator leads kImportRegistryGroup. All state comes from the parts' latest requests.
+// All state comes from the parts' latest requests.
 class ImportRegistry {
  public:
-  ImportRegistry(Runtime& runtime, CatalogService& catalog);
+  explicit ImportRegistry(LeaseRegistry& leases) : leases_(leases) {}
 
-  ImportPartReply handle_request(ConnectionId connection, const ImportPartRequest& request);
+  ImportPartReply handle_request(ConnectionId connection, const ImportPartRequest& request,
+                                 const Catalog& catalog, Duration now);
   void handle_disconnect(ConnectionId connection);
+  void remove_silent_parts(Duration now);
 
  private:
   struct Part {
@@ -24,17 +26,14 @@ class ImportRegistry {
     std::string conflict;  // Why the import has failed. Kept, because the part that differs disconnects.
   };
 
-  ImportPartReply register_part(ConnectionId connection, const ImportPartRequest& request);
+  ImportPartReply register_part(ConnectionId connection, const ImportPartRequest& request,
+                                const Catalog& catalog, Duration now);
   const ImportPartRequest* find_part(const std::string& name, uint32_t index) const;
   ImportPartReply summarize_parts(const ImportPartRequest& request) const;
   void compare_content_hashes(const ImportPartRequest& request);
-  void drop_orphaned_imports();
 
-  Runtime& runtime_;
-  CatalogService& catalog_;
+  LeaseRegistry& leases_;
   std::map<std::pair<std::string, uint32_t>, Part> parts_;  // By table name and part index.
-  std::map<TableId, uint32_t> remaining_sweeps_;            // Until an import without a part 0 is dropped.
-  std::unique_ptr<Timer> sweep_timer_;
 };
 
 }  // namespace batchstore

@@ -81,15 +81,10 @@ void Leader::run_tick() {
       writer_.get_phase() == ViewWriter::Phase::kIdle)
     propose_view();
 
-  for (const TableId snapshot : snapshot_reaper_.list_abandoned_snapshots(context_.catalog.get_catalog(),
-                                                                          group_.view, context_.get_time())) {
-    spdlog::warn("abandoning the unfinished snapshot with table id {}", snapshot);
-    context_.catalog.drop_import(snapshot);
-  }
-  for (const TableId snapshot :
-       snapshot_reaper_.list_expired_snapshots(context_.catalog.get_catalog(), context_.get_time())) {
-    spdlog::warn("dropping the expired snapshot with table id {}", snapshot);
-    context_.catalog.drop_import(snapshot);
+  for (const uint64_t creation_id : snapshot_reaper_.list_abandoned_snapshots(
+           context_.catalog.get_catalog(), group_.view, context_.get_time())) {
+    spdlog::warn("abandoning a snapshot that a takeover interrupted, or that a group has not cut in time");
+    context_.catalog.submit_command(AbandonOperation{creation_id});
   }
   const uint64_t tick = slice_index_ / slice_count_;
   if (tick % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
@@ -206,13 +201,19 @@ void Leader::install_view(const ViewProposal& proposal) {
   }
 }
 
-CatalogProgress Leader::get_catalog_progress() const {
-  const uint64_t generation = group_.tables.get_catalog().generation;
+std::optional<ProgressReply> Leader::get_progress() const {
+  const auto has_view = [&](const MemberSession& session) {
+    return session.reply.epoch == group_.view.epoch;
+  };
+  if (!is_leading() ||
+      std::cmp_less(std::ranges::count_if(group_.sessions, has_view), context_.get_majority()))
+    return std::nullopt;
+  const Catalog& catalog = group_.tables.get_catalog();
   // A view that is not installed yet may evict members on the basis of reports from before that catalog.
   const bool is_durable = writer_.get_phase() == ViewWriter::Phase::kIdle &&
                           context_.environment.layout->is_durable_without(
                               group_.get_outdated_positions(group_.view) | group_.lacking_tables);
-  return {.served_generation = generation, .durable_generation = is_durable ? generation : 0};
+  return ProgressReply{catalog.get_version(), list_unready_tables(catalog, group_.view, is_durable)};
 }
 
 std::optional<Position> Leader::find_session(ServerId server) {
@@ -338,7 +339,7 @@ void Leader::handle_catalog_request(ConnectionId connection, const CatalogReques
   const auto send_reply = [&context = context_, connection](const CatalogReply& reply) {
     context.send(connection, reply);
   };
-  if (request.action != CatalogAction::kList) return context_.catalog.handle_request(request, send_reply);
+  if (!is_any_of<ListTables>(request.command)) return context_.catalog.handle_request(request, send_reply);
   // While etcd is down, a list comes from the cached catalog, which is current only under a confirmed term.
   confirmer_.confirm_term(0, [this, request, send_reply](bool is_confirmed) {
     if (is_confirmed) return context_.catalog.handle_request(request, send_reply);
@@ -355,7 +356,7 @@ void Leader::handle_view_request(ConnectionId connection, const ViewRequest& req
                                         .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
                                         .view = group_.view,
                                         .commit_index = group_.commits.get_commit_index(),
-                                        .catalog_progress = get_catalog_progress()});
+                                        .catalog_progress = {group_.tables.get_catalog().generation}});
   };
   group_.phase == LeaderPhase::kFencing ? confirmer_.confirm_term(0, send_view) : send_view(is_leading());
 }

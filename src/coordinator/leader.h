@@ -25,6 +25,8 @@ class Leader {
   bool is_leading() const { return group_.is_leading(context_.get_time()); }
   // Asks the standbys to take over, and serves until one has. Steps down at `deadline` at the latest.
   void begin_handover(Duration deadline) { handover_deadline_ = deadline; }
+  // Returns nullopt until a majority of the servers has the current view.
+  std::optional<ProgressReply> get_progress() const;
   void fill_status(CoordinatorStatus& status);
 
  private:
@@ -39,7 +41,6 @@ class Leader {
   bool needs_new_epoch() const;
   void propose_view();
   void install_view(const ViewProposal& proposal);
-  CatalogProgress get_catalog_progress() const;
 
   // Ends the server's session if its connection has closed.
   std::optional<Position> find_session(ServerId server);

@@ -4,7 +4,6 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kMaxWritePause = std::chrono::seconds(1);
-constexpr Duration kPublicationTimeout = std::chrono::minutes(1);
 
 bool is_in_catalog(const Catalog& catalog, TableId id) {
   return std::ranges::count(catalog.tables, id, &TableSpec::id) != 0;
@@ -72,7 +71,22 @@ absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const Gr
         (table.state == TableState::kCutting || view.find_snapshot_cut(table.id) == nullptr)) {
       tables.insert(table.source_id);
     }
-    if (lacks_restore_cut(table, view) || view.has_pending_restore(table.id)) tables.insert(table.id);
+    // No group resumes before all have switched, so no restore keeps a write and discards a later one.
+    if (table.restore_source_id != 0 || view.has_pending_restore(table.id)) tables.insert(table.id);
+  }
+  return tables;
+}
+
+std::vector<TableId> list_unready_tables(const Catalog& catalog, const GroupView& view, bool is_durable) {
+  std::vector<TableId> tables;
+  for (const TableSpec& table : catalog.tables) {
+    if (!table.get_pending_generation()) continue;
+    const SnapshotCut* cut = view.find_snapshot_cut(table.id);
+    bool is_ready = !lacks_restore_cut(table, view) && !view.has_pending_restore(table.id);
+    if (table.state == TableState::kSealed) is_ready = is_durable;
+    if (table.is_snapshot())
+      is_ready = cut != nullptr && (cut->is_final || table.state == TableState::kCutting);
+    if (!is_ready) tables.push_back(table.id);
   }
   return tables;
 }
@@ -90,39 +104,22 @@ Epoch find_restore_epoch(const GroupView& view) {
   return epoch;
 }
 
-std::vector<TableId> SnapshotReaper::list_abandoned_snapshots(const Catalog& catalog, const GroupView& view,
-                                                              Duration now) {
-  const std::map<TableId, Duration> previous = std::exchange(drop_times_, {});
-  std::vector<TableId> snapshots;
+std::vector<uint64_t> SnapshotReaper::list_abandoned_snapshots(const Catalog& catalog, const GroupView& view,
+                                                               Duration now) {
+  const std::map<uint64_t, Duration> previous = std::exchange(drop_times_, {});
+  std::vector<uint64_t> creation_ids;
   for (const TableSpec& table : catalog.tables) {
-    if (!table.is_snapshot() || is_published(table.state) || table.parent_id != 0) continue;
+    if (!table.is_snapshot() || is_published(table.state) || drop_times_.contains(table.generation)) continue;
     const SnapshotCut* cut = view.find_snapshot_cut(table.id);
     const bool is_interrupted = cut != nullptr && !cut->is_final && cut->epoch < view.term;
     if (!is_interrupted && table.state != TableState::kCutting) continue;
-    Duration& drop_time = drop_times_[table.id] = is_interrupted ? now : now + kMaxWritePause;
-    if (previous.contains(table.id)) drop_time = previous.at(table.id);
+    Duration& drop_time = drop_times_[table.generation] = is_interrupted ? now : now + kMaxWritePause;
+    if (previous.contains(table.generation)) drop_time = previous.at(table.generation);
     if (now < drop_time) continue;
-    snapshots.push_back(table.id);
+    creation_ids.push_back(table.creation_id);
     drop_time = now + kMaxWritePause;
   }
-  return snapshots;
-}
-
-std::vector<TableId> SnapshotReaper::list_expired_snapshots(const Catalog& catalog, Duration now) {
-  const auto previous = std::exchange(expiry_times_, {});
-  std::vector<TableId> snapshots;
-  for (const TableSpec& table : catalog.tables) {
-    const bool is_unfinished = table.state == TableState::kCut && table.parent_id == 0;
-    if (!table.is_temporary() && !is_unfinished) continue;
-    const Duration lifetime =
-        table.is_temporary() ? std::chrono::milliseconds(table.lease_milliseconds) : kPublicationTimeout;
-    const std::pair key(table.id, table.generation);
-    const auto entry = previous.find(key);
-    const bool is_running = entry != previous.end() && now < entry->second;
-    expiry_times_[key] = is_running ? entry->second : now + lifetime;
-    if (entry != previous.end() && !is_running) snapshots.push_back(table.id);
-  }
-  return snapshots;
+  return creation_ids;
 }
 
 }  // namespace batchstore

@@ -27,23 +27,23 @@ absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const Gr
 // Returns whether a cut of `view` is at its own epoch, so that nothing that was prepared earlier may commit.
 bool has_new_cut(const GroupView& view);
 
+// Returns the tables whose current step the group has not completed. `is_durable`: the sealed tables have
+// f + 1 copies in sync, and no eviction will leave fewer.
+std::vector<TableId> list_unready_tables(const Catalog& catalog, const GroupView& view, bool is_durable);
+
 // Returns the last epoch in which a table was switched to a snapshot, or 0.
 Epoch find_restore_epoch(const GroupView& view);
 
-// Finds the snapshots that a leader must drop.
+// Finds the snapshots that the leader of any group must abandon.
 class SnapshotReaper {
  public:
-  // Returns those that have paused their table for too long, and those that an earlier leader has cut but not
-  // finalized: a recovery may have committed a version from before the cut after later ones. Repeats each at
-  // intervals.
-  std::vector<TableId> list_abandoned_snapshots(const Catalog& catalog, const GroupView& view, Duration now);
-  // Returns the temporary snapshots whose entries have not changed for a lease duration, and the sealed ones
-  // that their creator has not published in time. Repeats each after the same duration.
-  std::vector<TableId> list_expired_snapshots(const Catalog& catalog, Duration now);
+  // Returns a creation id of each operation that has paused its tables for too long, or that an earlier
+  // leader has cut but not finalized: a recovery may have committed a version from before the cut after later
+  // ones. Repeats each at intervals.
+  std::vector<uint64_t> list_abandoned_snapshots(const Catalog& catalog, const GroupView& view, Duration now);
 
  private:
-  std::map<std::pair<TableId, uint64_t>, Duration> expiry_times_;  // By id and generation.
-  std::map<TableId, Duration> drop_times_;
+  std::map<uint64_t, Duration> drop_times_;  // By TableSpec::get_pending_generation().
 };
 
 }  // namespace batchstore

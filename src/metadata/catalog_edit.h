@@ -1,14 +1,12 @@
-// The effect of each catalog action, as pure functions.
+// The effect of each catalog command, as pure functions.
 #pragma once
 
-#include "protocol/metadata_messages.h"
+#include "protocol/catalog_messages.h"
 
 namespace batchstore {
 
-// Applies the request's action to `catalog`, whose generation it raises if it changes anything.
-CatalogReply edit_catalog(Catalog& catalog, const CatalogRequest& request, uint32_t group_count);
-
-// Calls edit_catalog unless a copy of the request may have been applied, and records the change.
+// Applies the request's command unless a copy of the request may have been applied, and records the change in
+// a new generation. A refused command changes no table. New rows may use `group_count` groups.
 CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& request, uint32_t group_count);
 
 }  // namespace batchstore

@@ -38,7 +38,7 @@ Catalog merge_catalogs(const Replies& replies) {
     merged.next_table_id = std::max(merged.next_table_id, catalog.next_table_id);
   }
   for (auto& [id, table] : tables) merged.tables.push_back(std::move(table));
-  merged.generation += kCounterMargin;
+  merged.rebuild_generation = merged.generation += kCounterMargin;
   merged.next_table_id += kCounterMargin;
   return merged;
 }

@@ -1,20 +1,30 @@
 // The catalog changes that create and restore snapshots. Pure. See docs/snapshots.md.
 #pragma once
 
-#include "protocol/metadata_messages.h"
+#include <fmt/core.h>
+
+#include "protocol/catalog_messages.h"
 
 namespace batchstore {
 
-// These implement the CatalogActions of the same names.
-CatalogReply create_snapshot(Catalog& catalog, const TableSpec& request);
-CatalogReply begin_restore(Catalog& catalog, const TableSpec& request);
-CatalogReply finish_restore(Catalog& catalog, const TableSpec& request);
-CatalogReply update_lease(Catalog& catalog, const TableSpec& request);
-// Implements kSeal and kPublish for `snapshot`, which is in `catalog`.
-CatalogReply advance_snapshot(Catalog& catalog, const TableSpec& snapshot, CatalogAction action);
+template <typename... Arguments>
+CatalogReply refuse_change(ReplyCode code, fmt::format_string<Arguments...> format,
+                           Arguments&&... arguments) {
+  return {.code = code, .cause = fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// Returns nullptr if the table is gone.
+TableSpec* find_referenced_table(Catalog& catalog, const TableReference& reference);
+// Erases its optimizer states too.
+void erase_table(Catalog& catalog, TableId id);
+
+// After a refusal, the caller must discard `catalog`.
+CatalogReply create_snapshots(Catalog& catalog, const CreateSnapshots& command);
+CatalogReply restore_snapshots(Catalog& catalog, const RestoreSnapshots& command);
 
 // Refuses a change from `previous` that removes a table with permanent snapshots, or a snapshot that is being
-// restored. Otherwise removes the other snapshots and the optimizer states that have lost their table.
+// restored. Otherwise removes the other snapshots and the optimizer states that have lost their table, and
+// the unpublished snapshots whose operation has lost one.
 CatalogReply check_snapshot_references(const Catalog& previous, Catalog& catalog);
 
 }  // namespace batchstore

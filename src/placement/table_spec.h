@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,9 +43,6 @@ struct TableExtent {
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableExtent);
 
-// Of one process that shares a temporary snapshot. It only increases.
-enum class LeaseState : uint8_t { kAwaited, kHeld, kReleased };
-
 struct TableSpec {
   TableId id = 0;
   std::string name;
@@ -60,21 +58,26 @@ struct TableSpec {
   OptimizerKind optimizer = OptimizerKind::kSgd;
   uint64_t generation = 0;  // Of the catalog in which this entry last changed.
   std::vector<TableExtent> extents;
-  // In an import or a kRename: a published table of this name is dropped in the step that gives this one the
-  // name.
+  // In an import: a published table of this name is dropped in the step that publishes this one.
   bool replaces_existing = false;
   TableId source_id = 0;            // Nonzero for a snapshot of that table.
   TableId restore_source_id = 0;    // Nonzero until every group has restored this table from that snapshot.
   uint64_t restore_generation = 0;  // Of the catalog in which the last restore began.
-  // Nonzero for a temporary snapshot, which is dropped when this entry has not changed for so long, when none
-  // of lease_states is kHeld, or with its table.
+  // Nonzero for a temporary snapshot, which is dropped when no client has renewed its lease for so long, when
+  // all have released it, or with its table.
   uint32_t lease_milliseconds = 0;
-  std::vector<LeaseState> lease_states;
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
   bool is_snapshot() const { return source_id != 0; }
   bool is_temporary() const { return lease_milliseconds != 0; }
+  // If the cluster has a step to take on this table, returns the generation of the last one. It identifies
+  // the operation, all of whose tables advance together.
+  std::optional<uint64_t> get_pending_generation() const {
+    if (restore_source_id != 0) return restore_generation;
+    if (is_published(state) || state == TableState::kImporting) return std::nullopt;
+    return generation;
+  }
   // Returns the table id that the hashes of the rows cover.
   TableId get_hash_id() const { return is_snapshot() ? source_id : id; }
   TableId get_placement_id() const { return placement_id != 0 ? placement_id : id; }

@@ -1,6 +1,8 @@
 // The cluster's tables, as stored in etcd.
 #pragma once
 
+#include <optional>
+
 #include "placement/table_spec.h"
 #include "protocol/message.h"
 
@@ -31,7 +33,14 @@ struct Catalog {
   std::vector<CatalogChange> recent_changes;  // Of consecutive generations, ending with this one.
   uint32_t group_count =
       0;  // The groups that new rows may use, or 0 for those that the cluster was created with.
+  uint64_t rebuild_generation = 0;  // The changes before this generation may be lost.
   std::string unknown_fields;
+
+  // `tables` is sorted by id.
+  const TableSpec* find_table(TableId id) const {
+    const auto table = std::ranges::lower_bound(tables, id, {}, &TableSpec::id);
+    return table != tables.end() && table->id == id ? &*table : nullptr;
+  }
 
   CatalogVersion get_version() const {
     return {generation, recent_changes.empty() ? 0 : recent_changes.back().id};
@@ -44,7 +53,15 @@ struct Catalog {
     return age >= recent_changes.size() ||
            recent_changes[recent_changes.size() - 1 - age].id == version.change_id;
   }
+  // A rebuilt catalog counts as a descendant of all earlier ones, but has only the changes that servers knew.
+  bool includes_change(const CatalogVersion& version) const {
+    return version.generation >= rebuild_generation && descends_from(version);
+  }
 };
 BATCHSTORE_DECLARE_PROTOBUF(Catalog);
+
+// Returns why the published table `name` cannot be replaced, if it exists and cannot.
+std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
+                                                         const std::string& name);
 
 }  // namespace batchstore

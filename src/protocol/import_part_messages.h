@@ -1,15 +1,10 @@
-// How the processes of one import find each other, through the leader of kImportRegistryGroup.
+// How the processes of one import find each other, through the leader of kOperationGroup.
 #pragma once
 
 #include "common/errors.h"
-#include "placement/table_spec.h"
-#include "protocol/message.h"
+#include "protocol/catalog_messages.h"
 
 namespace batchstore {
-
-inline constexpr GroupId kImportRegistryGroup = 0;
-
-BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
 
 // The whole state of one part. Each part repeats it until the import ends, so a new leader needs no history.
 struct ImportPartRequest {

@@ -55,6 +55,8 @@ enum class MessageType : uint8_t {
   kCopyLoad,
   kCopyReport,
   kGroupLoad,
+  kProgressRequest,
+  kProgressReply,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }
@@ -74,6 +76,8 @@ enum class ReplyCode : uint8_t {
   kHistoryTooShort,  // The primary does not remember all writes after WriteRequest::since.
   kNonFinite,        // An update would store an infinity or a NaN.
   kDiskFull,
+  kOutdatedTable,  // A restore preceded the arrival of the write, which names an earlier restore.
+  kRestored,       // A restore began after the arrival of the write.
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.

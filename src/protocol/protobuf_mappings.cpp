@@ -24,22 +24,18 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
-                           restore_source_id, restore_generation, lease_milliseconds, lease_states)
+                           restore_source_id, restore_generation, lease_milliseconds)
 
-BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count)
+BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
+                           rebuild_generation)
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash)
 
-BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, durable_generation)
+BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress)
-
-BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, action, table, change_id, base_version, is_retry,
-                           group_count)
-
-BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog)
 
@@ -68,8 +64,6 @@ BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
                            planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
                            awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds)
-
-BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPartRequest, request_id, table, part, process_id, timeout_nanoseconds,
                            is_registered, started_membership, row_count, progress_count, is_sent, source_id,

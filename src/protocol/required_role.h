@@ -1,13 +1,13 @@
 // The least role that may send each message. See docs/security.md.
 #pragma once
 
-#include "protocol/metadata_messages.h"
+#include "protocol/catalog_messages.h"
 
 namespace batchstore {
 
-constexpr Role get_required_role(CatalogAction action) {
-  if (action == CatalogAction::kCreateOptimizerState) return Role::kWriter;
-  return action == CatalogAction::kList ? Role::kReader : Role::kClient;
+constexpr Role get_required_role(const CatalogCommand& command) {
+  if (is_any_of<ListTables>(command)) return Role::kReader;
+  return is_any_of<CreateOptimizerState, AwaitChange>(command) ? Role::kWriter : Role::kClient;
 }
 
 // A client's message that is not listed here is reserved for administrators.
@@ -22,7 +22,7 @@ inline Role get_required_role(Bytes frame) {
       return Role::kWriter;
     case MessageType::kCatalogRequest: {
       CatalogRequest request;
-      return decode_message(frame, request) ? get_required_role(request.action) : Role::kClient;
+      return decode_message(frame, request) ? get_required_role(request.command) : Role::kClient;
     }
     default:
       return requires_node_role(type) ? Role::kNode : Role::kClient;

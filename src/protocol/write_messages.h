@@ -13,9 +13,10 @@ struct WriteOperation {
   TableId table = 0;
   uint64_t creation_id = 0;  // TableSpec::creation_id. Table ids repeat after a cluster has been restored.
   WriteKind kind = WriteKind::kPut;
-  Version expected_version = 0;  // For kCompareAndSet.
-  RowUpdate update;              // For kUpdate.
-  BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update)
+  Version expected_version = 0;     // For kCompareAndSet.
+  RowUpdate update;                 // For kUpdate.
+  uint64_t restore_generation = 0;  // TableSpec::restore_generation. A later restore ends the writes.
+  BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update, restore_generation)
 
   // Returns the size of each RowWrite::input.
   size_t get_input_bytes(const TableOptions& options) const {
@@ -52,7 +53,8 @@ struct WriteResult {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;
   bool is_in_doubt = false;
-  Version version = 0;  // kOk: the version written. kVersionMismatch: the current one.
+  // kOk: the version written. kVersionMismatch: the current one. kOutdatedTable: the restore_generation.
+  Version version = 0;
   BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version)
 };
 

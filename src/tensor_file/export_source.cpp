@@ -36,7 +36,7 @@ Result<std::vector<SourceTable>> ExportSource::open_tables() {
 }
 
 Status ExportSource::read_catalog() {
-  Result<std::vector<TableSpec>> tables = client::update_catalog(*client_, CatalogAction::kList, {});
+  Result<std::vector<TableSpec>> tables = client::update_catalog(*client_, ListTables{});
   if (tables.ok()) catalog_ = std::move(*tables);
   return tables.get_status();
 }

@@ -54,6 +54,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(LeaderAnnouncement)
     BATCHSTORE_MESSAGE_CASE(CatalogRequest)
     BATCHSTORE_MESSAGE_CASE(CatalogReply)
+    BATCHSTORE_MESSAGE_CASE(ProgressRequest)
+    BATCHSTORE_MESSAGE_CASE(ProgressReply)
     BATCHSTORE_MESSAGE_CASE(ImportPartRequest)
     BATCHSTORE_MESSAGE_CASE(ImportPartReply)
     BATCHSTORE_MESSAGE_CASE(ImportRequest)

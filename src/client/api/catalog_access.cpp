@@ -2,19 +2,25 @@
 
 namespace batchstore::client {
 
-Result<std::vector<TableSpec>> update_catalog(const Client::State& client, CatalogAction action,
-                                              const TableSpec& table) {
-  std::vector<TableSpec> tables;
+Result<CatalogReply> submit_command(const Client::State& client, const CatalogCommand& command,
+                                    Duration timeout) {
+  CatalogReply result;
   const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-    return core.update_catalog(
-        action, table, deadline,
-        [&tables, on_complete = std::move(on_complete)](Result<Catalog> catalog) mutable {
-          if (catalog.ok()) tables = std::move(catalog->tables);
-          on_complete(catalog.get_status());
+    return core.submit_command(
+        command, deadline,
+        [&result, on_complete = std::move(on_complete)](Result<CatalogReply> reply) mutable {
+          if (reply.ok()) result = std::move(*reply);
+          on_complete(reply.get_status());
         });
   };
-  Status status = client.thread->run_call(client.options.timeout, start_call);
-  if (!status.ok()) return status;
+  if (Status status = client.thread->run_call(timeout, start_call); !status.ok()) return status;
+  return result;
+}
+
+Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command) {
+  Result<CatalogReply> reply = submit_command(client, command, client.options.timeout);
+  if (!reply.ok()) return reply.get_status();
+  std::vector<TableSpec> tables = std::move(reply->catalog.tables);
   std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
   return tables;
 }
@@ -26,22 +32,7 @@ Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Res
       Table::State{client, std::make_shared<client::TableBinding>(*spec, parent, follows_name)}));
 }
 
-Result<TableSpec> run_snapshot_call(const Client::State& client, CatalogAction action, const TableSpec& table,
-                                    const std::string& name, Duration timeout) {
-  TableSpec result;
-  const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-    return core.change_snapshot(
-        action, table, name, deadline,
-        [&result, on_complete = std::move(on_complete)](Result<TableSpec> spec) mutable {
-          if (spec.ok()) result = std::move(*spec);
-          on_complete(spec.get_status());
-        });
-  };
-  if (Status status = client.thread->run_call(timeout, start_call); !status.ok()) return status;
-  return result;
-}
-
-Status wait_for_write_queue(Client::State& client) {
+Status wait_for_write_queue(const Client::State& client) {
   const Duration timeout = client.thread->is_current_thread() ? Duration{} : client.options.timeout;
   if (client.write_queue.wait_for_writes(0, timeout)) return {};
   return {ErrorCode::kTimeout, "timed out behind the client's queued writes"};

@@ -5,16 +5,14 @@
 
 namespace batchstore::client {
 
-// Returns the published tables after the action.
-Result<std::vector<TableSpec>> update_catalog(const Client::State& client, CatalogAction action,
-                                              const TableSpec& table);
-// Waits for ClientCore::change_snapshot.
-Result<TableSpec> run_snapshot_call(const Client::State& client, CatalogAction action, const TableSpec& table,
-                                    const std::string& name, Duration timeout);
+Result<CatalogReply> submit_command(const Client::State& client, const CatalogCommand& command,
+                                    Duration timeout);
+// Returns the published tables after the command.
+Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command);
 // `parent` is null unless `spec` is an optimizer's state.
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
                          const TableSpec* parent = nullptr, bool follows_name = false);
 // Waits for the client's queued writes, and leaves their errors to Client::flush.
-Status wait_for_write_queue(Client::State& client);
+Status wait_for_write_queue(const Client::State& client);
 
 }  // namespace batchstore::client

@@ -22,17 +22,23 @@ Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const
   return *table;
 }
 
-Status update_binding(const Table::State& table, CatalogAction action, const TableSpec& request) {
-  const Result<std::vector<TableSpec>> tables = update_catalog(*table.client, action, request);
+Status update_binding(const Table::State& table, const CatalogCommand& command) {
+  const Result<std::vector<TableSpec>> tables = update_catalog(*table.client, command);
   return tables.ok() ? table.binding->update_entry(*tables) : tables.get_status();
 }
 
-Result<TableSpec> change_snapshot(const Table::State& table, CatalogAction action, const std::string& name) {
-  if (Status status = client::wait_for_write_queue(*table.client); !status.ok()) return status;
-  if (Status status = client::check_writable(*table.binding); !status.ok()) return status;
-  if (Status status = Client(table.client).flush(); !status.ok()) return status;
-  return client::run_snapshot_call(*table.client, action, *table.binding->get_spec(), name,
-                                   table.client->options.timeout);
+// Also flushes the client's queued writes.
+Result<std::vector<NamedSnapshot>> prepare_snapshots(const Client& client, const Client::State& state,
+                                                     std::span<const TableSnapshot> snapshots) {
+  if (Status status = client::wait_for_write_queue(state); !status.ok()) return status;
+  std::vector<NamedSnapshot> arguments;
+  for (const auto& [table, name] : snapshots) {
+    if (Status status = client::check_same_client(state, table); !status.ok()) return status;
+    if (Status status = client::check_writable(*table.get_state().binding); !status.ok()) return status;
+    arguments.push_back({*table.get_state().binding->get_spec(), name});
+  }
+  if (Status status = client.flush(); !status.ok()) return status;
+  return arguments;
 }
 
 Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables, const TableSpec& parent,
@@ -66,13 +72,14 @@ Result<Client> Client::connect(const std::filesystem::path& cluster_file, const 
 }
 
 Result<Table> Client::create_table(const std::string& name, const TableOptions& options) const {
-  const TableSpec table{.name = name, .options = options};
-  return make_table(state_, find_table(update_catalog(*state_, CatalogAction::kCreate, table), name));
+  return make_table(state_, find_table(update_catalog(*state_, CreateTable{name, options}), name));
 }
 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
                                    const RowSource& source, ImportPart part, IfExists if_exists) const {
+  // The handle will use the client's own core, which learns the cluster's layout in this call.
+  if (Status status = update_catalog(*state_, ListTables{}).get_status(); !status.ok()) return status;
   const auto engine = client::ClientEngine::create(state_->access, state_->options, kImportIoThreadCount);
   if (!engine.ok()) return engine.get_status();
   EventLoop& loop = *(*engine)->loop;
@@ -85,16 +92,11 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
       },
       if_exists);
   loop.run();
-  if (!spec->ok()) return spec->get_status();
-  // The handle uses the client's own core, which learns the cluster's layout in this call.
-  const Status status = update_catalog(*state_, CatalogAction::kList, {}).get_status();
-  if (status.ok()) return make_table(state_, *spec);
-  return Status{status.code,
-                fmt::format("table '{}' was imported, but cannot be opened: {}", name, status.message)};
+  return make_table(state_, *spec);
 }
 
 Result<Table> Client::open_table(const std::string& name, const OpenOptions& options) const {
-  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CatalogAction::kList, {});
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
   if (!tables.ok() || options.creation_id == 0)
     return make_table(state_, find_table(tables, name), nullptr, options.follows_name);
   const auto table = std::ranges::find(*tables, options.creation_id, &TableSpec::creation_id);
@@ -106,34 +108,54 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
-  Result<TableSpec> table = find_table(update_catalog(*state_, CatalogAction::kList, {}), name);
+  const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
-  table->name = new_name;
-  table->replaces_existing = if_exists == IfExists::kReplace;
-  return update_catalog(*state_, CatalogAction::kRename, *table).get_status();
+  return update_catalog(*state_, RenameTable{*table, new_name, if_exists == IfExists::kReplace}).get_status();
+}
+
+Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapshot> snapshots) const {
+  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, *state_, snapshots);
+  if (!arguments.ok()) return arguments.get_status();
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CreateSnapshots{*arguments});
+  if (!tables.ok()) return tables.get_status();
+  std::vector<Table> handles;
+  for (const TableSnapshot& snapshot : snapshots) {
+    const Result<Table> handle = make_table(state_, find_table(tables, snapshot.name));
+    if (!handle.ok()) return handle.get_status();
+    handles.push_back(*handle);
+  }
+  return handles;
+}
+
+Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const {
+  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, *state_, snapshots);
+  if (!arguments.ok()) return arguments.get_status();
+  return update_catalog(*state_, RestoreSnapshots{*arguments}).get_status();
 }
 
 Result<Table> Table::create_snapshot(const std::string& name) const {
-  return make_table(state_->client, change_snapshot(*state_, CatalogAction::kCreateSnapshot, name));
+  const TableSnapshot snapshot{*this, name};
+  const Result<std::vector<Table>> handles = Client(state_->client).create_snapshots({&snapshot, 1});
+  if (!handles.ok()) return handles.get_status();
+  return handles->front();
 }
 
 Status Table::restore_snapshot(const std::string& name) const {
-  return change_snapshot(*state_, CatalogAction::kBeginRestore, name).get_status();
+  const TableSnapshot snapshot{*this, name};
+  return Client(state_->client).restore_snapshots({&snapshot, 1});
 }
 
 bool Table::is_snapshot() const { return state_->binding->get_spec()->is_snapshot(); }
 
 Status Table::resize(uint64_t row_count) const {
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
-  TableSpec request = *state_->binding->get_spec();
-  request.options.row_count = row_count;
-  return update_binding(*state_, CatalogAction::kResize, request);
+  return update_binding(*state_, ResizeTable{*state_->binding->get_spec(), row_count});
 }
 
-Status Table::refresh_info() const { return update_binding(*state_, CatalogAction::kList, {}); }
+Status Table::refresh_info() const { return update_binding(*state_, ListTables{}); }
 
 Result<std::vector<TableInfo>> Client::list_tables() const {
-  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CatalogAction::kList, {});
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
   if (!tables.ok()) return tables.get_status();
   std::vector<TableInfo> infos;
   for (const TableSpec& table : *tables) {
@@ -145,9 +167,9 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 }
 
 Status Client::drop_table(const std::string& name) const {
-  const Result<TableSpec> table = find_table(update_catalog(*state_, CatalogAction::kList, {}), name);
+  const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
-  return update_catalog(*state_, CatalogAction::kDrop, *table).get_status();
+  return update_catalog(*state_, DropTable{*table}).get_status();
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
@@ -160,12 +182,13 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
     return Status{ErrorCode::kInvalidArgument, fmt::format("cannot open an optimizer state of table '{}': {}",
                                                            parent.name, std::string(status.message()))};
   }
-  Result<std::vector<TableSpec>> tables = update_catalog(client, CatalogAction::kList, {});
+  Result<std::vector<TableSpec>> tables = update_catalog(client, ListTables{});
   if (!tables.ok()) return tables.get_status();
   if (Status updated = state_->binding->update_entry(*tables); !updated.ok()) return updated;
   if (!find_state_table(tables, parent, optimizer).ok()) {
-    tables = update_catalog(client, CatalogAction::kCreateOptimizerState,
-                            {.name = parent.name, .parent_id = parent.id, .optimizer = optimizer});
+    CreateOptimizerState command{parent, optimizer};
+    command.table.creation_id = get_creation_id();  // That of `parent` differs if the handle follows a name.
+    tables = update_catalog(client, command);
   }
   const Result<TableSpec> spec = find_state_table(tables, parent, optimizer);
   if (!spec.ok()) return spec.get_status();
@@ -175,9 +198,9 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
 Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
   const Client::State& client = *state_->client;
-  const Result<TableSpec> spec = find_state_table(update_catalog(client, CatalogAction::kList, {}),
-                                                  *state_->binding->get_spec(), optimizer);
-  if (spec.ok()) return update_catalog(client, CatalogAction::kDrop, *spec).get_status();
+  const Result<TableSpec> spec =
+      find_state_table(update_catalog(client, ListTables{}), *state_->binding->get_spec(), optimizer);
+  if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();
   return spec.get_status().code == ErrorCode::kNotFound ? Status{} : spec.get_status();
 }
 

@@ -118,7 +118,7 @@ void ClientThread::start_operation(const OperationPointer& operation) {
 void ClientThread::refresh_bindings(const OperationPointer& operation) {
   operation->phase = Phase::kRefreshing;
   operation->refresh_call = engine_->core->update_catalog(
-      CatalogAction::kList, {}, operation->deadline, [this, operation](const Result<Catalog>& catalog) {
+      ListTables{}, operation->deadline, [this, operation](const Result<Catalog>& catalog) {
         if (operation->phase != Phase::kRefreshing) return;
         Status status = catalog.get_status();
         for (const CallPart& part : operation->request.parts) {

@@ -1,6 +1,4 @@
 // The Client's calls on the rows of several tables.
-#include <fmt/core.h>
-
 #include "client/api/row_calls.h"
 #include "client/row_ids.h"
 
@@ -14,9 +12,7 @@ Status validate_handles(const Client::State& client, std::span<const Request> re
     return {ErrorCode::kInvalidArgument, "CallOptions::versions must be empty in a call on several tables"};
   }
   for (const Request& request : requests) {
-    if (request.table.get_state().client.get() == &client) continue;
-    return {ErrorCode::kInvalidArgument,
-            fmt::format("table '{}' was opened by another client", request.table.get_info().name)};
+    if (Status status = client::check_same_client(client, request.table); !status.ok()) return status;
   }
   return {};
 }

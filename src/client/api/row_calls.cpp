@@ -39,6 +39,12 @@ std::shared_ptr<const TableSpec> get_written_table(const TableBinding& binding) 
 
 }  // namespace
 
+Status check_same_client(const Client::State& client, const Table& table) {
+  if (table.get_state().client.get() == &client) return {};
+  return {ErrorCode::kInvalidArgument,
+          fmt::format("table '{}' was opened by another client", table.get_info().name)};
+}
+
 Status check_writable(const TableBinding& binding) {
   if (binding.get_spec()->is_snapshot()) return refuse_write(*binding.get_spec(), "a snapshot is read-only");
   return binding.follows_name() ? refuse_write(*binding.get_spec(), "a handle that follows a name only reads")

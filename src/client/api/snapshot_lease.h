@@ -1,4 +1,4 @@
-// Holds a temporary snapshot, which the leaders drop if the process ends without releasing it.
+// Holds a temporary snapshot, which the cluster drops if the process ends without releasing it.
 #pragma once
 
 #include <thread>
@@ -10,7 +10,7 @@ namespace batchstore::client {
 class SnapshotLease {
  public:
   SnapshotLease(std::shared_ptr<Client::State> client, ImportPart part)
-      : client_(std::move(client)), part_(part) {}
+      : client_(std::move(client)), lease_{.part = part} {}
   SnapshotLease(const SnapshotLease&) = delete;
   SnapshotLease& operator=(const SnapshotLease&) = delete;
   // The last part to release the snapshot drops it.
@@ -21,15 +21,15 @@ class SnapshotLease {
                                      const std::function<bool()>& should_continue);
 
  private:
-  Status create_snapshot(TableSpec table, Duration timeout);
-  // Updates snapshot_ from the catalog, or joins a snapshot that awaits this part.
-  Status poll_snapshot(const TableSpec& table);
-  Result<std::vector<TableSpec>> update_lease(TableSpec snapshot, LeaseState state) const;
-  void renew_lease(const std::stop_token& stop_token, TableSpec snapshot) const;
+  Status create_snapshot(const TableSpec& table, Duration timeout);
+  // Sends lease_, and updates it from the reply.
+  Result<LeaseStatus> poll_parts();
+  Status find_snapshot();
+  void renew_lease(const std::stop_token& stop_token, const RenewLease& lease) const;
 
   std::shared_ptr<Client::State> client_;
-  ImportPart part_;
-  std::optional<TableSpec> snapshot_;
+  RenewLease lease_;
+  TableSpec snapshot_;
   std::jthread renewal_thread_;
 };
 

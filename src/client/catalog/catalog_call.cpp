@@ -4,46 +4,78 @@
 
 #include "client/backoff.h"
 #include "client/links/cluster_finder.h"
-#include "config/cluster_layout.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
 namespace {
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
-constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then another group is tried.
-constexpr Backoff kPollBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(25)};
+constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then a list tries another group.
+// Each attempt pauses the tables' writes.
+constexpr uint32_t kMaxSnapshotAttempts = 3;
+
+// Returns the creation ids of the tables on which the cluster takes further steps after `command`.
+std::vector<uint64_t> list_awaited_tables(const CatalogCommand& command) {
+  std::vector<uint64_t> ids;
+  if (const auto* seal = std::get_if<SealImport>(&command)) ids.push_back(seal->table.creation_id);
+  if (const auto* creation = std::get_if<CreateSnapshots>(&command)) {
+    for (const NamedSnapshot& snapshot : creation->snapshots) ids.push_back(snapshot.creation_id);
+  }
+  if (const auto* restore = std::get_if<RestoreSnapshots>(&command)) {
+    for (const NamedSnapshot& snapshot : restore->snapshots) ids.push_back(snapshot.table.creation_id);
+  }
+  return ids;
+}
 
 }  // namespace
 
-CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogAction action,
-                         const TableSpec& table, ResultCallback on_complete)
+CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
+                         ResultCallback on_complete)
     : Call([this](Status status) {
-        on_result_(status.ok() ? Result<Catalog>(std::move(catalog_)) : Result<Catalog>(std::move(status)));
+        on_result_(status.ok() ? Result<CatalogReply>(std::move(reply_))
+                               : Result<CatalogReply>(std::move(status)));
       }),
       context_(context),
       groups_(groups),
-      request_{.action = action, .table = table},
-      on_result_(std::move(on_complete)),
-      group_(context.runtime.generate_random()) {}
+      request_{.command = std::move(command)},
+      on_result_(std::move(on_complete)) {}
 
 void CatalogCall::start() {
-  if (request_.action == CatalogAction::kCreate) {
-    const absl::Status status = validate_table(request_.table.name, request_.table.options);
+  if (auto* creation = std::get_if<CreateTable>(&request_.command)) {
+    const absl::Status status = validate_table(creation->name, creation->options);
     if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
-    if (request_.table.creation_id == 0) request_.table.creation_id = context_.runtime.generate_random() | 1U;
+    if (creation->creation_id == 0) creation->creation_id = context_.runtime.generate_random() | 1U;
   }
-  request_.change_id = context_.runtime.generate_random();
+  if (is_any_of<ListTables>(request_.command)) group_ = context_.runtime.generate_random();
   retry_timer_ = context_.runtime.create_timer([this] {
-    if (!unconfirmed_groups_.empty()) return poll_unconfirmed_groups();
-    if (is_awaiting_leader_) ++group_;
+    if (is_awaiting_leader_ && is_any_of<ListTables>(request_.command)) ++group_;
     send_request();
   });
+  prepare_new_request();
   send_request();
 }
 
+// The cluster would keep trying for the duration of the operation's lease.
+void CatalogCall::stop() {
+  retry_timer_.reset();
+  const auto* creation = std::get_if<CreateSnapshots>(&request_.command);
+  if (creation == nullptr || creation->snapshots.empty() || phase_ != Phase::kAwaiting) return;
+  const AbandonOperation command{creation->snapshots.front().creation_id};
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, command, [](const auto&) {}),
+                            context_.runtime.get_time() + context_.options.timeout);
+}
+
+void CatalogCall::prepare_new_request() {
+  phase_ = is_idempotent(request_.command) ? Phase::kSubmitting : Phase::kReadingBase;
+  doubt_count_ = 0;
+  request_.change_id = context_.runtime.generate_random();
+  if (auto* creation = std::get_if<CreateSnapshots>(&request_.command)) {
+    for (NamedSnapshot& snapshot : creation->snapshots)
+      snapshot.creation_id = context_.runtime.generate_random() | 1U;
+  }
+}
+
 void CatalogCall::on_group_change() {
-  if (!unconfirmed_groups_.empty()) return remove_confirmed_groups();
   if (is_awaiting_leader_ && require_leader()) send_request();
 }
 
@@ -61,9 +93,13 @@ void CatalogCall::send_request() {
   if (is_awaiting_leader_)
     return retry_timer_->set_deadline(context_.runtime.get_time() + kLeaderSearchTimeout);
   retry_timer_->cancel();
-  request_.is_retry = doubt_count_ != 0;
-  CatalogRequest request = needs_base_version_ ? CatalogRequest{} : request_;
-  if (!needs_base_version_) ++doubt_count_;
+  CatalogRequest request;
+  if (phase_ == Phase::kSubmitting) {
+    request = request_;
+    request.is_retry = doubt_count_++ != 0;
+  } else if (phase_ == Phase::kAwaiting) {
+    request.command = AwaitChange{reply_.catalog.get_version(), list_awaited_tables(request_.command)};
+  }
   groups_[group_]->get_leader().send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
     Call* const call = calls.find_call(id);
     return call == nullptr || static_cast<CatalogCall*>(call)->handle_reply(frame);
@@ -73,98 +109,104 @@ void CatalogCall::send_request() {
 bool CatalogCall::handle_reply(Bytes frame) {
   CatalogReply reply{.code = ReplyCode::kRetry, .cause = "the leader was lost"};
   if (!frame.empty() && !decode_message(frame, reply)) return false;
-  const auto describe_failure = [&](ErrorCode code, std::string_view fallback) {
-    return Status{code, reply.cause.empty() ? fmt::format("table '{}' {}", request_.table.name, fallback)
-                                            : reply.cause};
-  };
-  switch (reply.code) {
-    case ReplyCode::kOk:
-      catalog_ = std::move(reply.catalog);
-      request_.base_version = catalog_.get_version();
-      std::exchange(needs_base_version_, false) ? send_request() : begin_confirmation();
-      return true;
-    case ReplyCode::kHistoryTooShort:
-      last_failure_ = {ErrorCode::kBusy,
-                       fmt::format("more than {} other changes overtook the request", kMaxRecentChangeCount)};
-      if (--doubt_count_ != 0) {
-        abort(last_failure_);
-        return true;
-      }
-      needs_base_version_ = true;
-      break;
-    case ReplyCode::kAlreadyExists:
-      finish(describe_failure(ErrorCode::kAlreadyExists, "already exists"));
-      return true;
-    case ReplyCode::kUnknownTable:
-      finish(describe_failure(ErrorCode::kNotFound, "does not exist"));
-      return true;
-    case ReplyCode::kInvalidArgument:
-      finish(describe_failure(ErrorCode::kInvalidArgument, "was rejected as invalid"));
-      return true;
-    case ReplyCode::kBusy:
-      if (!needs_base_version_) --doubt_count_;
-      last_failure_ = {ErrorCode::kBusy, "the leader is overloaded and answered BUSY"};
-      break;
-    default:
-      last_failure_ = {ErrorCode::kUnavailable, reply.cause.empty() ? "etcd did not answer" : reply.cause};
-      group_ = (group_ + 1) % groups_.size();
+  if (reply.code == ReplyCode::kOk) {
+    handle_success(std::move(reply));
+  } else if (handle_refusal(reply)) {
+    retry_timer_->set_deadline(context_.runtime.get_time() +
+                               kRetryBackoff.draw_delay(context_.runtime, retry_count_++));
   }
-  retry_timer_->set_deadline(context_.runtime.get_time() +
-                             kRetryBackoff.draw_delay(context_.runtime, retry_count_++));
   return true;
 }
 
-void CatalogCall::begin_confirmation() {
-  const bool is_invisible =
-      !is_published(request_.table.state) &&
-      (request_.action == CatalogAction::kCreate || request_.action == CatalogAction::kDrop ||
-       (request_.action == CatalogAction::kSeal && request_.table.is_snapshot()));
-  if (request_.action == CatalogAction::kList || request_.action == CatalogAction::kUpdateLease ||
-      is_invisible)
+void CatalogCall::handle_success(CatalogReply reply) {
+  if (phase_ == Phase::kReadingBase) {
+    request_.base_version = reply.catalog.get_version();
+    phase_ = Phase::kSubmitting;
+  } else if (phase_ == Phase::kSubmitting) {
+    reply_ = std::move(reply);
+    if (!changes_catalog(request_.command)) return finish({});
+    phase_ = Phase::kAwaiting;
+    retry_count_ = 0;
+  } else if (reply.is_pending) {
+    last_failure_ = {ErrorCode::kUnavailable, std::move(reply.cause)};
+  } else {
+    return handle_completion(std::move(reply.catalog));
+  }
+  send_request();
+}
+
+void CatalogCall::handle_completion(Catalog catalog) {
+  phase_ = Phase::kSubmitting;
+  const std::vector<uint64_t> ids = list_awaited_tables(request_.command);
+  const auto exists = [&](uint64_t id) {
+    return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0;
+  };
+  if (is_any_of<RestoreSnapshots>(request_.command) || std::ranges::all_of(ids, exists)) {
+    if (!ids.empty()) reply_.catalog = std::move(catalog);
     return finish({});
-  const size_t group_count =
-      get_active_group_count(context_.config, context_.layout->get_parameters(), catalog_.group_count);
-  for (GroupId group = 0; group < std::min(group_count, groups_.size()); ++group)
-    unconfirmed_groups_.push_back(group);
-  retry_count_ = 0;
-  poll_unconfirmed_groups();
+  }
+  if (is_any_of<SealImport>(request_.command))
+    return finish({ErrorCode::kNotFound, "the import was dropped or replaced before it finished"});
+  if (++abandonment_count_ == kMaxSnapshotAttempts) {
+    return finish({ErrorCode::kUnavailable,
+                   fmt::format("the snapshot was abandoned {} times, because a group changed its leader or "
+                               "did not pause its writes in time",
+                               kMaxSnapshotAttempts)});
+  }
+  prepare_new_request();
+  send_request();
 }
 
-void CatalogCall::poll_unconfirmed_groups() {
-  for (const GroupId group : unconfirmed_groups_) groups_[group]->get_leader().refresh_view();
-  retry_timer_->set_deadline(context_.runtime.get_time() +
-                             kPollBackoff.draw_delay(context_.runtime, retry_count_++));
-}
-
-void CatalogCall::remove_confirmed_groups() {
-  std::erase_if(unconfirmed_groups_, [&](GroupId group) {
-    const CatalogProgress& progress = groups_[group]->get_leader().get_catalog_progress();
-    const bool is_seal = request_.action == CatalogAction::kSeal;
-    return (is_seal ? progress.durable_generation : progress.served_generation) >= catalog_.generation;
-  });
-  if (unconfirmed_groups_.empty()) finish({});
+bool CatalogCall::handle_refusal(const CatalogReply& reply) {
+  // The reply to a duplicate has no cause.
+  const auto fail_call = [&](ErrorCode code, const char* default_cause) {
+    finish({code, reply.cause.empty() ? default_cause : reply.cause});
+    return false;
+  };
+  switch (reply.code) {
+    case ReplyCode::kAlreadyExists:
+      return fail_call(ErrorCode::kAlreadyExists, "a table of that name already exists");
+    case ReplyCode::kUnknownTable:
+      return fail_call(ErrorCode::kNotFound, "the table does not exist");
+    case ReplyCode::kInvalidArgument:
+      return fail_call(ErrorCode::kInvalidArgument, "the change was rejected as invalid");
+    case ReplyCode::kVersionMismatch:
+      last_failure_ = {ErrorCode::kBusy,
+                       reply.cause.empty() ? "another call changed the table" : reply.cause};
+      prepare_new_request();
+      return true;
+    case ReplyCode::kHistoryTooShort:
+      last_failure_ = {ErrorCode::kBusy,
+                       fmt::format("etcd's catalog was rebuilt or restored, or more than {} other changes "
+                                   "overtook the request",
+                                   kMaxRecentChangeCount)};
+      phase_ == Phase::kAwaiting || doubt_count_ > 1 ? abort(last_failure_) : prepare_new_request();
+      return !is_finished();
+    case ReplyCode::kBusy:
+      if (phase_ == Phase::kSubmitting) --doubt_count_;
+      last_failure_ = {ErrorCode::kBusy, "the leader is overloaded and answered BUSY"};
+      return true;
+    default:
+      last_failure_ = {ErrorCode::kUnavailable, reply.cause.empty() ? "etcd did not answer" : reply.cause};
+      if (is_any_of<ListTables>(request_.command)) group_ = (group_ + 1) % groups_.size();
+      return true;
+  }
 }
 
 Status CatalogCall::describe_timeout() const {
-  if (!unconfirmed_groups_.empty()) {
-    const GroupId group = unconfirmed_groups_.front();
-    const Status leader = groups_[group]->get_leader().check_leader();
-    return {ErrorCode::kUnavailable,
-            fmt::format("timed out waiting for group {} to apply the change of table '{}': {}", group,
-                        request_.table.name,
-                        leader.ok() ? "etcd or too many of its servers may be down" : leader.message)};
-  }
   Status status = groups_.empty() ? context_.finder->describe_search() : Status{};
   if (status.ok() && (is_awaiting_leader_ || retry_count_ == 0))
     status = groups_[group_]->get_leader().check_leader();
   if (status.ok()) status = last_failure_;
-  status.message = "timed out accessing the table catalog: " + status.message;
+  status.message = (phase_ == Phase::kAwaiting ? "timed out waiting for all groups to apply the change: "
+                                               : "timed out accessing the table catalog: ") +
+                   status.message;
   return status;
 }
 
 Status CatalogCall::get_abort_status(Status cause) const {
-  if (doubt_count_ == 0 || request_.action == CatalogAction::kList) return cause;
-  return {ErrorCode::kOutcomeUnknown, "the change may have been applied: " + cause.message};
+  if (doubt_count_ == 0 || !changes_catalog(request_.command)) return cause;
+  return {ErrorCode::kOutcomeUnknown, "the change may have been applied, or may still be: " + cause.message};
 }
 
 }  // namespace batchstore::client

@@ -50,17 +50,17 @@ void TableRegistry::on_view_change(GroupId group) {
 }
 
 void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {
-  auto on_catalog = [this, creation_ids = std::move(creation_ids)](const Result<Catalog>& catalog) {
+  auto on_catalog = [this, creation_ids = std::move(creation_ids)](const Result<CatalogReply>& reply) {
     for (const uint64_t creation_id : creation_ids) {
       const auto is_table = [&](const TableSpec& table) { return has_identity(table, creation_id); };
-      if (!catalog.ok() || std::ranges::any_of(catalog->tables, is_table)) continue;
+      if (!reply.ok() || std::ranges::any_of(reply->catalog.tables, is_table)) continue;
       missing_creation_ids_.insert(creation_id);
       context_.calls.abort_table_calls(creation_id, make_missing_table_error());
     }
   };
-  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, CatalogAction::kList,
-                                                          TableSpec{}, std::move(on_catalog)),
-                            context_.runtime.get_time() + context_.options.timeout);
+  context_.calls.start_call(
+      std::make_unique<CatalogCall>(context_, groups_, ListTables{}, std::move(on_catalog)),
+      context_.runtime.get_time() + context_.options.timeout);
 }
 
 }  // namespace batchstore::client

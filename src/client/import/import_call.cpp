@@ -31,60 +31,78 @@ void ImportCall::start() {
   if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
   spec_.state = TableState::kImporting;
   spec_.creation_id = context_.runtime.generate_random() | 1U;
-  update_catalog(part_.index == 0 ? CatalogAction::kCreate : CatalogAction::kList);
+  if (part_.index != 0) return submit_command(ListTables{});
+  submit_command(BeginImport{{spec_.name, spec_.options, spec_.creation_id}, spec_.replaces_existing});
 }
 
-// A creation that completes after this is dropped by the leader's ImportRegistry, or replaced by the next
-// one.
+// If this fails too, the table's lease ends.
 void ImportCall::stop() {
   step_timer_->cancel();
   imports_.clear();
   parts_.reset();
-  if (spec_.id != 0 && phase_ != Phase::kPublished) update_catalog(CatalogAction::kDrop);
+  if (spec_.id != 0 && phase_ < Phase::kAbandoning) submit_command(AbandonOperation{spec_.creation_id});
 }
 
-void ImportCall::update_catalog(CatalogAction action) {
-  auto on_complete = [&calls = context_.calls, id = get_id()](Result<Catalog> catalog) {
-    if (Call* call = calls.find_call(id)) static_cast<ImportCall*>(call)->handle_catalog(std::move(catalog));
+void ImportCall::submit_command(CatalogCommand command) {
+  auto on_complete = [&calls = context_.calls, id = get_id()](const Result<CatalogReply>& reply) {
+    auto* call = static_cast<ImportCall*>(calls.find_call(id));
+    if (call == nullptr) return;
+    call->phase_ == Phase::kCreating ? call->handle_creation(reply) : call->handle_publication(reply);
   };
-  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, action, spec_, on_complete),
+  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete),
                             context_.runtime.get_time() + context_.options.timeout);
 }
 
-void ImportCall::handle_catalog(Result<Catalog> catalog) {
-  if (!catalog.ok()) {
-    Status status = catalog.get_status();
-    // An unpublished table is invisible, so the outcome of the change does not concern the caller.
-    if (phase_ != Phase::kPublishing && status.code == ErrorCode::kOutcomeUnknown) {
-      status.code = ErrorCode::kUnavailable;
-    }
+void ImportCall::handle_creation(const Result<CatalogReply>& reply) {
+  if (!reply.ok()) {
+    Status status = reply.get_status();
+    // A table that is not sealed is never published, so the outcome of the change does not concern the
+    // caller.
+    if (status.code == ErrorCode::kOutcomeUnknown) status.code = ErrorCode::kUnavailable;
     return finish(std::move(status));
   }
-  if (phase_ == Phase::kCreating && part_.index != 0) {
-    const auto existing = std::ranges::find(catalog->tables, spec_.name, &TableSpec::name);
-    if (existing == catalog->tables.end() || !is_published(existing->state) || spec_.replaces_existing)
-      return join_parts();
-    return finish({ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", spec_.name)});
+  const std::vector<TableSpec>& tables = reply->catalog.tables;
+  if (part_.index != 0) {
+    const auto existing = std::ranges::find(tables, spec_.name, &TableSpec::name);
+    if (existing != tables.end() && is_published(existing->state) && !spec_.replaces_existing)
+      return finish({ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", spec_.name)});
+    const std::optional<std::string> conflict = describe_replacement_conflict(tables, spec_.name);
+    return conflict ? finish({ErrorCode::kInvalidArgument, *conflict}) : join_parts();
   }
-  const auto table = std::ranges::find(catalog->tables, spec_.creation_id, &TableSpec::creation_id);
-  if (table == catalog->tables.end()) {
+  const auto table = std::ranges::find(tables, spec_.creation_id, &TableSpec::creation_id);
+  if (table == tables.end()) {
     return finish(
         {ErrorCode::kNotFound, fmt::format("table '{}' was dropped during its import", spec_.name)});
   }
-  if (phase_ == Phase::kSealing) {
-    enter_phase(Phase::kPublishing);
-    return update_catalog(CatalogAction::kPublish);
-  }
   spec_ = *table;
-  if (phase_ == Phase::kPublishing) {
-    phase_ = Phase::kPublished;
-    return finish({});
-  }
   join_parts();
 }
 
+// An abandonment settles an unknown outcome: after it, the table is published or never will be.
+void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
+  if (phase_ == Phase::kSealing && reply.get_status().code == ErrorCode::kOutcomeUnknown) {
+    seal_failure_ = reply.get_status();
+    phase_ = Phase::kAbandoning;
+    return submit_command(AbandonOperation{spec_.creation_id});
+  }
+  if (!reply.ok() && phase_ == Phase::kAbandoning) return finish(seal_failure_);
+  if (!reply.ok())
+    return reply.get_status().code == ErrorCode::kNotFound ? finish(reply.get_status())
+                                                           : abort(reply.get_status());
+  phase_ = Phase::kEnded;
+  const TableSpec* table = reply->catalog.find_table(spec_.id);
+  if (table == nullptr || !is_same_table(*table, spec_)) {
+    return finish({ErrorCode::kUnavailable,
+                   fmt::format("the import of table '{}' was abandoned, because it did not become durable in "
+                               "every group in time",
+                               spec_.name)});
+  }
+  spec_ = *table;
+  finish({});
+}
+
 void ImportCall::join_parts() {
-  parts_ = std::make_unique<ImportParts>(context_, groups_[kImportRegistryGroup]->get_leader(), spec_, part_,
+  parts_ = std::make_unique<ImportParts>(context_, groups_[kOperationGroup]->get_leader(), spec_, part_,
                                          source_.source_id, [this](bool has_progressed) {
                                            if (has_progressed) progress_time_ = context_.runtime.get_time();
                                            schedule_step();
@@ -146,8 +164,8 @@ Status ImportCall::advance_phase() {
     enter_phase(Phase::kSyncing);
   } else if (phase_ == Phase::kAwaitingParts && parts_->is_published()) {
     // Changes nothing, and is acknowledged under the same conditions as the request of part 0.
-    enter_phase(Phase::kPublishing);
-    update_catalog(CatalogAction::kPublish);
+    enter_phase(Phase::kSealing);
+    submit_command(SealImport{spec_});
   }
   return {};
 }
@@ -199,7 +217,7 @@ Status ImportCall::seal_table() {
     if (Status status = imports_[group].check_durability(); !status.ok()) return status;
   }
   enter_phase(Phase::kSealing);
-  update_catalog(CatalogAction::kSeal);
+  submit_command(SealImport{spec_});
   return {};
 }
 
@@ -217,7 +235,7 @@ Status ImportCall::describe_timeout() const {
 
 Status ImportCall::get_abort_status(Status cause) const {
   const bool may_be_published =
-      phase_ == Phase::kPublishing ||
+      phase_ >= Phase::kSealing ||
       (phase_ == Phase::kAwaitingParts && part_.index != 0 && cause.code != ErrorCode::kNotFound);
   if (!may_be_published) return cause;
   return {ErrorCode::kOutcomeUnknown, "the table may have been published: " + cause.message};

@@ -1,5 +1,5 @@
-// Creates a table as kImporting, streams its symbols to every group, seals it, and publishes it once every
-// group has confirmed that it is durable. Of several parts, each streams its share, and part 0 does the rest.
+// Creates a table as kImporting, streams its symbols to every group, and seals it. The cluster then
+// publishes it. Of several parts, each streams its share, and part 0 does the rest.
 #pragma once
 
 #include "client/catalog/catalog_call.h"
@@ -29,16 +29,17 @@ class ImportCall final : public Call {
     kSyncing,
     kConfirmingViews,
     kSealing,
-    kPublishing,
-    kPublished
+    kAbandoning,  // The seal has an unknown outcome.
+    kEnded,
   };
 
   void start() override;
   void stop() override;
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
-  void update_catalog(CatalogAction action);
-  void handle_catalog(Result<Catalog> catalog);
+  void submit_command(CatalogCommand command);
+  void handle_creation(const Result<CatalogReply>& reply);
+  void handle_publication(const Result<CatalogReply>& reply);
   void enter_phase(Phase phase);
   void schedule_step();
   void run_step();
@@ -62,6 +63,7 @@ class ImportCall final : public Call {
   Duration phase_time_{};
   Duration progress_time_{};
   uint64_t reported_row_count_ = 0;
+  Status seal_failure_;
   std::unique_ptr<ImportParts> parts_;
   std::optional<TableContext> table_;
   std::deque<GroupImport> imports_;

@@ -177,6 +177,7 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result) {
   Write& write = entry->second;
   if (result.code == ReplyCode::kOk) return complete_write(entry, {}, result.version);
   if (!result.is_in_doubt && write.doubt_count > 0) --write.doubt_count;
+  if (result.code == ReplyCode::kOutdatedTable) write.source->handle_restore(result.version);
   Status status = write.source->describe_rejection(write.index, result);
   // Versions never repeat, so a delayed attempt fails too.
   if (result.code == ReplyCode::kVersionMismatch) return complete_write(entry, std::move(status), 0);

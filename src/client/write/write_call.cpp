@@ -28,7 +28,8 @@ WriteCall::WriteCall(ClientContext& context, const GroupClients& groups, WriteWi
                  .creation_id = table_->spec.creation_id,
                  .kind = arguments.kind,
                  .expected_version = arguments.expected_version,
-                 .update = arguments.update},
+                 .update = arguments.update,
+                 .restore_generation = table_->spec.restore_generation},
       input_bytes_(operation_.get_input_bytes(table_->spec.options)) {}
 
 Status WriteCall::validate_arguments() const {
@@ -51,8 +52,28 @@ void WriteCall::start() {
   if (Status status = validate_arguments(); !status.ok()) return finish(std::move(status));
   if (arguments_.ids.empty()) return finish({});
   if (arguments_.kind == WriteKind::kPut) repeats_ = RepeatIndex(arguments_.ids);
+  if (const auto known = window_.restore_generations.find(operation_.creation_id);
+      known != window_.restore_generations.end())
+    operation_.restore_generation = std::max(operation_.restore_generation, known->second);
   window_.waiting_calls.emplace(get_id(), this);
   admit_waiting_calls();
+}
+
+// A call that waits for a primary asks for views.
+void WriteCall::on_group_change() {
+  for (const auto& group : groups_) {
+    const uint64_t generation = group->get_leader().get_catalog_progress().served_generation;
+    if (generation != 0 && group->get_leader().get_view_time() > get_start_time())
+      observed_generation_ = std::min(observed_generation_, generation);
+  }
+}
+
+// Unless something shows that the call preceded the restore, only its handle did, and it continues.
+void WriteCall::handle_restore(uint64_t restore_generation) {
+  if (window_.restore_generations.size() > kMaxTableCount) window_.restore_generations.clear();
+  window_.restore_generations[operation_.creation_id] = restore_generation;
+  if (completed_count_ == 0 && restore_generation <= observed_generation_)
+    operation_.restore_generation = std::max(operation_.restore_generation, restore_generation);
 }
 
 size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
@@ -102,6 +123,11 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
           "cannot write " + row + ": the disk of a server that holds it is full; drop a table or add space"};
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
+    case ReplyCode::kOutdatedTable:
+      if (result.version <= operation_.restore_generation) return {};
+      [[fallthrough]];
+    case ReplyCode::kRestored:
+      return {ErrorCode::kCancelled, "a restore of a snapshot ended the write to " + row};
     case ReplyCode::kHistoryTooShort:
       return {ErrorCode::kOutcomeUnknown, "the primary of " + row + " no longer has the request id"};
     case ReplyCode::kInvalidArgument:

@@ -17,10 +17,11 @@ struct WriteArguments {
 
 class WriteCall;
 
-// The limit that all write calls of a client share.
+// What all write calls of a client share.
 struct WriteWindow {
   size_t used_bytes = 0;
   absl::btree_map<CallId, WriteCall*> waiting_calls;
+  absl::btree_map<uint64_t, uint64_t> restore_generations;  // That primaries have named, by creation id.
 };
 
 class WriteCall final : public Call, private WriteSource {
@@ -33,9 +34,11 @@ class WriteCall final : public Call, private WriteSource {
   const WriteOperation& get_operation() const override { return operation_; }
   RowWrite make_row_write(uint32_t index) const override;
   Status describe_rejection(uint32_t index, const WriteResult& result) const override;
+  void handle_restore(uint64_t restore_generation) override;
   bool has_failed() const override { return !result_.ok(); }
   void complete_row(uint32_t index, Status status, Version version) override;
 
+  void on_group_change() override;
   void start() override;
   void stop() override;
   Status describe_timeout() const override;
@@ -58,6 +61,8 @@ class WriteCall final : public Call, private WriteSource {
   size_t open_count_ = 0;
   size_t completed_count_ = 0;  // Includes repeated ids.
   Duration last_completion_time_ = Duration::min();
+  // The restores after this generation of the catalog are known to have ended after the call began.
+  uint64_t observed_generation_ = UINT64_MAX;
   Status result_;
 };
 

@@ -29,13 +29,19 @@ Primary::Primary(const ServerContext& context, RoundGate& gate, PeerReader& peer
 
 void Primary::handle_write(ConnectionId connection, const WriteRequest& request) {
   const ReplyCode operation_code = check_operation(context_, request.operation);
+  const Version restore_generation =
+      operation_code == ReplyCode::kOutdatedTable
+          ? context_.state.get_tables().find_table(request.operation.table)->spec.restore_generation
+          : 0;
   std::vector<RowWrite> valid_writes;
   valid_writes.reserve(request.writes.size());
   for (const RowWrite& write : request.writes) {
     const ReplyCode code =
         operation_code == ReplyCode::kOk ? check_write(context_, request.operation, write) : operation_code;
-    code == ReplyCode::kOk ? valid_writes.push_back(write)
-                           : intake_.send_result(connection, {.request_id = write.request_id, .code = code});
+    code == ReplyCode::kOk
+        ? valid_writes.push_back(write)
+        : intake_.send_result(connection,
+                              {.request_id = write.request_id, .code = code, .version = restore_generation});
   }
   uint64_t turn_offset = 0;
   for (QueuedWrite& write : intake_.admit_writes(connection, request.operation, valid_writes)) {
@@ -199,13 +205,20 @@ void Primary::finish_load(const RowLoader::Load& load, Buffer record) {
 
 void Primary::start_batch(RowId id, Row& row) {
   const TableId batch_state_table = row.writes.front().request->operation.get_state_table();
-  editor_.start_edit(*context_.state.get_tables().find_table(id.first), id.second, row.records);
+  const TableEntry& table = *context_.state.get_tables().find_table(id.first);
+  editor_.start_edit(table, id.second, row.records);
   row.batch_size = 0;
   auto* write = row.writes.begin();
   for (; write != row.writes.end() && row.batch_size < kMaxBatchWrites; ++write) {
     const TableId state_table = write->request->operation.get_state_table();
     if (state_table != 0 && state_table != batch_state_table) break;
     if (answer_from_history(*write, row.key)) continue;
+    if (const ReplyCode code = check_table_version(table.spec, write->request->operation);
+        code != ReplyCode::kOk) {
+      BATCHSTORE_PROBE("primary.write_ended_by_restore");
+      finish_write(*write, code);
+      continue;
+    }
     BATCHSTORE_CHECK(++version_counter_ != 0);
     editor_.apply_write(*write, make_stamp(context_.get_epoch(), version_counter_));
     std::swap(row.writes[row.batch_size++], *write);

@@ -126,15 +126,31 @@ void ClientNode::record_write(RowCall& call, const Status& status) {
 
 void ClientNode::start_creation(const std::string& name, const TableOptions& options, Duration timeout,
                                 TableCallback on_complete) {
-  const TableSpec table{
-      .name = name, .options = options, .creation_id = get_process()->get_runtime().generate_random()};
-  start_catalog_action(CatalogAction::kCreate, table, timeout,
-                       [name, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
-                         if (!catalog.ok()) return on_complete(catalog.get_status());
-                         const auto created = std::ranges::find(catalog->tables, name, &TableSpec::name);
-                         BATCHSTORE_CHECK(created != catalog->tables.end());
-                         on_complete(*created);
-                       });
+  start_named_command(CreateTable{name, options}, name, timeout, std::move(on_complete));
+}
+
+void ClientNode::start_snapshot(const TableSpec& table, const std::string& name, Duration timeout,
+                                TableCallback on_complete) {
+  start_named_command(CreateSnapshots{{{table, name}}}, name, timeout, std::move(on_complete));
+}
+
+void ClientNode::start_restore(const TableSpec& table, const std::string& name, Duration timeout,
+                               StatusCallback on_complete) {
+  start_command(RestoreSnapshots{{{table, name}}}, timeout,
+                [on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+                  on_complete(catalog.get_status());
+                });
+}
+
+void ClientNode::start_named_command(CatalogCommand command, const std::string& name, Duration timeout,
+                                     TableCallback on_complete) {
+  start_command(std::move(command), timeout,
+                [name, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+                  if (!catalog.ok()) return on_complete(catalog.get_status());
+                  const auto created = std::ranges::find(catalog->tables, name, &TableSpec::name);
+                  BATCHSTORE_CHECK(created != catalog->tables.end());
+                  on_complete(*created);
+                });
 }
 
 void ClientNode::start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
@@ -146,9 +162,9 @@ void ClientNode::start_import(const std::string& name, const TableOptions& optio
   core_->import_table(name, options, {read_row}, part, std::move(on_complete));
 }
 
-void ClientNode::start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
-                                      absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
-  core_->update_catalog(action, table, get_deadline(timeout), std::move(on_complete));
+void ClientNode::start_command(CatalogCommand command, Duration timeout,
+                               absl::AnyInvocable<void(Result<Catalog>)> on_complete) {
+  core_->update_catalog(std::move(command), get_deadline(timeout), std::move(on_complete));
 }
 
 }  // namespace batchstore::simulation

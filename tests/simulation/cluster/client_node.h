@@ -30,8 +30,12 @@ class ClientNode final : public Node {
                       TableCallback on_complete);
   void start_import(const std::string& name, const TableOptions& options, TableCallback on_complete,
                     ImportPart part = {});
-  void start_catalog_action(CatalogAction action, const TableSpec& table, Duration timeout,
-                            absl::AnyInvocable<void(Result<Catalog>)> on_complete);
+  void start_snapshot(const TableSpec& table, const std::string& name, Duration timeout,
+                      TableCallback on_complete);
+  void start_restore(const TableSpec& table, const std::string& name, Duration timeout,
+                     StatusCallback on_complete);
+  void start_command(CatalogCommand command, Duration timeout,
+                     absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 
   ClientCore& get_core() { return *core_; }
 
@@ -55,6 +59,8 @@ class ClientNode final : public Node {
     cache_segment_.reset();
   }
 
+  void start_named_command(CatalogCommand command, const std::string& name, Duration timeout,
+                           TableCallback on_complete);
   void record_read(RowCall& call, Duration start_time);
   void record_write(RowCall& call, const Status& status);
   Duration get_true_time() const { return get_context().world.events.get_time(); }

@@ -15,7 +15,7 @@ struct ClusterOptions {
   int64_t max_drift_ppm = 0;  // Of each host's clock, in either direction.
   Timing timing;
   Limits limits;
-  uint32_t added_group_count = 0;  // They store no rows until CatalogAction::kAddGroups.
+  uint32_t added_group_count = 0;  // They store no rows until AddGroups.
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.

@@ -31,8 +31,7 @@ TEST_F(CatalogChange, DroppedTableTakesNoReadOrWriteInAnyGroup) {
   table_->may_be_dropped = true;
   const auto catalog = cluster_->run_call<Result<Catalog>>(
       [&](auto on_complete) {
-        cluster_->clients[0].start_catalog_action(CatalogAction::kDrop, table_->spec, kCallTimeout,
-                                                  std::move(on_complete));
+        cluster_->clients[0].start_command(DropTable{table_->spec}, kCallTimeout, std::move(on_complete));
       },
       2 * kCallTimeout);
   ASSERT_TRUE(catalog.ok());
@@ -64,14 +63,12 @@ TEST_P(Replacement, HappensOnceAndEndsReadsOfTheOldTableInEveryGroup) {
   RecordedTable& old_table = *table_;
   old_table.may_be_dropped = true;
   RecordedTable& new_table = cluster_->add_table(*create_table("new"));
-  TableSpec request = new_table.spec;
-  request.name = old_table.spec.name;
-  request.replaces_existing = true;
+  const RenameTable request{new_table.spec, old_table.spec.name, true};
   cluster_->world.events.schedule_after(GetParam() * 1ms, [&] { restart_cluster_after_power_loss(); });
-  const Result<Catalog> catalog = run_action(CatalogAction::kRename, request);
+  const Result<Catalog> catalog = run_command(request);
   ASSERT_EQ(catalog.get_status().message, "");
   ASSERT_EQ(catalog->tables.size(), 1U);
-  EXPECT_EQ(catalog->tables[0].name, request.name);
+  EXPECT_EQ(catalog->tables[0].name, request.new_name);
 
   RecordedTable follower_of_old_name = new_table;
   follower_of_old_name.spec.creation_id = get_named_identity(new_table.spec);

@@ -19,10 +19,10 @@ class CatalogScenario : public Scenario {
         2 * timeout);
   }
 
-  Result<Catalog> run_action(CatalogAction action, const TableSpec& table = {}, size_t client = 0) {
+  Result<Catalog> run_command(const CatalogCommand& command, size_t client = 0) {
     return cluster_->run_call<Result<Catalog>>(
         [&](auto on_complete) {
-          cluster_->clients[client].start_catalog_action(action, table, kCallTimeout, std::move(on_complete));
+          cluster_->clients[client].start_command(command, kCallTimeout, std::move(on_complete));
         },
         2 * kCallTimeout);
   }

@@ -36,7 +36,7 @@ TEST_F(Discovery, NeedsOnlyTheAddressOfAStandby) {
   const size_t standby = cluster_->find_leader(1) == &cluster_->coordinators[2] ? 3 : 2;
   cluster_->clients[1].restart_with_config(
       {.code = "replica7", .coordinators = {{.address = cluster_->config.coordinators[standby].address}}});
-  ASSERT_EQ(run_action(CatalogAction::kList, {}, 1).get_status().message, "");
+  ASSERT_EQ(run_command(ListTables{}, 1).get_status().message, "");
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, make_id_range(0, 30))), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, make_id_range(0, 30), 1)), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 30), 1)), ErrorCode::kOk);

@@ -45,18 +45,16 @@ class Expansion : public CatalogScenario {
 
   void activate_group() {
     wait_until([&] { return cluster_->find_leader(1) != nullptr; });
-    cluster_->message_client.send(
-        cluster_->find_leader(1)->get_name() + ":1",
-        CatalogRequest{.action = CatalogAction::kAddGroups, .change_id = 1, .group_count = 2});
+    cluster_->message_client.send(cluster_->find_leader(1)->get_name() + ":1",
+                                  CatalogRequest{.command = AddGroups{2}, .change_id = 1});
     wait_until([&] { return cluster_->get_catalog().group_count == 2; });
   }
 
   void resize_table(uint64_t row_count) {
-    TableSpec request = table_->spec;
-    request.options.row_count = row_count;
-    const Result<Catalog> catalog = run_action(CatalogAction::kResize, request);
+    const ResizeTable request{table_->spec, row_count};
+    const Result<Catalog> catalog = run_command(request);
     ASSERT_EQ(catalog.get_status().message, "");
-    table_->spec = *std::ranges::find(catalog->tables, request.id, &TableSpec::id);
+    table_->spec = *std::ranges::find(catalog->tables, request.table.id, &TableSpec::id);
   }
 
   void update_and_read_rows(int64_t first_id) {
@@ -71,7 +69,7 @@ class Expansion : public CatalogScenario {
   void TearDown() override {
     start_new_nodes();
     restart_coordinators(cluster_->config);
-    EXPECT_TRUE(run_action(CatalogAction::kList, {}, 1).ok());
+    EXPECT_TRUE(run_command(ListTables{}, 1).ok());
     Scenario::TearDown();
   }
 

@@ -55,7 +55,7 @@ TEST_F(FullDisk, RefusesWritesButServesReadsRestartsAndDrops) {
   EXPECT_EQ(wait_for_call(start_read({0, row_count - 1})), ErrorCode::kOk);
   table_->may_be_dropped = true;
   const auto start_drop = [&](auto on_complete) {
-    client.start_catalog_action(CatalogAction::kDrop, *spec, kCallTimeout, std::move(on_complete));
+    client.start_command(DropTable{*spec}, kCallTimeout, std::move(on_complete));
   };
   EXPECT_TRUE(cluster_->run_call<Result<Catalog>>(start_drop, kCallTimeout).ok());
   run_for(1s);

@@ -112,11 +112,10 @@ TEST_F(HotCopies, ServeUnwrittenRowsThatWereAddedToAnImportedTable) {
       },
       kCallTimeout);
   ASSERT_TRUE(spec.ok());
-  TableSpec request = *spec;
-  request.options.row_count = 128;
-  const Result<Catalog> catalog = run_action(CatalogAction::kResize, request);
+  const ResizeTable request{*spec, 128};
+  const Result<Catalog> catalog = run_command(request);
   ASSERT_TRUE(catalog.ok());
-  table_ = &cluster_->add_table(*std::ranges::find(catalog->tables, request.id, &TableSpec::id));
+  table_ = &cluster_->add_table(*std::ranges::find(catalog->tables, request.table.id, &TableSpec::id));
   EXPECT_LT(read_at_rate(6, 100, /*id=*/100), 115);
   EXPECT_EQ(get_probe_count("copy.load_failed"), 0);
 }

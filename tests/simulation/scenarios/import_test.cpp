@@ -23,7 +23,7 @@ class PartialImport : public Scenario {
     cluster_->set_frame_hook([this, host](const FrameInfo& info) {
       const MessageType type = get_message_type(info.frame);
       CatalogRequest request;
-      if (holds_seal_ && decode_message(info.frame, request) && request.action == CatalogAction::kSeal) {
+      if (holds_seal_ && decode_message(info.frame, request) && is_any_of<SealImport>(request.command)) {
         ++intercepted_count_;
         return FrameAction::kHold;
       }

@@ -24,14 +24,14 @@ TEST_F(MetadataLoss, APausedLeaderDoesNotRecreateADroppedTable) {
   cluster_->set_frame_hook([&](const FrameInfo& info) {
     CatalogRequest request;
     if (paused_leader == nullptr && decode_message(info.frame, request) &&
-        request.action == CatalogAction::kCreate) {
+        is_any_of<CreateTable>(request.command)) {
       paused_leader = &*std::ranges::find(cluster_->coordinators, info.destination, &Node::get_name);
       paused_leader->pause();
       return FrameAction::kHold;
     }
     return FrameAction::kDeliver;
   });
-  ASSERT_TRUE(run_action(CatalogAction::kDrop, *create_table("second")).ok());
+  ASSERT_TRUE(run_command(DropTable{*create_table("second")}).ok());
   intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold, paused_leader->get_name());
   paused_leader->resume();
   run_for(2s);
@@ -48,7 +48,7 @@ TEST_F(MetadataLoss, ADeposedLeaderListsNoOldCatalogWhileEtcdIsDown) {
   cluster_->world.metadata.request_timeout = 1us;
   intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kHold);
   std::ranges::for_each(leaders, &Node::resume);
-  const Result<Catalog> catalog = run_action(CatalogAction::kList, {}, 1);
+  const Result<Catalog> catalog = run_command(ListTables{}, 1);
   cluster_->world.metadata.is_available = true;
   ASSERT_TRUE(catalog.ok()) << catalog.get_status().message;
   EXPECT_EQ(catalog->tables.size(), 2U);
@@ -68,7 +68,7 @@ TEST_F(MetadataLoss, LeadersRestoreAnOldOrEmptyEtcd) {
     ASSERT_TRUE(table.ok()) << table.get_status().message;
     EXPECT_EQ(table->id, ++newest_id);
     restart_cluster_after_power_loss();
-    EXPECT_EQ(run_action(CatalogAction::kList)->tables.size(), newest_id);
+    EXPECT_EQ(run_command(ListTables{})->tables.size(), newest_id);
     ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
     read_row(kRow);
   }
@@ -90,7 +90,7 @@ TEST_F(MetadataLoss, LeadersRestoreADeletedCatalogBase) {
   ASSERT_EQ(get_entries().erase(kCatalogBaseKey), 1U);
   run_for(10s);
   restart_cluster_after_power_loss();
-  EXPECT_EQ(run_action(CatalogAction::kList)->tables.size(), 41U);
+  EXPECT_EQ(run_command(ListTables{})->tables.size(), 41U);
 }
 
 TEST_F(MetadataLoss, ConcurrentCreationsAllTakeEffectOnce) {
@@ -114,7 +114,7 @@ TEST_F(MetadataLoss, AChangeDoesNotRewriteTheOtherTables) {
     written_bytes += value.size();
   };
   for (int round = 0; round < 20; ++round)
-    ASSERT_TRUE(run_action(CatalogAction::kDrop, *create_table("temporary")).ok());
+    ASSERT_TRUE(run_command(DropTable{*create_table("temporary")}).ok());
   cluster_->world.metadata.on_change = nullptr;
   EXPECT_LT(written_bytes / 40, encode_protobuf(cluster_->get_catalog()).size() / 8);
 }

@@ -86,9 +86,9 @@ class Snapshots : public testing::TestWithParam<uint64_t> {
     return rows;
   }
 
-  Result<TableSpec> change_snapshot(CatalogAction action, const std::string& name) {
+  Result<TableSpec> take_snapshot(const std::string& name) {
     const auto start_change = [&](TableCallback on_complete) {
-      reader_.get_core().change_snapshot(action, table_, name, get_deadline(reader_), std::move(on_complete));
+      reader_.start_snapshot(table_, name, kCallTimeout, std::move(on_complete));
     };
     return cluster_.run_call<Result<TableSpec>>(start_change, kRecoveryTimeout);
   }
@@ -97,8 +97,7 @@ class Snapshots : public testing::TestWithParam<uint64_t> {
     start_writes();
     const uint64_t min_number = acknowledged_number_;
     const Duration start_time = events_.get_time();
-    const Result<TableSpec> snapshot =
-        change_snapshot(CatalogAction::kCreateSnapshot, std::to_string(last_number_));
+    const Result<TableSpec> snapshot = take_snapshot(std::to_string(last_number_));
     creation_duration_ = events_.get_time() - start_time;
     const uint64_t max_number = last_number_;
     stop_writes();
@@ -111,16 +110,17 @@ class Snapshots : public testing::TestWithParam<uint64_t> {
   }
 
   void restore_newest_snapshot() {
-    ASSERT_EQ(
-        change_snapshot(CatalogAction::kBeginRestore, snapshots_.back().first.name).get_status().message, "");
+    const auto start_restore = [&](StatusCallback on_complete) {
+      reader_.start_restore(table_, snapshots_.back().first.name, kCallTimeout, std::move(on_complete));
+    };
+    ASSERT_EQ(cluster_.run_call<Status>(start_restore, kRecoveryTimeout).message, "");
     base_rows_ = snapshots_.back().second;
     base_number_ = last_number_;
   }
 
   void drop_newest_snapshot() {
     const auto start_drop = [&](auto on_complete) {
-      reader_.start_catalog_action(CatalogAction::kDrop, snapshots_.back().first, kCallTimeout,
-                                   std::move(on_complete));
+      reader_.start_command(DropTable{snapshots_.back().first}, kCallTimeout, std::move(on_complete));
     };
     EXPECT_EQ(cluster_.run_call<Result<Catalog>>(start_drop, kRecoveryTimeout).get_status().message, "");
     snapshots_.pop_back();
@@ -220,7 +220,7 @@ TEST_P(HealthySnapshots, PauseWritesBrieflyAndStoreOnlyChangedSymbols) {
 
   ASSERT_TRUE(cluster_.wait_until_quiescent(kRecoveryTimeout));
   const uint64_t symbol_count = count_symbols();
-  snapshots_.emplace_back(*change_snapshot(CatalogAction::kCreateSnapshot, "idle"), Rows());
+  snapshots_.emplace_back(*take_snapshot("idle"), Rows());
   start_put();
   events_.run_for(5s);
   const uint64_t changed_count = count_symbols();
@@ -231,9 +231,7 @@ TEST_P(HealthySnapshots, PauseWritesBrieflyAndStoreOnlyChangedSymbols) {
 }
 
 TEST_P(HealthySnapshots, AnOldDiskFoldsNoDeltaThatTheFirstOfTwoRestoresVoided) {
-  const auto create_snapshot = [&] {
-    snapshots_.emplace_back(*change_snapshot(CatalogAction::kCreateSnapshot, "empty"), Rows(kRowCount));
-  };
+  const auto create_snapshot = [&] { snapshots_.emplace_back(*take_snapshot("empty"), Rows(kRowCount)); };
   ServerNode& server = cluster_.servers[0];
   create_snapshot();
   start_writes();
@@ -250,26 +248,16 @@ TEST_P(HealthySnapshots, AnOldDiskFoldsNoDeltaThatTheFirstOfTwoRestoresVoided) {
   check_without_each_server();
 }
 
-TEST_P(HealthySnapshots, ResumeWritesIfTheirCreatorCrashes) {
-  reader_.get_core().change_snapshot(CatalogAction::kCreateSnapshot, table_, "lost", get_deadline(reader_),
-                                     [](const Result<TableSpec>&) {});
+TEST_P(HealthySnapshots, AreCompletedIfTheirCreatorCrashes) {
+  reader_.start_snapshot(table_, "orphan", kCallTimeout, [](const Result<TableSpec>&) {});
   ASSERT_TRUE(events_.run_until([&] { return cluster_.get_catalog().tables.size() == 2; }, kCallTimeout));
   reader_.crash();
   start_writes();
   stop_writes();
   EXPECT_LT(slowest_put_, 1500ms);
   events_.run_for(2s);
-  EXPECT_EQ(cluster_.get_catalog().tables.size(), 1);
-}
-
-TEST_P(HealthySnapshots, AreDroppedIfTheirCreatorCrashesAfterTheSeal) {
-  reader_.get_core().change_snapshot(CatalogAction::kCreateSnapshot, table_, "lost", get_deadline(reader_),
-                                     [](const Result<TableSpec>&) {});
-  ASSERT_TRUE(events_.run_until(
-      [&] { return cluster_.get_catalog().tables.back().state == TableState::kCut; }, kCallTimeout));
-  reader_.crash();
-  events_.run_for(62s);
-  EXPECT_EQ(cluster_.get_catalog().tables.size(), 1);
+  ASSERT_EQ(cluster_.get_catalog().tables.size(), 2);
+  EXPECT_TRUE(is_published(cluster_.get_catalog().tables.back().state));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HealthySnapshots, testing::Range<uint64_t>(0, 5));

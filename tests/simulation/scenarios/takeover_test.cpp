@@ -59,7 +59,7 @@ TEST_F(Takeover, IsFoundByAClientWhoseCatalogRequestsTheOldLeaderAnswers) {
   run_for(450ms);
   const PendingCall read = start_read({kRow});
   for (int count = 0; count < 1000; ++count, run_for(1ms)) {
-    cluster_->clients[0].start_catalog_action(CatalogAction::kList, {}, kCallTimeout, [](const auto&) {});
+    cluster_->clients[0].start_command(ListTables{}, kCallTimeout, [](const auto&) {});
   }
   EXPECT_TRUE(read->has_value());
   EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);

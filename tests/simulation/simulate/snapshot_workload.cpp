@@ -11,14 +11,6 @@ constexpr ptrdiff_t kMaxSnapshotCount = 3;
 constexpr size_t kSampledRowCount = 20;
 constexpr int kMaxRestoreStepCount = 10;
 
-void change_snapshot(ClientNode& client, CatalogAction action, const TableSpec& table,
-                     const std::string& name, Duration timeout, TableCallback on_complete) {
-  spdlog::info("{} {} of table {}", action == CatalogAction::kBeginRestore ? "restoring" : "creating", name,
-               table.id);
-  client.get_core().change_snapshot(
-      action, table, name, client.get_process()->get_runtime().get_time() + timeout, std::move(on_complete));
-}
-
 }  // namespace
 
 void SnapshotWorkload::start_step(ClientNode& client, RecordedTable& table, Duration timeout,
@@ -42,18 +34,18 @@ void SnapshotWorkload::start_step(ClientNode& client, RecordedTable& table, Dura
 
 void SnapshotWorkload::start_creation(RecordedTable& table, Step step) {
   EventQueue& events = cluster_.world.events;
-  change_snapshot(step.client, CatalogAction::kCreateSnapshot, table.spec,
-                  fmt::format("snapshot{}", name_count_++), step.timeout,
-                  [this, &table, &events, start_time = events.get_time(),
-                   on_complete = std::move(step.on_complete)](const Result<TableSpec>& spec) mutable {
-                    if (spec.ok()) {
-                      Snapshot& snapshot =
-                          snapshots_.emplace_back(Snapshot{&table, *spec, start_time, events.get_time()});
-                      snapshot.reads.spec = *spec;
-                      snapshot.reads.spec.name = table.spec.name;  // Selects the rows' codecs.
-                    }
-                    on_complete(spec.get_status());
-                  });
+  step.client.start_snapshot(
+      table.spec, fmt::format("snapshot{}", name_count_++), step.timeout,
+      [this, &table, &events, start_time = events.get_time(),
+       on_complete = std::move(step.on_complete)](const Result<TableSpec>& spec) mutable {
+        if (spec.ok()) {
+          Snapshot& snapshot =
+              snapshots_.emplace_back(Snapshot{&table, *spec, start_time, events.get_time()});
+          snapshot.reads.spec = *spec;
+          snapshot.reads.spec.name = table.spec.name;  // Selects the rows' codecs.
+        }
+        on_complete(spec.get_status());
+      });
 }
 
 void SnapshotWorkload::start_read(Snapshot& snapshot, size_t max_row_count, Step step) {
@@ -110,8 +102,8 @@ void SnapshotWorkload::start_drop(const TableSpec& spec, Step step) {
     }
   };
   raise_existence(Existence::kUnknown);
-  step.client.start_catalog_action(
-      CatalogAction::kDrop, spec, step.timeout,
+  step.client.start_command(
+      DropTable{spec}, step.timeout,
       [raise_existence, on_complete = std::move(step.on_complete)](const Result<Catalog>& catalog) mutable {
         if (catalog.ok()) raise_existence(Existence::kDropped);
         on_complete(catalog.get_status());
@@ -132,11 +124,8 @@ void SnapshotWorkload::continue_restore(Step step) {
   if (restore_->phase == RestorePhase::kReading) return start_read(snapshot, SIZE_MAX, std::move(step));
   if (restore_->phase == RestorePhase::kDropping) return start_drop(snapshot.spec, std::move(step));
   ++restore_->attempt_count;
-  change_snapshot(step.client, CatalogAction::kBeginRestore, snapshot.table->spec, snapshot.spec.name,
-                  step.timeout,
-                  [on_complete = std::move(step.on_complete)](const Result<TableSpec>& table) mutable {
-                    on_complete(table.get_status());
-                  });
+  step.client.start_restore(snapshot.table->spec, snapshot.spec.name, step.timeout,
+                            std::move(step.on_complete));
 }
 
 // The request of a failed attempt can arrive at any time, so the snapshot is then dropped before writes

@@ -77,13 +77,13 @@ void Workload::adopt_added_rows() {
 void Workload::start_table_change(Worker& worker, Duration timeout) {
   adopt_added_rows();
   if (random_.draw_boolean(0.25)) {
-    TableSpec request = targets_[random_.draw_index(targets_.size())].table->spec;
-    request.options.row_count += random_.draw_element({1, 20, 1000, 1'000'000});
-    return worker.client->start_catalog_action(CatalogAction::kResize, request, timeout,
-                                               [this, &worker](const Result<Catalog>&) {
-                                                 adopt_added_rows();
-                                                 schedule_call(worker);
-                                               });
+    const TableSpec& spec = targets_[random_.draw_index(targets_.size())].table->spec;
+    const uint64_t row_count = spec.options.row_count + random_.draw_element({1, 20, 1000, 1'000'000});
+    return worker.client->start_command(ResizeTable{spec, row_count}, timeout,
+                                        [this, &worker](const Result<Catalog>&) {
+                                          adopt_added_rows();
+                                          schedule_call(worker);
+                                        });
   }
   if (targets_.size() - dropped_tables_.size() < kMaxLiveTables && random_.draw_boolean(0.7)) {
     return start_new_table(*worker.client, random_.draw_boolean(0.7), timeout,
@@ -95,11 +95,11 @@ void Workload::start_table_change(Worker& worker, Duration timeout) {
   if (index == 0 || std::ranges::count(dropped_tables_, table.spec.id) != 0) return schedule_call(worker);
   spdlog::info("dropping table {}", table.spec.id);
   table.may_be_dropped = true;
-  worker.client->start_catalog_action(CatalogAction::kDrop, table.spec, timeout,
-                                      [this, &worker, id = table.spec.id](const Result<Catalog>& catalog) {
-                                        if (catalog.ok()) dropped_tables_.push_back(id);
-                                        schedule_call(worker);
-                                      });
+  worker.client->start_command(DropTable{table.spec}, timeout,
+                               [this, &worker, id = table.spec.id](const Result<Catalog>& catalog) {
+                                 if (catalog.ok()) dropped_tables_.push_back(id);
+                                 schedule_call(worker);
+                               });
 }
 
 void Workload::reconcile_catalog() {

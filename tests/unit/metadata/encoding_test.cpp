@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/metadata_format.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/status_messages.h"
@@ -92,12 +93,10 @@ TEST(GoldenEncoding, ViewAndCatalogMessages) {
                 .code = ReplyCode::kRetry,
                 .view = make_sample_view(),
                 .commit_index = 8,
-                .catalog_progress = {2, 1}},
-      "080510021a22080910071803214d000000000000002a0e080410011805200628828080805032010820082a0408021001");
-  expect_encoding(
-      CatalogRequest{.request_id = 5, .action = CatalogAction::kDrop, .table = make_sample_table()},
-      "080510031a30080312056974656d73180222140880a8d6b90710800818022001280b350000003f2a0201003163000000"
-      "000000003802");
+                .catalog_progress = {2}},
+      "080510021a22080910071803214d000000000000002a0e080410011805200628828080805032010820082a020802");
+  expect_encoding(CatalogRequest{.request_id = 5, .command = DropTable{make_sample_table()}},
+                  "0805121c08051218140000000a1208031163000000000000001a056974656d73");
   expect_encoding(
       CatalogReply{
           .request_id = 5, .code = ReplyCode::kBusy, .cause = "full", .catalog = make_sample_catalog()},

@@ -39,6 +39,7 @@ TEST_F(MetadataRebuild, TakesTheNewestStateFromWhicheverServerHasIt) {
     const ClusterMetadata metadata = compute_result().value();
     EXPECT_EQ(metadata.catalog.tables, reply->catalog.tables);
     EXPECT_TRUE(metadata.catalog.descends_from(reply->catalog.get_version()));
+    EXPECT_FALSE(metadata.catalog.includes_change({.generation = 6}));
     EXPECT_GE(metadata.catalog.next_table_id, 4U);
     EXPECT_GT(metadata.views.at(0).epoch, 6U);
     EXPECT_THAT(metadata.views[0].drained, testing::ElementsAre(3));

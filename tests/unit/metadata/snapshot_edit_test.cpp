@@ -1,69 +1,97 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "metadata/catalog_edit.h"
+#include "unit/metadata/catalog_fixture.h"
 
 namespace batchstore {
 namespace {
 
-class SnapshotRules : public testing::Test {
+using testing::ElementsAre;
+
+class SnapshotRules : public CatalogFixture {
  protected:
-  SnapshotRules() {
-    apply_action(CatalogAction::kCreate, {.name = "items", .options = {10, 4}, .creation_id = 1});
+  CreateSnapshots make_snapshots() {
+    return {{{items_, "items-1", ++last_id_}, {users_, "users-1", ++last_id_}}};
   }
 
-  ReplyCode apply_action(CatalogAction action, const TableSpec& table) {
-    return apply_catalog_request(catalog_, {0, action, table, ++change_id_, catalog_.get_version()}, 2).code;
-  }
-
-  static TableSpec make_request(const std::string& name) { return {.id = 1, .name = name, .creation_id = 1}; }
-
-  TableSpec publish_snapshot(const std::string& name, const std::vector<LeaseState>& lease_states = {}) {
-    TableSpec request = make_request(name);
-    request.lease_milliseconds = lease_states.empty() ? 0 : 1000;
-    request.lease_states = lease_states;
-    EXPECT_EQ(apply_action(CatalogAction::kCreateSnapshot, request), ReplyCode::kOk);
-    apply_action(CatalogAction::kSeal, catalog_.tables.back());
-    apply_action(CatalogAction::kPublish, catalog_.tables.back());
-    return catalog_.tables.back();
-  }
-
-  Catalog catalog_;
-  uint64_t change_id_ = 0;
+  const TableSpec items_ = create_table("items");
+  const TableSpec users_ = create_table("users");
 };
 
 TEST_F(SnapshotRules, KeepEveryTableWhoseSymbolsAreShared) {
-  const TableSpec older = publish_snapshot("older");
-  const TableSpec newer = publish_snapshot("newer");
-  EXPECT_EQ(apply_action(CatalogAction::kDrop, make_request("items")), ReplyCode::kInvalidArgument);
-  EXPECT_EQ(apply_action(CatalogAction::kBeginRestore, make_request("older")), ReplyCode::kInvalidArgument);
-  EXPECT_EQ(apply_action(CatalogAction::kBeginRestore, make_request("newer")), ReplyCode::kOk);
-  EXPECT_EQ(apply_action(CatalogAction::kDrop, newer), ReplyCode::kInvalidArgument);
-  EXPECT_EQ(apply_action(CatalogAction::kCreateSnapshot, make_request("third")), ReplyCode::kInvalidArgument);
-  EXPECT_EQ(apply_action(CatalogAction::kDrop, older), ReplyCode::kOk);
+  const TableSpec older = publish_snapshot(items_, "older");
+  const TableSpec newer = publish_snapshot(items_, "newer");
+  EXPECT_EQ(apply_command(DropTable{items_}), ReplyCode::kInvalidArgument);
+  EXPECT_EQ(apply_command(RestoreSnapshots{{{items_, "older"}}}), ReplyCode::kInvalidArgument);
+  EXPECT_EQ(apply_command(RestoreSnapshots{{{items_, "newer"}}}), ReplyCode::kOk);
+  const AdvanceOperation completion{catalog_.generation};
+  EXPECT_EQ(apply_command(DropTable{newer}), ReplyCode::kVersionMismatch);
+  EXPECT_EQ(apply_command(make_snapshots()), ReplyCode::kVersionMismatch);
+  EXPECT_EQ(apply_command(DropTable{older}), ReplyCode::kOk);
+  EXPECT_EQ(apply_command(completion), ReplyCode::kOk);
+  EXPECT_EQ(apply_command(DropTable{newer}), ReplyCode::kOk);
 }
 
-TEST_F(SnapshotRules, ARenewalPreventsAnExpiryThatWasDecidedBeforeIt) {
-  TableSpec snapshot = publish_snapshot("temporary", {LeaseState::kHeld});
-  apply_action(CatalogAction::kUpdateLease, snapshot);
-  apply_action(CatalogAction::kUpdateLease, snapshot);
-  EXPECT_EQ(catalog_.generation, snapshot.generation + 1);
-  snapshot.state = TableState::kImporting;
-  apply_action(CatalogAction::kDrop, snapshot);
-  EXPECT_EQ(catalog_.tables.size(), 2);
-  ++snapshot.generation;
-  apply_action(CatalogAction::kDrop, snapshot);
-  EXPECT_EQ(catalog_.tables.size(), 1);
+TEST_F(SnapshotRules, ALateRestoreIsRefusedAfterItsRepetition) {
+  publish_snapshot(items_, "checkpoint");
+  const CatalogRequest first = make_request(RestoreSnapshots{{{items_, "checkpoint"}}});
+  EXPECT_EQ(apply_command(first.command), ReplyCode::kOk);
+  EXPECT_EQ(apply_request(first), ReplyCode::kVersionMismatch);
+  advance_operation();
+  EXPECT_EQ(apply_request(first), ReplyCode::kVersionMismatch);
+  EXPECT_EQ(catalog_.tables.front().restore_source_id, 0);
 }
 
-TEST_F(SnapshotRules, TheLastReleaseDropsATemporarySnapshotDespiteALateRenewal) {
-  using enum LeaseState;
-  TableSpec snapshot = publish_snapshot("temporary", {kHeld, kHeld});
-  for (const auto& states : {std::vector{kReleased, kHeld}, {kHeld, kHeld}, {kHeld, kReleased}}) {
-    EXPECT_EQ(catalog_.tables.size(), 2);
-    snapshot.lease_states = states;
-    apply_action(CatalogAction::kUpdateLease, snapshot);
+TEST_F(SnapshotRules, OneOperationAdvancesAllItsTablesOncePerStep) {
+  add_entry(CreateOptimizerState{users_, OptimizerKind::kAdam});
+  add_entry(make_snapshots());
+  for (const TableState state : {TableState::kCut, TableState::kCreated}) {
+    const AdvanceOperation step{catalog_.generation};
+    add_entry(step);
+    add_entry(step);
+    ASSERT_EQ(catalog_.tables.size(), 6);
+    for (const TableSpec& snapshot : std::span(catalog_.tables).last(3)) EXPECT_EQ(snapshot.state, state);
   }
-  EXPECT_EQ(catalog_.tables.size(), 1);
+}
+
+TEST_F(SnapshotRules, AnOperationThatLosesOneSnapshotIsAbandonedWhole) {
+  add_entry(AbandonOperation{add_entry(make_snapshots()).creation_id});
+  EXPECT_THAT(list_names(), ElementsAre("items", "users"));
+  add_entry(make_snapshots());
+  add_entry(CreateSnapshots{{{items_, "items-1", ++last_id_}}});
+  EXPECT_THAT(list_names(), ElementsAre("items", "users", "items-1"));
+  add_entry(make_snapshots());
+  add_entry(DropTable{users_});
+  EXPECT_THAT(list_names(), ElementsAre("items"));
+}
+
+TEST_F(SnapshotRules, OneBadArgumentRefusesTheWholeOperation) {
+  publish_snapshot(items_, "old");
+  const Catalog initial = catalog_;
+  EXPECT_EQ(apply_command(CreateSnapshots{{{items_, "new", 91}, {users_, "old", 92}}}),
+            ReplyCode::kAlreadyExists);
+  EXPECT_EQ(apply_command(CreateSnapshots{{{items_, "new", 91}, {users_, "new", 92}}}),
+            ReplyCode::kInvalidArgument);
+  EXPECT_EQ(apply_command(RestoreSnapshots{{{items_, "old"}, {users_, "new"}}}), ReplyCode::kUnknownTable);
+  EXPECT_EQ(catalog_.tables, initial.tables);
+  EXPECT_EQ(catalog_.generation, initial.generation);
+}
+
+TEST_F(SnapshotRules, ARestoreAbandonsANewerSnapshotThatIsNotPublished) {
+  publish_snapshot(items_, "checkpoint");
+  add_entry(make_snapshots());
+  add_entry(RestoreSnapshots{{{items_, "checkpoint"}}});
+  EXPECT_THAT(list_names(), ElementsAre("items", "users", "checkpoint"));
+}
+
+TEST_F(SnapshotRules, AReplacingImportAndAPermanentSnapshotExcludeEachOtherFromTheStart) {
+  publish_snapshot(items_, "permanent");
+  publish_snapshot(users_, "temporary", 1000);
+  EXPECT_EQ(apply_command(BeginImport{make_creation("items"), true}), ReplyCode::kInvalidArgument);
+  const TableSpec import = add_entry(BeginImport{make_creation("users"), true});
+  EXPECT_EQ(apply_command(CreateSnapshots{{{users_, "late", 91}}}), ReplyCode::kInvalidArgument);
+  add_entry(SealImport{import});
+  advance_operation();
+  EXPECT_THAT(list_names(), ElementsAre("items", "permanent", "users"));
 }
 
 }  // namespace

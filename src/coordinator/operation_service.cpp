@@ -1,0 +1,207 @@
+#include "coordinator/operation_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxWaiterCount = 4096;
+constexpr int kPollsPerHeartbeat = 5;
+
+bool has_pending_operation(const Catalog& catalog) {
+  return std::ranges::any_of(
+      catalog.tables, [](const TableSpec& table) { return table.get_pending_generation().has_value(); });
+}
+
+}  // namespace
+
+OperationService::OperationService(const CoordinatorContext& context, const Leader& leader)
+    : context_(context),
+      leader_(leader),
+      step_timer_(context.environment.runtime.create_timer([this] { run_step(); })) {
+  schedule_step({});
+}
+
+void OperationService::handle_request(ConnectionId connection, const ImportPartRequest& request) {
+  ImportPartReply reply = imports_.handle_request(connection, request, get_catalog(), context_.get_time());
+  // The part stays registered, but its client must look for a successor.
+  if (reply.code == ReplyCode::kOk && !leader_.is_leading()) reply.code = ReplyCode::kRetry;
+  context_.send(connection, reply);
+}
+
+void OperationService::handle_request(ConnectionId connection, const CatalogRequest& request) {
+  CatalogReply reply{.request_id = request.request_id};
+  const auto* renewal = std::get_if<RenewLease>(&request.command);
+  if (!leader_.is_leading()) {
+    reply.code = ReplyCode::kRetry;
+    reply.cause =
+        fmt::format("the leader of group {} has not been confirmed by its servers", kOperationGroup);
+  } else if (renewal != nullptr && !is_valid_part(renewal->part)) {
+    reply.code = ReplyCode::kInvalidArgument;
+  } else if (renewal != nullptr) {
+    reply.lease = leases_.renew_lease(get_catalog(), *renewal);
+  } else if (waiters_.size() >= kMaxWaiterCount) {
+    reply.code = ReplyCode::kBusy;
+  } else {
+    return add_waiter({connection, request.request_id, std::get<AwaitChange>(request.command),
+                       context_.get_time() + context_.get_timing().heartbeat_interval});
+  }
+  context_.send(connection, reply);
+}
+
+void OperationService::add_waiter(Waiter waiter) {
+  if (get_catalog().includes_change(waiter.command.version)) {
+    for (const TableSpec& table : get_catalog().tables) {
+      if (!is_published(table.state) &&
+          std::ranges::count(waiter.command.creation_ids, table.creation_id) != 0)
+        leases_.set_remaining_time(table.id, kOperationLeaseDuration);
+    }
+    waiters_.push_back(std::move(waiter));
+    if (!links_) return schedule_step({});
+    return schedule_step(context_.get_timing().heartbeat_interval / kPollsPerHeartbeat);
+  }
+  // An earlier leader may have stored the change.
+  context_.catalog.refresh_catalog(
+      [this, lifetime = std::weak_ptr(lifetime_), waiter = std::move(waiter)](const absl::Status& status) {
+        if (lifetime.expired()) return;
+        if (get_catalog().includes_change(waiter.command.version)) return add_waiter(waiter);
+        context_.send(waiter.connection,
+                      CatalogReply{.request_id = waiter.request_id,
+                                   .code = status.ok() ? ReplyCode::kHistoryTooShort : ReplyCode::kRetry,
+                                   .cause = std::string(status.message())});
+      });
+}
+
+void OperationService::schedule_step(Duration delay) {
+  step_time_ = std::min(step_time_, context_.get_time() + delay);
+  step_timer_->set_deadline(step_time_);
+}
+
+void OperationService::run_step() {
+  step_time_ = Duration::max();
+  expire_leases();
+  const bool is_busy = !waiters_.empty() || has_pending_operation(get_catalog());
+  schedule_step(context_.get_timing().heartbeat_interval / (is_busy ? kPollsPerHeartbeat : 1));
+  // Replacing the connections also ends those that a power loss has left half open.
+  if (context_.get_time() - links_time_ > 2 * context_.get_timing().get_settle_timeout()) links_.reset();
+  if (is_busy) request_progress();
+  answer_waiters();
+}
+
+void OperationService::expire_leases() {
+  const Duration now = context_.get_time();
+  // Neither a pause of this process nor a time in which clients look for a successor ends a lease.
+  const Duration elapsed_time =
+      std::min(now - std::exchange(sweep_time_, now), context_.get_timing().heartbeat_interval);
+  if (!leader_.is_leading()) return;
+  imports_.remove_silent_parts(now);
+  for (CatalogCommand& command : leases_.advance_time(get_catalog(), elapsed_time)) {
+    BATCHSTORE_PROBE("coordinator.orphaned_import_dropped");
+    spdlog::warn(
+        "dropping an unfinished import or snapshot, or the snapshot of an export, that has no client");
+    context_.catalog.submit_command(std::move(command));
+  }
+}
+
+void OperationService::request_progress() {
+  const std::vector<NodeConfig>& coordinators = context_.environment.config.coordinators;
+  if (!links_) {
+    links_time_ = context_.get_time();
+    const auto on_frame = [this, &coordinators](uint32_t index, Bytes frame) {
+      return dispatch_message<ProgressReply>(
+          frame, [&](ProgressReply& reply) { record_progress(coordinators[index].group, std::move(reply)); });
+    };
+    links_.emplace(context_.environment.network, coordinators,
+                   OutgoingLinks::Handlers{on_frame, [](uint32_t) {}});
+  }
+  for (uint32_t index = 0; index < coordinators.size(); ++index) {
+    const GroupId group = coordinators[index].group;
+    if (group != kOperationGroup && group < context_.catalog.count_active_groups())
+      links_->send(index, ProgressRequest{get_catalog().generation});
+  }
+  if (std::optional<ProgressReply> reply = leader_.get_progress())
+    record_progress(kOperationGroup, *std::move(reply));
+}
+
+void OperationService::record_progress(GroupId group, ProgressReply reply) {
+  if (!get_catalog().descends_from(reply.version)) return context_.catalog.refresh_if_idle();
+  ProgressReply& progress = progress_[group];
+  if (reply.version.generation < progress.version.generation ||
+      (reply.version == progress.version && reply.unready_tables == progress.unready_tables &&
+       reply.unready_tables.empty() && !has_pending_operation(get_catalog())))
+    return;
+  progress = std::move(reply);
+  advance_operations();
+  answer_waiters();
+}
+
+std::optional<GroupId> OperationService::find_unready_group(uint64_t generation, TableId table) const {
+  for (GroupId group = 0; group < context_.catalog.count_active_groups(); ++group) {
+    const auto progress = progress_.find(group);
+    if (progress == progress_.end() || progress->second.version.generation < generation ||
+        std::ranges::count(progress->second.unready_tables, table) != 0)
+      return group;
+  }
+  return std::nullopt;
+}
+
+void OperationService::advance_operations() {
+  if (running_step_count_ != 0) return;
+  struct Step {
+    uint64_t creation_id = 0;
+    bool is_ready = true;
+  };
+  std::map<uint64_t, Step> steps;
+  for (const TableSpec& table : get_catalog().tables) {
+    const std::optional<uint64_t> generation = table.get_pending_generation();
+    if (!generation) continue;
+    Step& step = steps.try_emplace(*generation, Step{table.creation_id}).first->second;
+    step.is_ready = step.is_ready && !find_unready_group(*generation, table.id);
+  }
+  for (const auto& [generation, step] : steps) {
+    if (!step.is_ready) continue;
+    ++running_step_count_;
+    context_.catalog.submit_command(AdvanceOperation{generation},
+                                    [this, lifetime = std::weak_ptr(lifetime_),
+                                     creation_id = step.creation_id](const CatalogReply& reply) {
+                                      if (lifetime.expired()) return;
+                                      --running_step_count_;
+                                      if (reply.code == ReplyCode::kOk) schedule_step({});
+                                      if (reply.code != ReplyCode::kInvalidArgument) return;
+                                      spdlog::warn("abandoning an import: {}", reply.cause);
+                                      context_.catalog.submit_command(AbandonOperation{creation_id});
+                                    });
+  }
+}
+
+std::optional<std::string> OperationService::describe_delay(const AwaitChange& command) const {
+  uint64_t generation = command.version.generation;
+  for (const TableSpec& table : get_catalog().tables) {
+    if (std::ranges::count(command.creation_ids, table.creation_id) == 0) continue;
+    generation = std::max(generation, table.generation);
+    if (!table.get_pending_generation()) continue;
+    if (find_unready_group(generation)) break;
+    const std::optional<GroupId> group = find_unready_group(generation, table.id);
+    if (!group) return "etcd has not stored its next step";
+    return table.state == TableState::kSealed
+               ? fmt::format("too few servers of group {} have the table", *group)
+               : fmt::format("a server of group {} is unreachable", *group);
+  }
+  const std::optional<GroupId> group = find_unready_group(generation);
+  if (!group) return std::nullopt;
+  return fmt::format("group {} has no leader, or etcd or too many of its servers are down", *group);
+}
+
+void OperationService::answer_waiters() {
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    const std::optional<std::string> delay = describe_delay(waiter.command);
+    if (delay && context_.get_time() < waiter.deadline) return false;
+    context_.send(waiter.connection, CatalogReply{.request_id = waiter.request_id,
+                                                  .cause = delay.value_or(""),
+                                                  .catalog = delay ? Catalog{} : get_catalog(),
+                                                  .is_pending = delay.has_value()});
+    return true;
+  });
+}
+
+}  // namespace batchstore

@@ -1,0 +1,76 @@
+#include "protocol/catalog_messages.h"
+
+#include "common/protobuf_mapping.h"
+#include "protocol/catalog_messages.pb.h"
+
+namespace batchstore {
+namespace {
+
+template <size_t kIndex = 0>
+bool decode_alternative(uint32_t index, Bytes arguments, CatalogCommand& command) {
+  if constexpr (kIndex == std::variant_size_v<CatalogCommand>) {
+    return false;
+  } else {
+    return index == kIndex ? wire::decode(arguments, command.emplace<kIndex>())
+                           : decode_alternative<kIndex + 1>(index, arguments, command);
+  }
+}
+
+}  // namespace
+
+void copy_to_protobuf(const CatalogCommand& value, proto::CatalogCommand& message) {
+  message.set_index(static_cast<uint32_t>(value.index()));
+  std::visit(
+      [&](const auto& command) { wire::write_field(wire::encode(command), *message.mutable_arguments()); },
+      value);
+}
+
+bool move_from_protobuf(proto::CatalogCommand& message, CatalogCommand& value) {
+  return decode_alternative(message.index(), std::as_bytes(std::span(message.arguments())), value);
+}
+
+BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
+
+BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name)
+
+BATCHSTORE_DEFINE_PROTOBUF(CreateTable, name, options, creation_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(BeginImport, table, replaces_existing)
+
+BATCHSTORE_DEFINE_PROTOBUF(SealImport, table)
+
+BATCHSTORE_DEFINE_PROTOBUF(CreateOptimizerState, table, optimizer)
+
+BATCHSTORE_DEFINE_PROTOBUF(DropTable, table)
+
+BATCHSTORE_DEFINE_PROTOBUF(ResizeTable, table, row_count)
+
+BATCHSTORE_DEFINE_PROTOBUF(RenameTable, table, new_name, replaces_existing)
+
+BATCHSTORE_DEFINE_PROTOBUF(AddGroups, group_count)
+
+BATCHSTORE_DEFINE_PROTOBUF(NamedSnapshot, table, name, creation_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(CreateSnapshots, snapshots, lease_milliseconds)
+
+BATCHSTORE_DEFINE_PROTOBUF(RestoreSnapshots, snapshots)
+
+BATCHSTORE_DEFINE_PROTOBUF(AdvanceOperation, generation)
+
+BATCHSTORE_DEFINE_PROTOBUF(AbandonOperation, creation_id)
+
+BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids)
+
+BATCHSTORE_DEFINE_PROTOBUF(RenewLease, table, snapshot, part, has_all_parts, is_released)
+
+BATCHSTORE_DEFINE_PROTOBUF(LeaseStatus, snapshot, missing_part, has_all_parts)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogRequest, request_id, command, change_id, base_version, is_retry)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogReply, request_id, code, cause, catalog, is_pending, lease)
+
+BATCHSTORE_DEFINE_PROTOBUF(ProgressRequest, generation)
+
+BATCHSTORE_DEFINE_PROTOBUF(ProgressReply, version, unready_tables)
+
+}  // namespace batchstore
