@@ -82,7 +82,11 @@ absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
                               directory.open_file(temporary_name, OpenMode::kCreate));
   BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
   BodyWriter body(directory, *file, get_first_cursor(log_start.position));
-  std::exchange(state.emit_records, nullptr)([&](Bytes record) { body.append_entry(RecordEntry{record}); });
+  uint64_t record_bytes = 0;
+  std::exchange(state.emit_records, nullptr)([&](Bytes record) {
+    record_bytes += record.size();
+    body.append_entry(RecordEntry{record});
+  });
   for (const auto& [id, table] : state.index.get_tables())
     table.emit_entries([&](const LogEntry& entry) { body.append_entry(entry); });
   state.index = {};  // Frees the leaves that the store has replaced meanwhile.
@@ -95,7 +99,7 @@ absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
   BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
   BATCHSTORE_RETURN_IF_ERROR(directory.rename_file(temporary_name, kCheckpointName));
   BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
-  return CheckpointSize{body.get_payload_bytes(), std::min(state.pending_bytes, body.get_payload_bytes())};
+  return CheckpointSize{body.get_payload_bytes(), std::min(state.pending_bytes, record_bytes)};
 }
 
 absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start) {

@@ -22,6 +22,9 @@ struct DiskSpace {
 
 // The bytes are valid during the call. They are empty if the read failed, or would have had to block.
 using DirectReadCallback = absl::AnyInvocable<void(Bytes)>;
+// Receives true once the data is durable, false if a job must repeat the write, or the error of a failed
+// write.
+using DirectWriteCallback = absl::AnyInvocable<void(const absl::StatusOr<bool>&)>;
 
 // Thread-safe. Every call but try_read may block. Holes read as zeros. A power loss keeps or loses each
 // unsynced 512-byte sector as a whole.
@@ -90,7 +93,11 @@ class FileSystem {
   // positive. The caller bounds the number of reads.
   virtual void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
                                   DirectReadCallback on_read) = 0;
-  // Waits for the running jobs and reads, and discards all others and all outstanding callbacks.
+  // Tries File::write_durably within the file's size, without blocking and without a thread. Calls `on_done`
+  // like a job's callback. Until then `file` and `data`, whose address is a multiple of kBlockBytes, must
+  // stay valid, and no other durable write to `file` and no other direct write may start.
+  virtual void submit_direct_write(File& file, uint64_t offset, Bytes data, DirectWriteCallback on_done) = 0;
+  // Waits for the running jobs, reads and writes, and discards all others and all outstanding callbacks.
   virtual void cancel_jobs() = 0;
 };
 

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -21,7 +23,10 @@ namespace {
 
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {
+    struct statfs attributes {};
+    is_memory_backed_ = ::fstatfs(descriptor, &attributes) == 0 && attributes.f_type == TMPFS_MAGIC;
+  }
 
   absl::Status read(uint64_t offset, MutableBytes output) override {
     while (!output.empty()) {
@@ -51,6 +56,7 @@ class PosixFile final : public File {
 
   // On a miss the kernel starts the device read, so the queue depth does not depend on the reading threads.
   bool try_read(uint64_t offset, MutableBytes output) override {
+    if (is_memory_backed_) return read(offset, output).ok();
     if (supports_nowait_.load(std::memory_order_relaxed)) {
       const iovec vector{output.data(), output.size()};
       const ssize_t count = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT);
@@ -113,8 +119,11 @@ class PosixFile final : public File {
   }
 
   int get_nowait_descriptor() {
-    return supports_nowait_.load(std::memory_order_relaxed) ? get_direct_descriptor() : -1;
+    return !is_memory_backed_ && supports_nowait_.load(std::memory_order_relaxed) ? get_direct_descriptor()
+                                                                                  : -1;
   }
+  int get_direct_write_descriptor() const { return writes_directly_ ? durable_descriptor_.get() : -1; }
+  bool is_memory_backed() const { return is_memory_backed_; }
 
  private:
   absl::Status write_fully(const FileDescriptor& descriptor, uint64_t offset, Bytes data) const {
@@ -131,7 +140,8 @@ class PosixFile final : public File {
   absl::Status open_durable_descriptor() {
     durable_descriptor_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CLOEXEC | O_DSYNC));
     if (!durable_descriptor_.is_open()) return make_errno_status("open", path_);
-    ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT);  // Where this is refused, O_DSYNC suffices.
+    // Where this is refused, O_DSYNC suffices.
+    writes_directly_ = ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT) == 0;
     return absl::OkStatus();
   }
 
@@ -148,6 +158,8 @@ class PosixFile final : public File {
   FileDescriptor direct_descriptor_;
   FileDescriptor durable_descriptor_;
   const std::filesystem::path path_;
+  bool is_memory_backed_ = false;
+  bool writes_directly_ = false;  // With durable_descriptor_.
   std::atomic<bool> supports_nowait_ = true;
 };
 
@@ -159,6 +171,12 @@ absl::Status make_errno_status(const char* operation, const std::filesystem::pat
 }
 
 int get_direct_descriptor(File& file) { return static_cast<PosixFile&>(file).get_nowait_descriptor(); }
+
+int get_direct_write_descriptor(File& file) {
+  return static_cast<PosixFile&>(file).get_direct_write_descriptor();
+}
+
+bool is_memory_backed(File& file) { return static_cast<PosixFile&>(file).is_memory_backed(); }
 
 absl::StatusOr<std::shared_ptr<File>> open_posix_file(const std::filesystem::path& path, OpenMode mode) {
   const int descriptor =

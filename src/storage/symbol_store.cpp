@@ -72,7 +72,10 @@ class FileSymbolStore final : public SymbolStore {
     return ids;
   }
 
-  void append_record(Bytes record) override { writer_.commit_entry(RecordEntry{record}); }
+  void append_record(size_t record_bytes, RecordEncoder encode_record) override {
+    log_.append_record(record_bytes, encode_record);
+    checkpointer_.record_change();
+  }
 
   void sync(Callback on_durable) override { log_.sync(std::move(on_durable)); }
 

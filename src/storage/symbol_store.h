@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -44,6 +45,8 @@ enum class ReadMode : uint8_t {
   kFromDevice,   // Bypasses the symbol cache and the page cache, unless the symbol is not yet written out.
 };
 
+// Writes a record to the memory that it is given.
+using RecordEncoder = absl::FunctionRef<void(std::byte*)>;
 using RecordSink = absl::FunctionRef<void(Bytes)>;
 // Passes records to the sink. Runs once, on any thread, and owns or shares all that it reads.
 using RecordSource = absl::AnyInvocable<void(RecordSink)>;
@@ -120,7 +123,10 @@ class SymbolStore {
   virtual void drop_table(TableId table) = 0;
   virtual std::vector<TableId> list_tables() const = 0;
 
-  virtual void append_record(Bytes record) = 0;
+  virtual void append_record(size_t record_bytes, RecordEncoder encode_record) = 0;
+  void append_record(Bytes record) {
+    append_record(record.size(), [&](std::byte* output) { std::ranges::copy(record, output); });
+  }
   // Calls `on_durable`, never inline, once all changes so far are durable. Callbacks run in call order.
   virtual void sync(Callback on_durable) = 0;
   // Like sync, but also waits until the symbols so far are in their files, and not only in the log.

@@ -63,6 +63,16 @@ WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& 
 void WriteAheadLog::append_entry(const LogEntry& entry) {
   if (is_stopped_) return;
   open_batch_.append_entry(entry);
+  finish_append();
+}
+
+void WriteAheadLog::append_record(size_t record_bytes, RecordEncoder encode_record) {
+  if (is_stopped_) return;
+  encode_record(open_batch_.append_record(record_bytes));
+  finish_append();
+}
+
+void WriteAheadLog::finish_append() {
   schedule_idle_write();
   if (!open_batch_.is_full()) return;
   close_batch();
@@ -80,7 +90,7 @@ void WriteAheadLog::sync(Callback on_durable) {
 LogStart WriteAheadLog::start_generation() {
   if (open_batch_.get_payload_bytes() != 0) close_batch();
   ++open_position_.generation;
-  generation_bytes_ = 0;
+  previous_generation_bytes_ = std::exchange(generation_bytes_, 0);
   write_next_batch();
   return {open_position_, alignment_};
 }
@@ -103,9 +113,11 @@ void WriteAheadLog::stop() {
 
 void WriteAheadLog::close_batch() {
   last_batch_has_entries_ = open_batch_.get_payload_bytes() != 0;
-  generation_bytes_ += open_batch_.get_encoded_bytes(alignment_);
-  closed_bytes_ += open_batch_.get_encoded_bytes(alignment_);
-  closed_batches_.push_back({std::exchange(open_batch_, {}), open_position_});
+  const uint64_t offset = kLogHeaderBytes + generation_bytes_;
+  const size_t size = open_batch_.get_encoded_bytes(alignment_);
+  generation_bytes_ += size;
+  closed_bytes_ += size;
+  closed_batches_.push_back({std::exchange(open_batch_, {}), open_position_, offset, offset + size});
   ++open_position_.cursor.sequence;
 }
 
@@ -116,14 +128,46 @@ void WriteAheadLog::write_next_batch() {
     close_batch();
   }
   is_writing_ = true;
-  const size_t encoded_bytes = closed_batches_.front().batch.get_encoded_bytes(alignment_);
-  submit_job([this, closed = std::move(
-                        closed_batches_.front())]() mutable { return write_batch(std::move(closed)); },
-             [this, encoded_bytes] { finish_batch(encoded_bytes); });
+  Batch unused = std::exchange(active_batch_, std::move(closed_batches_.front())).batch;
   closed_batches_.pop_front();
+  unused.clear();
+  if (open_batch_.get_payload_bytes() == 0) open_batch_ = std::move(unused);
+  can_write_directly() ? write_directly() : write_on_thread();
+}
+
+// The thread takes a batch that changes the size of its file, or whose checksum would delay the event loop.
+bool WriteAheadLog::can_write_directly() const {
+  return job_count_ == 0 && active_batch_.offset != kLogHeaderBytes &&
+         active_batch_.end_offset - active_batch_.offset <= kMaxGrowthBytes &&
+         active_batch_.end_offset + kLargeBatchBytes <
+             log_files_[active_batch_.position.generation % 2].durable_bytes;
+}
+
+void WriteAheadLog::write_directly() {
+  auto& [batch, position, offset, end_offset] = active_batch_;
+  const LogFile& log = log_files_[position.generation % 2];
+  files_.submit_direct_write(*log.file, offset,
+                             batch.encode(position.cursor, log.durable_bytes, end_offset - offset),
+                             [this](const absl::StatusOr<bool>& is_durable) {
+                               if (!is_durable.ok()) return on_failure_(is_durable.status());
+                               if (*is_durable) BATCHSTORE_PROBE("storage.direct_write");
+                               *is_durable ? finish_batch() : write_on_thread();
+                             });
+}
+
+void WriteAheadLog::write_on_thread() {
+  submit_job(
+      [this, expected_bytes = previous_generation_bytes_] {
+        LogFile& log = log_files_[active_batch_.position.generation % 2];
+        if (active_batch_.offset == kLogHeaderBytes)
+          BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, expected_bytes));
+        return write_batch(log, active_batch_);
+      },
+      [this] { finish_batch(); });
 }
 
 void WriteAheadLog::submit_job(Job job, Callback on_success) {
+  ++job_count_;
   files_.submit_job(
       JobQueue::kLog,
       [this, job = std::move(job)]() mutable {
@@ -132,13 +176,14 @@ void WriteAheadLog::submit_job(Job job, Callback on_success) {
         return job_status_;
       },
       [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
+        --job_count_;
         status.ok() ? on_success() : on_failure_(status);
       });
 }
 
-void WriteAheadLog::finish_batch(size_t encoded_bytes) {
+void WriteAheadLog::finish_batch() {
   is_writing_ = false;
-  closed_bytes_ -= encoded_bytes;
+  closed_bytes_ -= active_batch_.end_offset - active_batch_.offset;
   ++durable_sequence_;
   write_next_batch();
   run_durable_callbacks();
@@ -168,31 +213,28 @@ void WriteAheadLog::write_if_idle() {
     close_batch();
     write_next_batch();
   }
-  if (last_batch_has_entries_ || open_batch_.get_payload_bytes() != 0) schedule_idle_write();
+  if (last_batch_has_entries_ || open_batch_.get_payload_bytes() != 0) return schedule_idle_write();
+  open_batch_ = {};  // Frees the memory of a burst.
 }
 
-absl::Status WriteAheadLog::write_batch(ClosedBatch closed) {
-  LogFile& log = log_files_[closed.position.generation % 2];
-  if (std::exchange(write_generation_, closed.position.generation) != closed.position.generation) {
-    BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, std::exchange(write_offset_, kLogHeaderBytes)));
-  }
-  const uint64_t offset =
-      std::exchange(write_offset_, write_offset_ + closed.batch.get_encoded_bytes(alignment_));
+absl::Status WriteAheadLog::write_batch(LogFile& log, ClosedBatch& closed) {
+  const uint64_t offset = closed.offset;
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
-  if (write_offset_ >= log.durable_bytes)
-    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, write_offset_, reserve_));
+  if (closed.end_offset >= log.durable_bytes)
+    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, closed.end_offset, reserve_));
   // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
-  const bool appends_zeros =
-      write_offset_ - offset < kLargeBatchBytes && log.durable_bytes - write_offset_ <= kLargeBatchBytes;
+  const bool appends_zeros = closed.end_offset - offset < kLargeBatchBytes &&
+                             log.durable_bytes - closed.end_offset <= kLargeBatchBytes;
   const uint64_t end_offset =
       appends_zeros
-          ? round_up(write_offset_ + std::clamp(write_offset_, kMinGrowthBytes, kMaxGrowthBytes), kBlockBytes)
-          : write_offset_;
+          ? round_up(closed.end_offset + std::clamp(closed.end_offset, kMinGrowthBytes, kMaxGrowthBytes),
+                     kBlockBytes)
+          : closed.end_offset;
   Bytes encoded = closed.batch.encode(closed.position.cursor, log.durable_bytes, end_offset - offset);
   const auto write_encoded = [&] { return log.file->write_durably(offset, encoded); };
   absl::Status status = write_encoded();
   if (absl::IsResourceExhausted(status)) {
-    encoded = encoded.first(write_offset_ - offset);  // Drops the zeros.
+    encoded = encoded.first(closed.end_offset - offset);  // Drops the zeros.
     status = reserve_.run_with_reserve(write_encoded);
   }
   log.durable_bytes = std::max<uint64_t>(log.durable_bytes, offset + encoded.size());

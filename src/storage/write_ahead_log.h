@@ -32,6 +32,8 @@ class WriteAheadLog {
                 const LogStart& start, FailureHandler on_failure);
 
   void append_entry(const LogEntry& entry);
+  // Appends a RecordEntry, which `encode_record` writes in place.
+  void append_record(size_t record_bytes, RecordEncoder encode_record);
   // Calls `on_durable`, never inline and in call order, once all entries so far are durable.
   void sync(Callback on_durable);
   // Directs later entries to the start of the other file, whose entries a checkpoint must have replaced.
@@ -51,19 +53,25 @@ class WriteAheadLog {
   struct ClosedBatch {
     Batch batch;
     LogPosition position;
+    uint64_t offset = 0;  // This and end_offset are in its file.
+    uint64_t end_offset = 0;
   };
   struct SyncWaiter {
     uint64_t end_sequence;  // Waits for all batches with a lower sequence number.
     Callback on_durable;
   };
 
+  void finish_append();
   void close_batch();
   void write_next_batch();
-  void finish_batch(size_t encoded_bytes);
+  bool can_write_directly() const;
+  void write_directly();
+  void write_on_thread();
+  void finish_batch();
   void run_durable_callbacks();
   void write_if_idle();
   void schedule_idle_write();
-  absl::Status write_batch(ClosedBatch closed);
+  absl::Status write_batch(LogFile& log, ClosedBatch& closed);
   void submit_job(Job job, Callback on_success);
 
   FileSystem& files_;
@@ -76,11 +84,14 @@ class WriteAheadLog {
   Batch open_batch_;
   LogPosition open_position_;
   std::deque<ClosedBatch> closed_batches_;
+  ClosedBatch active_batch_;  // While is_writing_. Afterwards the next open batch reuses its memory.
   std::deque<SyncWaiter> waiters_;
   uint64_t durable_sequence_ = 0;  // All batches with a lower sequence number are durable.
   uint64_t idle_sequence_ = 0;     // The open batch's sequence number when idle_timer_ was set.
   uint64_t generation_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
+  uint64_t job_count_ = 0;
+  uint64_t previous_generation_bytes_ = 0;
   bool last_batch_has_entries_ = false;
   bool is_writing_ = false;
   bool is_stopped_ = false;
@@ -88,11 +99,9 @@ class WriteAheadLog {
   std::unique_ptr<Timer> idle_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the log.
 
-  // Only jobs use these.
+  // These belong to the jobs while job_count_ is not 0.
   absl::Status job_status_;  // After a failure, no queued job runs.
   LogFiles log_files_;
-  uint64_t write_generation_ = 0;
-  uint64_t write_offset_ = kLogHeaderBytes;
 };
 
 }  // namespace batchstore::storage

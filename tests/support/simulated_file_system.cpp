@@ -6,6 +6,8 @@
 namespace batchstore {
 namespace {
 
+constexpr double kWouldBlockProbability = 0.1;  // Of a direct read or write.
+
 class SimulatedFile final : public File {
  public:
   SimulatedFile(SimulatedFileSystem& files, std::shared_ptr<SimulatedInode> inode)
@@ -132,7 +134,6 @@ void SimulatedFileSystem::submit_job(JobQueue queue, Job job, JobCallback on_don
 
 void SimulatedFileSystem::submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
                                              DirectReadCallback on_read) {
-  constexpr double kWouldBlockProbability = 0.1;
   Buffer bytes(size);
   Job job = [file = std::move(file), offset, output = MutableBytes(bytes)] {
     return file->read_directly(offset, output);
@@ -142,6 +143,20 @@ void SimulatedFileSystem::submit_direct_read(std::shared_ptr<File> file, uint64_
               on_read = std::move(on_read)](const absl::Status& status) mutable {
                on_read(status.ok() && !would_block ? Bytes(bytes) : Bytes());
              });
+}
+
+void SimulatedFileSystem::submit_direct_write(File& file, uint64_t offset, Bytes data,
+                                              DirectWriteCallback on_done) {
+  if (disk_->open_files != this) return;
+  const bool would_block = disk_->random.draw_boolean(kWouldBlockProbability);
+  JobCallback finish_write = [would_block, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (would_block || absl::IsResourceExhausted(status)) return on_done(false);
+    on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
+  };
+  if (would_block) return schedule_task({JobQueue::kLog, nullptr, std::move(finish_write)}, {});
+  submit_job(
+      JobQueue::kLog, [&file, offset, data] { return file.write_durably(offset, data); },
+      std::move(finish_write));
 }
 
 void SimulatedFileSystem::cancel_jobs() {

@@ -25,7 +25,8 @@ class Replica : private StoreObserver {
 
   template <typename Record>
   void log_record(const Record& record) {
-    store_->append_record(encode_record(record));
+    store_->append_record(wire::get_encoded_size(Record::kType, record),
+                          [&](std::byte* output) { wire::encode_into(output, Record::kType, record); });
     state_->apply_record(record);
   }
 
