@@ -14,7 +14,9 @@ auto find_lower_bound(auto& deltas, Version version) {
 }
 
 auto* find_exact_version(auto& deltas, Version version) {
-  const auto delta = find_lower_bound(deltas, version);
+  // Most calls are for the newest version, and a search of a hot row's deltas would miss the CPU's cache.
+  const auto delta = !deltas.empty() && deltas.back().version <= version ? deltas.end() - 1
+                                                                         : find_lower_bound(deltas, version);
   return delta != deltas.end() && delta->version == version ? &*delta : nullptr;
 }
 
@@ -81,7 +83,7 @@ bool DeltaChain::apply_range(Version from, Version to, MutableBytes record) cons
     return !range.empty();
   }
   BATCHSTORE_PROBE("delta.long_range");
-  if (!cached_sum_) cached_sum_ = std::make_unique<RangeSum>();
+  if (!cached_sum_) cached_sum_ = std::make_shared<RangeSum>();
   RangeSum& sum = *cached_sum_;
   // XOR is its own inverse, so the same deltas move the cached range's end forward or back.
   Range difference = find_range(std::min(to, sum.to), std::max(to, sum.to));

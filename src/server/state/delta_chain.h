@@ -83,7 +83,7 @@ class DeltaChain {
     Version to = 0;
     Buffer bytes;
   };
-  mutable std::unique_ptr<RangeSum> cached_sum_;
+  mutable std::shared_ptr<RangeSum> cached_sum_;
 };
 
 }  // namespace batchstore

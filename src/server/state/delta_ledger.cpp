@@ -2,15 +2,27 @@
 
 #include <limits>
 
+#include "common/bytes.h"
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
 namespace {
 
+// A delta's share of the chains, of their copy during a checkpoint, and of the indexes.
+constexpr uint64_t kRetainedOverheadBytes = 256;
+// Of one call of prefetch_rows. The memory of more rows would not stay in the CPU's cache.
+constexpr size_t kMaxPrefetchedRows = 1024;
+constexpr size_t kMaxPrefetchedDeltas = 4;  // Per row.
+
+template <typename Element>
+[[gnu::always_inline]] inline void prefetch_elements(const Element* elements, size_t count) {
+  prefetch_bytes(std::as_bytes(std::span(elements, count)));
+}
+
 uint64_t count_bytes(const DeltaChain& chain) {
   uint64_t total = 0;
   for (const Delta& delta : chain.deltas) {
-    total += sizeof delta + delta.bytes.size() + delta.writes.size() * sizeof(AppliedWrite);
+    total += kRetainedOverheadBytes + delta.bytes.size() + delta.writes.size() * sizeof(AppliedWrite);
   }
   return total;
 }
@@ -25,7 +37,7 @@ const DeltaChain* DeltaLedger::find_chain(const RowKey& row) const {
   const auto stripe = stripes_.find(get_stripe_key(row));
   if (stripe == stripes_.end()) return nullptr;
   const auto* entry = find_slot(stripe->second.rows, row.slot);
-  return entry == stripe->second.rows.end() ? nullptr : entry->second.get();
+  return entry == stripe->second.rows.end() ? nullptr : &chains_[entry->second].chain;
 }
 
 const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
@@ -38,13 +50,59 @@ bool DeltaLedger::has_missing_delta(const RowKey& row) const {
   return chain != nullptr && std::ranges::any_of(chain->deltas, &Delta::is_missing);
 }
 
+// Each pass loads the addresses that the next one needs.
+void DeltaLedger::prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_t)> get_row) const {
+  if (row_count < 2) return;
+  row_count = std::min(row_count, kMaxPrefetchedRows);
+  for (size_t index = 0; index < row_count; ++index) stripes_.prefetch(get_stripe_key(get_row(index)));
+  absl::InlinedVector<const DeltaChain*, 256> chains;
+  for (size_t index = 0; index < row_count; ++index) {
+    const RowKey row = get_row(index);
+    const auto stripe = stripes_.find(get_stripe_key(row));
+    if (stripe == stripes_.end()) continue;
+    for (const auto& [slot, chain_index] : stripe->second.rows) {
+      if (row.slot == slot || row.slot == kEverySlot)
+        prefetch_elements(chains.emplace_back(&chains_[chain_index].chain), 1);
+    }
+  }
+  for (const DeltaChain* chain : chains)
+    prefetch_elements(chain->deltas.data(), std::min(chain->deltas.size(), kMaxPrefetchedDeltas));
+  if (get_row(0).slot != kEverySlot) return;
+  for (const DeltaChain* chain : chains) {
+    for (const Delta& delta :
+         std::span(chain->deltas).first(std::min(chain->deltas.size(), kMaxPrefetchedDeltas)))
+      prefetch_elements(delta.bytes.begin(), std::min(delta.bytes.size(), 4 * kCacheLineBytes));
+  }
+}
+
+uint32_t DeltaLedger::allocate_chain(const RowKey& row) {
+  if (unused_chains_.empty()) {
+    const size_t old_size = chains_.size();
+    chains_.edit_element(old_size);
+    for (size_t index = chains_.size(); index > old_size; --index)
+      unused_chains_.push_back(static_cast<uint32_t>(index - 1));
+  }
+  const uint32_t index = unused_chains_.back();
+  unused_chains_.pop_back();
+  if (!unused_chains_.empty()) prefetch_elements(&chains_[unused_chains_.back()], 1);
+  chains_.edit_element(index).row = row;
+  return index;
+}
+
+void DeltaLedger::release_chain(uint32_t index) {
+  chains_.edit_element(index).chain = {};
+  unused_chains_.push_back(index);
+  if (unused_chains_.size() < chains_.size()) return;
+  chains_ = {};
+  unused_chains_.clear();
+}
+
 void DeltaLedger::modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify) {
   const auto [stripe, is_new] = stripes_.try_emplace(get_stripe_key(row));
   auto& rows = stripe->second.rows;
   auto* entry = find_slot(rows, row.slot);
-  if (entry == rows.end())
-    entry = &rows.emplace_back(static_cast<Slot>(row.slot), std::make_unique<DeltaChain>());
-  DeltaChain& chain = *entry->second;
+  if (entry == rows.end()) entry = &rows.emplace_back(static_cast<Slot>(row.slot), allocate_chain(row));
+  DeltaChain& chain = chains_.edit_element(entry->second).chain;
   retained_bytes_ -= count_bytes(chain);
   modify(chain);
   chain.erase_deltas([&](const Delta& delta) {
@@ -53,7 +111,10 @@ void DeltaLedger::modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaCh
     return is_retired;
   });
   retained_bytes_ += count_bytes(chain);
-  if (chain.deltas.empty()) rows.erase(entry);
+  if (chain.deltas.empty()) {
+    release_chain(entry->second);
+    rows.erase(entry);
+  }
   if (is_new || rows.empty()) sorted_stripes_.clear();
   if (rows.empty()) stripes_.erase(stripe);
 }
@@ -101,6 +162,12 @@ void DeltaLedger::mark_committed(const CommitEntry& entry) {
 }
 
 void DeltaLedger::mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked) {
+  absl::InlinedVector<RowKey, 64> rows;
+  for (const auto& [commit_index, id] : unstable_commits_) {
+    if (commit_index > index || rows.size() == kMaxPrefetchedRows) break;
+    rows.push_back(id.row);
+  }
+  prefetch_rows(rows.size(), [&](size_t rank) { return rows[rank]; });
   for (auto commit = unstable_commits_.begin();
        commit != unstable_commits_.end() && commit->first <= index;) {
     const DeltaId id = commit->second;
@@ -123,7 +190,7 @@ void DeltaLedger::absorb_versions(StripeKey stripe, std::span<const Version> ver
   const auto entry = stripes_.find(stripe);
   if (entry == stripes_.end()) return;
   SlotSet slots;
-  for (const auto& [slot, chain] : entry->second.rows) slots.insert(slot);
+  for (const auto& [slot, chain_index] : entry->second.rows) slots.insert(slot);
   for (const Slot slot : slots) {
     const RowKey row{stripe.stripe, stripe.table, slot};
     modify_chain(row, [&](DeltaChain& chain) {
@@ -176,6 +243,7 @@ void DeltaLedger::erase_aborted_deltas(Epoch settled_epoch, RowPredicate is_open
 }
 
 void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const {
+  if (first == last) return has_deltas(first) ? visit_stripe(first, visit) : void();
   if (sorted_stripes_.empty()) {
     for (const auto& [stripe, deltas] : stripes_) sorted_stripes_.push_back(stripe);
     std::ranges::sort(sorted_stripes_);
@@ -187,8 +255,9 @@ void DeltaLedger::visit_deltas(StripeKey first, StripeKey last, DeltaVisitor vis
 }
 
 void DeltaLedger::visit_stripe(StripeKey stripe, DeltaVisitor visit) const {
-  for (const auto& [slot, chain] : stripes_.at(stripe).rows) {
-    for (const Delta& delta : chain->deltas) visit({stripe.stripe, stripe.table, slot}, delta);
+  for (const auto& [slot, chain_index] : stripes_.at(stripe).rows) {
+    for (const Delta& delta : chains_[chain_index].chain.deltas)
+      visit({stripe.stripe, stripe.table, slot}, delta);
   }
 }
 
@@ -196,19 +265,12 @@ void DeltaLedger::visit_all_deltas(DeltaVisitor visit) const {
   visit_deltas({}, {std::numeric_limits<TableId>::max(), std::numeric_limits<StripeId>::max()}, visit);
 }
 
-std::vector<std::pair<RowKey, Delta>> DeltaLedger::list_deltas() const {
-  std::vector<std::pair<RowKey, Delta>> deltas;
-  deltas.reserve(2 * stripes_.size());
-  for (const auto& [stripe, entry] : stripes_)
-    visit_stripe(stripe, [&](const RowKey& row, const Delta& delta) { deltas.emplace_back(row, delta); });
-  return deltas;
-}
-
 bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, MutableBytes symbol,
                                absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const {
   const auto entry = stripes_.find({table.spec.id, stripe});
   if (entry == stripes_.end()) return true;
-  for (const auto& [slot, chain] : entry->second.rows) {
+  for (const auto& [slot, chain_index] : entry->second.rows) {
+    const DeltaChain* chain = &chains_[chain_index].chain;
     const Version stored = get_slot_version(table, symbol, slot);
     const Version target = get_target(slot, *chain);
     if (target <= stored) continue;  // A delta applied twice would cancel itself.

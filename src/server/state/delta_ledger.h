@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "common/shared_array.h"
 #include "node/table_directory.h"
 #include "server/state/delta_chain.h"
 #include "server/write/write_history.h"
@@ -20,6 +21,11 @@ class DeltaLedger {
   using DeltaVisitor = absl::FunctionRef<void(const RowKey&, const Delta&)>;
   // Committed deltas, in order of Delta::last_index.
   using CommitSet = absl::btree_set<std::pair<CommitIndex, DeltaId>>;
+
+  struct RowChain {
+    RowKey row;
+    DeltaChain chain;  // Has no deltas if the element is unused.
+  };
 
   explicit DeltaLedger(size_t deduplication_capacity) : history_(deduplication_capacity) {}
 
@@ -39,8 +45,12 @@ class DeltaLedger {
   // Visits the deltas of stripes `first` to `last`, inclusive.
   void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
   void visit_all_deltas(DeltaVisitor visit) const;
-  // Returns copies of all deltas, in an order that differs between runs.
-  std::vector<std::pair<RowKey, Delta>> list_deltas() const;
+  // Returns all chains, in no particular order. A copy shares their memory.
+  const SharedArray<RowChain>& get_chains() const { return chains_; }
+  // Hints that calls for the rows get_row(0) to get_row(row_count - 1) follow, so that their cache misses
+  // overlap. The slot kEverySlot stands for a stripe's rows, with their deltas' bytes.
+  void prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_t)> get_row) const;
+  static constexpr uint32_t kEverySlot = kMaxSlots;
   const CommitSet& get_missing_commits() const { return missing_commits_; }
   bool has_missing_delta(const RowKey& row) const;
   // Returns the highest index of a delta that has been erased after its fold.
@@ -62,6 +72,7 @@ class DeltaLedger {
   // Returns how many stripes have waited for a fold since `time`.
   size_t count_folds(Duration time) const;
 
+  // Returns the memory that the deltas take.
   uint64_t get_retained_bytes() const { return retained_bytes_; }
   WriteHistory& get_history() { return history_; }
   const WriteHistory& get_history() const { return history_; }
@@ -72,10 +83,12 @@ class DeltaLedger {
   };
   struct StripeDeltas {
     bool awaits_fold = false;
-    absl::InlinedVector<std::pair<Slot, std::unique_ptr<DeltaChain>>, 2> rows;
+    absl::InlinedVector<std::pair<Slot, uint32_t>, 4> rows;  // With their indexes in chains_.
   };
 
   const DeltaChain* find_chain(const RowKey& row) const;
+  uint32_t allocate_chain(const RowKey& row);
+  void release_chain(uint32_t index);
   // Runs `modify` on the row's chain, keeping retained_bytes_ exact and leaving no empty chain. Then erases
   // the deltas that are both stable and absorbed.
   void modify_chain(const RowKey& row, absl::FunctionRef<void(DeltaChain&)> modify);
@@ -89,6 +102,8 @@ class DeltaLedger {
                     absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;
 
   absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash> stripes_;
+  SharedArray<RowChain> chains_;
+  std::vector<uint32_t> unused_chains_;            // Indexes in chains_.
   mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
   CommitSet unstable_commits_;
   CommitSet missing_commits_;

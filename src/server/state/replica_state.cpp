@@ -120,6 +120,7 @@ void ReplicaState::apply_record(const PrepareRecord& record) {
 }
 
 void ReplicaState::apply_record(const ProgressRecord& record) {
+  ledger_.prefetch_rows(record.commits.size(), [&](size_t index) { return record.commits[index].row; });
   for (const auto& [row, base_version, version, index] : record.commits) {
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }
@@ -167,17 +168,18 @@ RecordSource ReplicaState::capture_records() const {
   emit_small_records([&](Bytes record) { small_records.emplace_back(record.begin(), record.end()); });
   const WriteHistory& history = ledger_.get_history();
   return [small_records = std::move(small_records), truncated_index = history.get_truncated_index(),
-          history_ring = history.get_ring(), deltas = ledger_.list_deltas()](RecordSink emit_record) mutable {
+          history_ring = history.get_ring(), chains = ledger_.get_chains()](RecordSink emit_record) {
     for (const Buffer& record : small_records) emit_record(record);
     if (small_records.size() <= 1) return;  // The server has no view yet.
     emit_record(encode_record(HistoryRecord{truncated_index, history_ring.list_entries()}));
-    std::ranges::sort(deltas, {}, [](const auto& entry) {
-      return DeltaId{entry.first, entry.second.version};
-    });
-    for (const auto& [row, delta] : deltas) {
-      emit_record(encode_record(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
-                                            delta.anchor_table, delta.commit_state, delta.absorption,
-                                            delta.first_index, delta.last_index, delta.bytes, delta.writes}));
+    for (size_t index = 0; index < chains.size(); ++index) {
+      const auto& [row, chain] = chains[index];
+      for (const Delta& delta : chain.deltas) {
+        emit_record(
+            encode_record(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
+                                      delta.anchor_table, delta.commit_state, delta.absorption,
+                                      delta.first_index, delta.last_index, delta.bytes, delta.writes}));
+      }
     }
   };
 }

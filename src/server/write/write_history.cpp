@@ -9,17 +9,6 @@ uint64_t hash_delta(const RowKey& row, Version version) { return mix_bits(mix_bi
 
 }  // namespace
 
-const WriteHistory::Node& WriteHistory::Ring::get_node(uint64_t number) const {
-  const size_t index = (number - 1) % capacity;
-  return (*chunks[index / kChunkNodes])[index % kChunkNodes];
-}
-
-WriteHistory::Node& WriteHistory::Ring::edit_node(uint64_t number) {
-  const size_t index = (number - 1) % capacity;
-  if (index / kChunkNodes == chunks.size()) chunks.emplace_back();
-  return chunks[index / kChunkNodes].edit_value()[index % kChunkNodes];
-}
-
 std::vector<WriteHistory::Entry> WriteHistory::Ring::list_entries() const {
   std::vector<Entry> entries;
   entries.reserve(size());

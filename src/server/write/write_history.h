@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "common/copy_on_write.h"
+#include "common/shared_array.h"
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
@@ -29,17 +29,15 @@ class WriteHistory {
   // The newest nodes, which are numbered from 1. A copy shares their memory, and may be read on another
   // thread.
   struct Ring {
-    static constexpr size_t kChunkNodes = 256;
-
     size_t size() const { return std::min<uint64_t>(added_count, capacity); }
-    const Node& get_node(uint64_t number) const;
-    Node& edit_node(uint64_t number);
+    const Node& get_node(uint64_t number) const { return nodes[(number - 1) % capacity]; }
+    Node& edit_node(uint64_t number) { return nodes.edit_element((number - 1) % capacity); }
     // Returns the oldest first.
     std::vector<Entry> list_entries() const;
 
     size_t capacity = 0;
     uint64_t added_count = 0;
-    std::vector<CopyOnWrite<std::array<Node, kChunkNodes>>> chunks;
+    SharedArray<Node> nodes;
   };
 
   explicit WriteHistory(size_t capacity) : ring_{.capacity = capacity} {}

@@ -113,5 +113,18 @@ TEST_F(DeltaLedgerTest, ErasesAPendingDeltaOnlyIfItsEpochIsSettledAndItsRowOpen)
   EXPECT_EQ(ledger_.get_retained_bytes(), 0);
 }
 
+TEST_F(DeltaLedgerTest, ACopyOfTheChainsKeepsADeltaThatIsFoldedMeanwhile) {
+  prepare_next_version(/*epoch=*/1);
+  const SharedArray<DeltaLedger::RowChain> chains = ledger_.get_chains();
+  commit_next_version(kLaterIndex);
+  mark_stable(kLaterIndex);
+  store_version(kRow, kNextVersion);
+  EXPECT_EQ(ledger_.get_chains().size(), 0);
+  EXPECT_EQ(chains[0].row, kRow);
+  ASSERT_EQ(chains[0].chain.deltas.size(), 1);
+  EXPECT_TRUE(chains[0].chain.deltas[0].is_pending());
+  EXPECT_EQ(chains[0].chain.deltas[0].bytes.size(), 1);
+}
+
 }  // namespace
 }  // namespace batchstore
