@@ -23,6 +23,9 @@ struct MemberSession {
   ConnectionId connection = 0;  // 0 without a session.
   Epoch first_epoch = 0;
   CommitIndex sent_index = 0;
+  uint64_t heartbeat_count = 0;
+  // Set while the last heartbeat is a datagram: sent_index before it.
+  std::optional<CommitIndex> index_before_datagram;
   HeartbeatReply reply;  // The latest.
 };
 

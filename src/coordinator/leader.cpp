@@ -233,7 +233,7 @@ void Leader::contact_server(ServerId server) {
   const std::optional<Position> position = find_session(server);
   if (!can_send) return;
   if (position) return send_heartbeat(*position);
-  context_.links.send_request(server, LeaderProbe{make_leader_stamp()});
+  context_.links.send_probe(server, LeaderProbe{make_leader_stamp()});
 }
 
 LeaderStamp Leader::make_leader_stamp() const {
@@ -251,7 +251,15 @@ void Leader::send_heartbeats(const PositionSet& positions) {
 
 void Leader::send_heartbeat(Position position) {
   MemberSession& session = group_.sessions[position];
+  const bool is_answered = session.reply.number == session.heartbeat_count;
+  if (session.index_before_datagram && !is_answered) {
+    BATCHSTORE_PROBE("leader.heartbeat_datagram_unanswered");
+    session.sent_index = *session.index_before_datagram;
+    context_.environment.network.suspend_datagrams(session.connection, 1);
+  }
+  session.index_before_datagram = session.sent_index;
   Heartbeat heartbeat{.epoch = group_.view.epoch,
+                      .number = ++session.heartbeat_count,
                       .stamp = make_leader_stamp(),
                       .probe_sequence = confirmer_.take_sequence(),
                       .should_probe_peers = monitor_.take_probe_request(position)};
@@ -264,7 +272,13 @@ void Leader::send_heartbeat(Position position) {
                         .full_disks = full_disks_};
     group_.recovery.list_closed_rows(position, group_.tables, heartbeat.writes);
   }
-  context_.links.send_request(group_.view.members[position].server, heartbeat);
+  // A datagram overtakes no Fence, and the stream replaces a lost one before its member lags.
+  const Timing& timing = context_.get_timing();
+  heartbeat.is_datagram = is_answered && session.reply.epoch == group_.view.epoch &&
+                          !session.reply.needs_stream && !heartbeat.should_probe_peers &&
+                          timing.lag_timeout >= 2 * timing.heartbeat_interval;
+  context_.links.send_heartbeat(group_.view.members[position].server, heartbeat);
+  if (!heartbeat.is_datagram) session.index_before_datagram.reset();
 }
 
 void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
@@ -303,7 +317,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
 void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& reply) {
   const MemberSession& session = group_.sessions[position];
   context_.links.record_reply(group_.view.members[position].server, reply.request_time);
-  if (reply.epoch < session.first_epoch) return;
+  if (reply.epoch < session.first_epoch || reply.number <= session.reply.number) return;
   if (group_.phase == LeaderPhase::kFencing ||
       reply.progress.is_serving != session.reply.progress.is_serving) {
     event_timer_->set_deadline({});

@@ -46,6 +46,23 @@ bool ServerLinks::prepare_link(ServerId server) {
   return environment_.network.get_queued_bytes(link.connection) <= kMaxQueuedBytes;
 }
 
+ConnectionId ServerLinks::record_request(ServerId server, Duration send_time) {
+  ServerLink& link = links_.at(server);
+  link.requests.emplace_back(send_time, send_time);
+  return link.connection;
+}
+
+void ServerLinks::send_probe(ServerId server, const LeaderProbe& probe) {
+  send_message(environment_.network, record_request(server, probe.stamp.send_time), probe);
+}
+
+void ServerLinks::send_heartbeat(ServerId server, Heartbeat& heartbeat) {
+  const ConnectionId connection = record_request(server, heartbeat.stamp.send_time);
+  if (heartbeat.is_datagram && try_send_control_datagram(environment_.network, connection, heartbeat)) return;
+  heartbeat.is_datagram = false;
+  send_message(environment_.network, connection, heartbeat);
+}
+
 void ServerLinks::record_reply(ServerId server, Duration request_time) {
   ServerLink& link = links_.at(server);
   link.has_replied = true;

@@ -44,13 +44,9 @@ class ServerLinks {
   // Reconnects if it is time to. Returns false if a message should not be sent now.
   bool prepare_link(ServerId server);
 
-  // Sends a message that the server answers.
-  template <typename Message>
-  void send_request(ServerId server, const Message& message) {
-    ServerLink& link = links_.at(server);
-    link.requests.emplace_back(message.stamp.send_time, message.stamp.send_time);
-    send_message(environment_.network, link.connection, message);
-  }
+  void send_probe(ServerId server, const LeaderProbe& probe);
+  // Clears `heartbeat.is_datagram` if it must use the stream.
+  void send_heartbeat(ServerId server, Heartbeat& heartbeat);
 
   // The server has answered the requests up to the one with send_time `request_time`.
   void record_reply(ServerId server, Duration request_time);
@@ -60,6 +56,8 @@ class ServerLinks {
   void discount_pause(Duration pause);
 
  private:
+  ConnectionId record_request(ServerId server, Duration send_time);
+
   const CoordinatorEnvironment& environment_;
   NetworkHandler& handler_;
   TopologyFrame topology_{

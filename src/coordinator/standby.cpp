@@ -93,7 +93,7 @@ void Standby::probe_servers(bool probes_all) {
     const bool is_due = probes_all || !link.has_replied || sample_count < kSampledServerCount;
     if (!is_due || !context_.links.prepare_link(server)) continue;
     if (link.requests.empty()) ++sample_count;
-    context_.links.send_request(server, LeaderProbe{{.send_time = context_.get_time()}});
+    context_.links.send_probe(server, LeaderProbe{{.send_time = context_.get_time()}});
   }
   probe_cursor_ += kSampledServerCount;
 }

@@ -1,6 +1,8 @@
 // Between a group's coordinators and its servers. Coordinators open the connections. See docs/protocol.md.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "protocol/disk_state.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/replication_messages.h"
@@ -92,8 +94,8 @@ struct LogUpdate {
   CommitIndex stable_index = 0;  // Every active member has the bytes of the commits up to here on disk.
   Epoch settled_epoch = 0;       // No delta of an open row that was prepared before this epoch will commit.
   PositionSet readable;
+  BATCHSTORE_FIELDS(commits, commit_index, stable_index, settled_epoch, readable)
 };
-BATCHSTORE_DECLARE_PROTOBUF(LogUpdate);
 
 // Which rows the server may write. Valid together with a LogUpdate.
 struct WriteAdmission {
@@ -104,26 +106,30 @@ struct WriteAdmission {
   std::vector<RowKey> undecided_rows;
   std::vector<DeltaId> roll_forwards;  // Deltas of undecided rows that this server must prepare and commit.
   PositionSet full_disks;              // Active members in DiskState::kFull. Their rows take no writes.
+  BATCHSTORE_FIELDS(accepts_writes, skip_limit, uncovered_classes, undecided_rows, roll_forwards, full_disks)
 };
-BATCHSTORE_DECLARE_PROTOBUF(WriteAdmission);
 
 struct MaintenanceRounds {
   std::vector<Round> idle;
   std::vector<Round> reserved;
+  BATCHSTORE_FIELDS(idle, reserved)
 };
-BATCHSTORE_DECLARE_PROTOBUF(MaintenanceRounds);
 
+// It and its reply may be datagrams, so both ends ignore one whose number is not above the last.
 struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Epoch epoch = 0;
+  uint64_t number = 0;  // Counts the heartbeats of the session, from 1.
+  bool is_datagram = false;
   LeaderStamp stamp;
   uint64_t probe_sequence = 0;  // A heartbeat is also a TermProbe.
   LogUpdate log;
   WriteAdmission writes;
   MaintenanceRounds rounds;
   bool should_probe_peers = false;  // The server is at one end of a stalled Prepare.
+  BATCHSTORE_FIELDS(epoch, number, is_datagram, stamp, probe_sequence, log, writes, rounds,
+                    should_probe_peers)
 };
-BATCHSTORE_DECLARE_PROTOBUF(Heartbeat);
 
 // What the commit log and the membership policy need of a member.
 struct MemberProgress {
@@ -134,8 +140,9 @@ struct MemberProgress {
   CommitIndex durable_index = 0;  // FenceReply::complete_index, as of the last sync.
   Epoch caught_up_epoch = 0;
   DiskState disk_state = DiskState::kNormal;
+  BATCHSTORE_FIELDS(is_serving, needs_new_epoch, is_full, lacks_table, durable_index, caught_up_epoch,
+                    disk_state)
 };
-BATCHSTORE_DECLARE_PROTOBUF(MemberProgress);
 
 // What the failure detectors need of a member.
 struct MemberHealth {
@@ -144,8 +151,8 @@ struct MemberHealth {
   Duration fetch_delay{};                   // For how long it has lacked the bytes of a commit.
   PositionSet stalled_holders;              // Peers whose silence keeps one of its deltas from committing.
   std::vector<ServerId> unreachable_peers;  // They have not answered its probes so far.
+  BATCHSTORE_FIELDS(is_stopping, sync_delay, fetch_delay, stalled_holders, unreachable_peers)
 };
-BATCHSTORE_DECLARE_PROTOBUF(MemberHealth);
 
 // What the scheduler needs of a member.
 struct RoundUsage {
@@ -153,20 +160,24 @@ struct RoundUsage {
   uint32_t reserved_round_demand = 0;
   uint32_t queue_lag = 0;       // Rounds that it needs for the overdue reads in its queue.
   Round newest_read_round = 0;  // The highest round of any read that it has received in this term.
+  BATCHSTORE_FIELDS(idle_round_demand, reserved_round_demand, queue_lag, newest_read_round)
 };
-BATCHSTORE_DECLARE_PROTOBUF(RoundUsage);
 
 struct HeartbeatReply {
   static constexpr MessageType kType = MessageType::kHeartbeatReply;
-  Epoch epoch = 0;  // The first three fields are the Heartbeat's.
+  Epoch epoch = 0;  // The first four fields are the Heartbeat's.
+  uint64_t number = 0;
   Duration request_time{};
   uint64_t probe_sequence = 0;
   Duration remaining_lease{};  // Of the lease that this reply grants.
+  // It has commits in progress. Heartbeats must stay behind their replies, and reveal a stalled stream.
+  bool needs_stream = false;
   MemberProgress progress;
   MemberHealth health;
   RoundUsage rounds;
+  BATCHSTORE_FIELDS(epoch, number, request_time, probe_sequence, remaining_lease, needs_stream, progress,
+                    health, rounds)
 };
-BATCHSTORE_DECLARE_PROTOBUF(HeartbeatReply);
 
 // A server returns this message unchanged, but only within a session of `term`, its newest.
 struct TermProbe {
@@ -175,6 +186,17 @@ struct TermProbe {
   uint64_t sequence = 0;
   BATCHSTORE_FIELDS(term, sequence)
 };
+
+// Returns false, and sends nothing, unless datagrams pass on `connection` and `message` fits into one.
+template <typename Message>
+bool try_send_control_datagram(Network& network, ConnectionId connection, const Message& message) {
+  const size_t size = wire::get_encoded_size(Message::kType, message);
+  if (size + kFrameOverheadBytes > network.get_datagram_capacity(connection)) return false;
+  absl::InlinedVector<std::byte, 1024> encoding(size);
+  wire::encode_into(encoding.data(), Message::kType, message);
+  const SplitFrame frame{encoding};
+  return network.try_send_datagram(connection, {&frame, 1}, Urgency::kControl);
+}
 
 // The low half of a version or commit index must stay below 2^32; a new epoch resets it.
 inline constexpr uint32_t kCounterRenewalThreshold = uint32_t{1} << 31U;

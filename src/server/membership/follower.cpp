@@ -188,6 +188,7 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
   if (connection != session_.get_leader_connection() || heartbeat.epoch != context_.get_epoch()) {
     return monitor_.send_probe_reply(connection, heartbeat.stamp.send_time);
   }
+  if (!session_.accept_heartbeat(heartbeat.number)) return;
   monitor_.record_leader_message(connection, heartbeat.stamp);
   lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
   if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.stamp.send_time)) {
@@ -196,32 +197,39 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
   if (heartbeat.log.commit_index != 0) follow_log(heartbeat);
   if (heartbeat.should_probe_peers) prober_.probe_all_peers();
 
+  const HeartbeatReply reply = make_heartbeat_reply(heartbeat);
+  if (!heartbeat.is_datagram || reply.needs_stream ||
+      !try_send_control_datagram(context_.environment.network, connection, reply)) {
+    context_.send(connection, reply);
+  }
+}
+
+HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
   const uint64_t byte_limit = context_.environment.config.limits.retained_delta_bytes;
-  context_.send(
-      connection,
-      HeartbeatReply{
-          .epoch = heartbeat.epoch,
-          .request_time = heartbeat.stamp.send_time,
-          .probe_sequence = heartbeat.probe_sequence,
-          .remaining_lease = context_.get_timing().lease_duration,
-          .progress = {.is_serving = session_.is_serving(),
-                       .needs_new_epoch = primary_.needs_new_epoch(),
-                       .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
-                                  replica_.needs_write_pause(),
-                       .lacks_table = replica_.lacks_durable_table(),
-                       .durable_index =
-                           session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
-                       .caught_up_epoch = catch_up_.get_durable_epoch(),
-                       .disk_state = replica_.get_disk_state()},
-          .health = {.is_stopping = monitor_.is_stopping(),
-                     .sync_delay = replica_.get_sync_delay(),
-                     .fetch_delay = fetcher_.get_delay(),
-                     .stalled_holders = replicator_.get_stalled_holders(),
-                     .unreachable_peers = prober_.list_unreachable_peers()},
-          .rounds = {.idle_round_demand = gate_.get_idle_round_demand(),
-                     .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
-                     .queue_lag = gate_.count_lag_rounds(),
-                     .newest_read_round = gate_.get_newest_read_round()}});
+  return {
+      .epoch = heartbeat.epoch,
+      .number = heartbeat.number,
+      .request_time = heartbeat.stamp.send_time,
+      .probe_sequence = heartbeat.probe_sequence,
+      .remaining_lease = context_.get_timing().lease_duration,
+      .needs_stream = replicator_.has_units(),
+      .progress = {.is_serving = session_.is_serving(),
+                   .needs_new_epoch = primary_.needs_new_epoch(),
+                   .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
+                              replica_.needs_write_pause(),
+                   .lacks_table = replica_.lacks_durable_table(),
+                   .durable_index = session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
+                   .caught_up_epoch = catch_up_.get_durable_epoch(),
+                   .disk_state = replica_.get_disk_state()},
+      .health = {.is_stopping = monitor_.is_stopping(),
+                 .sync_delay = replica_.get_sync_delay(),
+                 .fetch_delay = fetcher_.get_delay(),
+                 .stalled_holders = replicator_.get_stalled_holders(),
+                 .unreachable_peers = prober_.list_unreachable_peers()},
+      .rounds = {.idle_round_demand = gate_.get_idle_round_demand(),
+                 .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
+                 .queue_lag = gate_.count_lag_rounds(),
+                 .newest_read_round = gate_.get_newest_read_round()}};
 }
 
 void Follower::follow_log(const Heartbeat& heartbeat) {

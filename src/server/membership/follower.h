@@ -36,6 +36,7 @@ class Follower {
   FenceReply make_report(bool includes_deltas) const;
   void handle_term_probe(ConnectionId connection, const TermProbe& probe);
   void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
+  HeartbeatReply make_heartbeat_reply(const Heartbeat& heartbeat);
   void follow_log(const Heartbeat& heartbeat);
 
   Replica& replica_;

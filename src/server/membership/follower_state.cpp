@@ -8,7 +8,14 @@ void FollowerState::apply_fence(ConnectionId connection, Epoch epoch, bool has_r
   if (phase_ == FollowerPhase::kUnfenced) first_epoch_ = epoch;
   phase_ = FollowerPhase::kFenced;
   leader_connection_ = connection;
+  heartbeat_number_ = 0;
   if (has_rejoined) is_serving_ = false;
+}
+
+bool FollowerState::accept_heartbeat(uint64_t number) {
+  if (number <= heartbeat_number_) return false;
+  heartbeat_number_ = number;
+  return true;
 }
 
 void FollowerState::apply_heartbeat(const Heartbeat& heartbeat, MemberState state) {

@@ -17,6 +17,8 @@ class FollowerState {
  public:
   // `has_rejoined`: the view makes the server catch up anew.
   void apply_fence(ConnectionId connection, Epoch epoch, bool has_rejoined);
+  // Returns false for a duplicate, and for a heartbeat that a later one of its epoch has overtaken.
+  bool accept_heartbeat(uint64_t number);
   // For a heartbeat with a LogUpdate.
   void apply_heartbeat(const Heartbeat& heartbeat, MemberState state);
 
@@ -38,6 +40,7 @@ class FollowerState {
   FollowerPhase phase_ = FollowerPhase::kUnfenced;
   ConnectionId leader_connection_ = 0;
   Epoch first_epoch_ = 0;  // Of the first Fence to this process.
+  uint64_t heartbeat_number_ = 0;
   bool is_serving_ = false;
   bool is_restarted_ = true;
   PositionSet readable_;

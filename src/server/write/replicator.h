@@ -34,6 +34,7 @@ class Replicator {
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
   PositionSet get_stalled_holders() const;
+  bool has_units() const { return !units_.empty(); }
 
  private:
   struct Unit {
