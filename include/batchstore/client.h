@@ -36,6 +36,8 @@ struct CallOptions {
   // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
   // refused before it starts calls it on the calling thread.
   std::function<void(const Status&)> on_complete;
+  // For lookups: takes only the tokens that other lookups leave, and bypasses the cache.
+  bool is_background = false;
 };
 
 // Totals since the client connected.

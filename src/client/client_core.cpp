@@ -78,11 +78,10 @@ ClientCore::ClientCore(const ClusterConfig& config, std::shared_ptr<const Layout
 
 ClientCore::~ClientCore() = default;
 
-CallId ClientCore::get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
-                            std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) {
+CallId ClientCore::get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
+                            StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, *entry, entry,
-                                                      client::LookupArguments{ids, rows, versions},
+  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, *entry, entry, arguments,
                                                       std::move(on_complete));
 }
 

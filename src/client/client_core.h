@@ -19,6 +19,13 @@
 
 namespace batchstore {
 
+struct LookupArguments {
+  std::span<const int64_t> ids;
+  MutableBytes rows;
+  std::span<uint64_t> versions;
+  bool is_background = false;
+};
+
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of
 // batchstore/client.h.
 class ClientCore final : public PeerReader {
@@ -31,7 +38,11 @@ class ClientCore final : public PeerReader {
   ~ClientCore() override;
 
   CallId get_rows(const TableSpec& table, std::span<const int64_t> ids, MutableBytes rows,
-                  std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) override;
+                  std::span<uint64_t> versions, Duration deadline, StatusCallback on_complete) override {
+    return get_rows(table, {ids, rows, versions}, deadline, std::move(on_complete));
+  }
+  CallId get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
+                  StatusCallback on_complete);
 
   // `expected_version` applies to kCompareAndSet, which takes one id.
   CallId write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids, Bytes rows,

@@ -57,7 +57,8 @@ void start_base_lookup(const Table& base, Lookup& lookup) {
                       std::ranges::lower_bound(lookup.ids, static_cast<int64_t>(options.row_count)));
   lookup.base_rows.resize(ids.size() * get_row_bytes(options));
   lookup.base_versions.resize(ids.size());
-  lookup.operations.push_back(base.get_async(ids, lookup.base_rows, {.versions = lookup.base_versions}));
+  lookup.operations.push_back(
+      base.get_async(ids, lookup.base_rows, {.versions = lookup.base_versions, .is_background = true}));
 }
 
 // Gives version 0 to the rows that have not changed since the base snapshot.
@@ -165,8 +166,8 @@ class Exporter {
     }
     requested_row_count_ += lookup.ids.size();
     lookup.start_time = Clock::now();
-    lookup.operations.push_back(
-        source.table.get_async(lookup.ids, lookup.rows, {.versions = lookup.versions}));
+    lookup.operations.push_back(source.table.get_async(lookup.ids, lookup.rows,
+                                                       {.versions = lookup.versions, .is_background = true}));
     if (source.base) start_base_lookup(*source.base, lookup);
     lookups_.push_back(std::move(lookup));
     return absl::OkStatus();

@@ -41,8 +41,8 @@ Operation Client::get_many_async(std::span<const TableLookup> lookups, CallOptio
   }
   client::CallParts parts;
   for (const TableLookup& lookup : lookups) {
-    parts.push_back(
-        client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows, lookup.versions));
+    parts.push_back(client::make_lookup_part(lookup.table.get_state(), lookup.ids, lookup.rows,
+                                             lookup.versions, options.is_background));
   }
   return client::submit_parts(*state_, std::move(parts), options);
 }

@@ -52,10 +52,11 @@ Status check_writable(const TableBinding& binding) {
 }
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
-                          std::span<uint64_t> versions) {
+                          std::span<uint64_t> versions, bool is_background) {
   return {
       [=, binding = table.binding.get()](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-        return core.get_rows(*binding->get_spec(), ids, rows, versions, deadline, std::move(on_complete));
+        return core.get_rows(*binding->get_spec(), {ids, rows, versions, is_background}, deadline,
+                             std::move(on_complete));
       },
       get_written_table(*table.binding)->id, ids, table.binding};
 }

@@ -23,7 +23,9 @@ uint64_t Table::get_creation_id() const { return state_->binding->get_creation_i
 
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {
-  return submit_part(*state_, client::make_lookup_part(*state_, ids, rows, options.versions), options);
+  return submit_part(*state_,
+                     client::make_lookup_part(*state_, ids, rows, options.versions, options.is_background),
+                     options);
 }
 
 Operation Table::put_async(std::span<const int64_t> ids, std::span<const std::byte> rows,

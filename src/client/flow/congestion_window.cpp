@@ -39,7 +39,10 @@ void CongestionWindow::record_overload(size_t cost) {
   change_size(-std::min(static_cast<double>(cost), size_) / kMaxWindowFactor);
 }
 
+// A decrease starts from the cost that the window has held. Otherwise a window that was never full would
+// admit more work while it shrinks.
 void CongestionWindow::change_size(double change) {
+  if (change < 0) size_ = std::max(std::min(size_, peak_cost_), min_size_);
   size_ = std::clamp(size_ + change, min_size_, std::max(size_, kMaxWindowFactor * peak_cost_));
   peak_cost_ = std::min(peak_cost_, size_);
 }

@@ -89,6 +89,11 @@ void GroupReader::on_view_change() {
 }
 
 void GroupReader::settle_batch(ReadBatch& batch) {
+  if (batch.get_phase() == ReadBatch::Phase::kReading && batch.get_open_count() == 0 &&
+      batch.plan.timing.row_count != 0) {
+    batch.get_flow().record_batch(std::exchange(batch.plan.timing, {}),
+                                  context_.runtime.get_time() - batch.plan.last_round_time);
+  }
   batch.is_complete() ? release_batch(batch) : batch.update_window();
   context_.flow_controller.schedule_steps();
 }
@@ -249,14 +254,14 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   batch.begin_reading(plan, leader_.get_view(), now, round_duration);
   const bool has_several_plans =
       batch.get_part().targets.size() > context_.flow_controller.get_plan_rows(options.reply_bytes);
-  batch.plan.timing =
-      batch.get_flow().record_plan(now, {.latency = now - batch.plan.request_time,
-                                         .timeout = options.deadline - options.start_time,
-                                         .round_duration = round_duration,
-                                         .backlog = batch.plan.last_round_time - now,
-                                         .is_bulk = has_several_plans || options.is_background,
-                                         .read_count = batch.get_reads().size(),
-                                         .cached_row_count = batch.get_cached_targets().size()});
+  batch.plan.timing = batch.get_flow().record_plan(
+      now, {.latency = now - batch.plan.request_time,
+            .timeout = options.deadline - options.start_time,
+            .round_duration = round_duration,
+            .backlog = batch.plan.last_round_time - now,
+            .is_bulk = has_several_plans || options.is_background,
+            .read_count = batch.get_reads().size(),
+            .row_count = batch.get_attempts().size() + batch.get_cached_targets().size()});
   cache_.renew_claims(batch);
   for (ReadAttempt& attempt : batch.get_attempts()) {
     if (attempt.set_size != 0) continue;
@@ -322,7 +327,6 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
     const Duration round_time =
         std::ranges::max(batch.get_reads(attempt), {}, &SymbolRead::round_time).round_time;
     batch.get_flow().record_row(now, batch.plan.timing, latency, round_time - batch.plan.arrival_time);
-    if (batch.get_open_count() == 1) batch.get_flow().record_batch(latency);
     context_.retry_budget.record_success(attempt.set_size);
   }
   cache_.store_row(batch, attempt, content);

@@ -6,12 +6,6 @@
 
 namespace batchstore::client {
 
-struct LookupArguments {
-  std::span<const int64_t> ids;
-  MutableBytes rows;
-  std::span<uint64_t> versions;
-};
-
 class LookupCall final : public ReadCall {
  public:
   LookupCall(ClientContext& context, const GroupClients& groups,
@@ -20,8 +14,9 @@ class LookupCall final : public ReadCall {
       : ReadCall(context, groups,
                  {.table = table,
                   .reply_bytes = get_record_bytes(table->row_bytes),
-                  .uses_cache = context.options.cache_bytes != 0,
-                  .allows_copies = true},
+                  .is_background = arguments.is_background,
+                  .uses_cache = context.options.cache_bytes != 0 && !arguments.is_background,
+                  .allows_copies = !arguments.is_background},
                  std::move(on_complete)),
         arguments_(arguments) {}
 

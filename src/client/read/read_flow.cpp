@@ -27,29 +27,19 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   round_duration_ = plan.round_duration;
   if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
-  const PlanTiming timing{
-      .plan_queue_delay = plan.latency - plan_base_.get_value(),
-      .target_delay =
-          std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * round_duration_), plan.timeout / 4),
-      .max_window_factor = compute_window_factor(
-          plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * round_duration_,
-          base_latency),
-      .read_count = plan.read_count};
-  window_.record_completion(
-      plan.cached_row_count,
-      std::min(compute_window_factor(timing.plan_queue_delay, timing.target_delay, base_latency),
-               timing.max_window_factor));
-  return timing;
+  return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
+          .target_delay =
+              std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * round_duration_), plan.timeout / 4),
+          .max_window_factor = compute_window_factor(
+              plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * round_duration_,
+              base_latency),
+          .read_count = plan.read_count,
+          .row_count = plan.row_count};
 }
 
 void ReadFlow::record_row(Duration now, const PlanTiming& timing, Duration latency, Duration round_delay) {
   read_base_.add_sample(now, latency);
   update_quantile(timing.read_count, latency - round_delay);
-  const Duration queue_delay =
-      timing.plan_queue_delay + std::max(latency - round_delay - read_base_.get_value(), Duration{});
-  const double factor = compute_window_factor(queue_delay, timing.target_delay,
-                                              plan_base_.get_value() + read_base_.get_value());
-  window_.record_completion(1, std::min(factor, timing.max_window_factor));
 }
 
 // The steps up and down cancel when kLatencyQuantile of the samples are below the estimate. The reads of one
@@ -61,7 +51,13 @@ void ReadFlow::update_quantile(size_t read_count, Duration latency) {
                             kMinHedgeDelay / (2 * kQueueDelayFactor));
 }
 
-void ReadFlow::record_batch(Duration latency) {
+void ReadFlow::record_batch(const PlanTiming& timing, Duration latency) {
+  const Duration queue_delay =
+      timing.plan_queue_delay + std::max(latency - read_base_.get_value(), Duration{});
+  const double factor = compute_window_factor(queue_delay, timing.target_delay,
+                                              plan_base_.get_value() + read_base_.get_value());
+  window_.record_completion(timing.row_count, std::min(factor, timing.max_window_factor));
+  if (timing.read_count == 0) return;
   last_batch_ = latency;
   batch_mean_ += (latency - batch_mean_) / 8;
 }

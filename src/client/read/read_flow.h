@@ -13,6 +13,7 @@ struct PlanTiming {
   Duration target_delay{};
   double max_window_factor = 0;  // What the plan's backlog allows.
   size_t read_count = 0;
+  size_t row_count = 0;  // Cache hits included.
 };
 
 class ReadFlow {
@@ -29,7 +30,7 @@ class ReadFlow {
     Duration backlog{};         // Until the last granted round.
     bool is_bulk = false;       // The call needs several plans in this group, or has background priority.
     size_t read_count = 0;
-    size_t cached_row_count = 0;
+    size_t row_count = 0;
   };
   PlanTiming record_plan(Duration now, const PlanSample& plan);
   // A row arrived `latency` after its plan, and was granted a round that started `round_delay` after it.
@@ -38,8 +39,9 @@ class ReadFlow {
   void record_abandoned_read(const PlanTiming& timing, Duration latency) {
     update_quantile(timing.read_count, latency);
   }
-  // The last row of a plan arrived `latency` after it.
-  void record_batch(Duration latency);
+  // No read of a plan is awaited any more, `latency` after its last round. The window follows this slowest
+  // read: a mean would let one server's queue grow without limit.
+  void record_batch(const PlanTiming& timing, Duration latency);
 
   // Returns how long after its round a read is late.
   Duration get_hedge_delay() const;

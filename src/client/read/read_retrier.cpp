@@ -8,15 +8,20 @@
 namespace batchstore::client {
 namespace {
 
-// A call always has time for a hedge and a few retries, however slow earlier reads were.
+// A call always has time for a hedge and a retry, however slow earlier reads were.
 Duration get_hedge_delay(const ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
-  return std::min(batch.get_flow().get_hedge_delay(), (options.deadline - options.start_time) / 8);
+  return std::min(batch.get_flow().get_hedge_delay(), (options.deadline - options.start_time) / 4);
 }
 
 // A retry waits longer, so that a path that is slower than measured still completes a read.
 Duration apply_backoff(const ReadBatch& batch, Duration timeout) {
   return batch.get_retry_state().retry_count == 0 ? timeout : 2 * timeout;
+}
+
+// Under overload the windows keep the queues at the target delay, which must not look like a loss.
+Duration compute_loss_timeout(const ReadBatch& batch) {
+  return apply_backoff(batch, get_hedge_delay(batch) + 2 * batch.plan.timing.target_delay);
 }
 
 }  // namespace
@@ -82,11 +87,9 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
   successor.set_timer(draw_retry_time(batch, retry, is_immediate));
 }
 
-// Under overload the windows keep the queues at the target delay, which must not look like a loss.
 void ReadRetrier::watch_reads(ReadBatch& batch) {
-  const Duration hedge_delay = get_hedge_delay(batch);
-  batch.plan.loss_timeout = apply_backoff(batch, hedge_delay + 2 * batch.plan.timing.target_delay);
-  batch.set_timer(batch.plan.arrival_time + hedge_delay);
+  batch.plan.loss_timeout = compute_loss_timeout(batch);
+  batch.set_timer(batch.plan.arrival_time + get_hedge_delay(batch));
 }
 
 void ReadRetrier::check_late_reads(ReadBatch& batch) {
@@ -99,6 +102,7 @@ void ReadRetrier::check_late_reads(ReadBatch& batch) {
   if (first_round_time == Duration::max()) return;
   const Duration latency = now - first_round_time;
   if (latency < delay) return batch.set_timer(first_round_time + delay);
+  batch.plan.loss_timeout = std::max(batch.plan.loss_timeout, compute_loss_timeout(batch));
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
   if (now - batch.get_timer_deadline() < std::max(delay, latency / 4)) {
     retry_lost_datagrams(batch, now);

@@ -9,7 +9,7 @@ void Scenario::start_cluster(const ClusterOptions& options, const ClientOptions&
                              const TableOptions& table_options) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (const char* level = std::getenv("SCENARIO_TRACE")) set_trace_level(spdlog::level::from_str(level));
-  cluster_ = std::make_unique<SimulatedCluster>(/*seed=*/1, options);
+  cluster_ = std::make_unique<SimulatedCluster>(seed_, options);
   ASSERT_NO_FATAL_FAILURE(create_clients_and_table(client_options, table_options));
   // The start-up ends with the view change that admits writes.
   wait_until(

@@ -52,6 +52,7 @@ class Scenario : public ::testing::Test {
   // Returns how often the probe has run during this test.
   uint64_t get_probe_count(const char* name) const;
 
+  uint64_t seed_ = 1;  // For start_cluster.
   std::unique_ptr<SimulatedCluster> cluster_;
   RecordedTable* table_ = nullptr;
   size_t intercepted_count_ = 0;

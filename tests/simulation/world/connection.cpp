@@ -48,9 +48,15 @@ std::byte* Connection::append_frame(size_t side, size_t size) {
 
 void Connection::push_segment(size_t side, Buffer frame) {
   Endpoint& sender = endpoints_[side];
-  const Duration delay = links_->draw_delay(*sender.host, *endpoints_[1 - side].host);
+  const Endpoint& receiver = endpoints_[1 - side];
+  const Duration now = links_->get_events().get_time();
+  // Timers that end a turn of the event loop fire a microsecond later.
+  const bool starts_packet = now >= std::exchange(sender.packet_end_time, now + std::chrono::microseconds(3));
+  const Duration delay = links_->draw_delay(*sender.host, *receiver.host) +
+                         links_->charge_frame(*sender.host, *receiver.host, frame.size(), starts_packet,
+                                              receiver.is_prioritized);
   sender.unsent_bytes += frame.size();
-  sender.segments.push_back({links_->get_events().get_time() + delay, std::move(frame)});
+  sender.segments.push_back({now + delay, std::move(frame)});
   schedule_delivery(side);
 }
 
@@ -147,10 +153,19 @@ bool Connection::deliver_first_segment(size_t side) {
 void Connection::send_datagram(size_t side, const std::vector<Buffer>& frames) {
   EventQueue& events = links_->get_events();
   const NetworkOptions& options = links_->get_options();
+  const Endpoint& receiver = endpoints_[1 - side];
+  const Processor* const processor = receiver.host->processor.get();
+  if (processor != nullptr && !receiver.is_prioritized && processor->is_overflowing(events.get_time()))
+    return;
+  Duration queue_delay{};
+  for (const Buffer& frame : frames) {
+    queue_delay = links_->charge_frame(*endpoints_[side].host, *receiver.host, frame.size(),
+                                       &frame == frames.data(), receiver.is_prioritized);
+  }
   do {
     if (events.get_random().draw_boolean(options.datagram_loss_probability)) continue;
     events.schedule_after(
-        links_->draw_delay(*endpoints_[side].host, *endpoints_[1 - side].host),
+        links_->draw_delay(*endpoints_[side].host, *receiver.host) + queue_delay,
         [self = shared_from_this(), side, frames] { self->deliver_datagram(side, frames); });
   } while (events.get_random().draw_boolean(options.datagram_duplicate_probability));
 }

@@ -15,6 +15,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::byte* append_frame(size_t side, size_t size);
   size_t get_unsent_bytes(size_t side) const { return endpoints_[side].unsent_bytes; }
+  void prioritize(size_t side) { endpoints_[side].is_prioritized = true; }
   bool is_established() const { return is_established_; }
   // The datagram is lost in a partition, and a frame that the hook does not deliver is dropped.
   void send_datagram(size_t side, const std::vector<Buffer>& frames);
@@ -38,10 +39,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     NetworkHandler* handler = nullptr;
     ConnectionId id = 0;
     bool is_known_to_handler = false;
+    bool is_prioritized = false;
 
     // What this side sends.
     std::list<Segment> segments;
     size_t unsent_bytes = 0;
+    Duration packet_end_time{};        // Frames until then share the last one's packet.
     bool is_delivery_pending = false;  // An event or a retry will call deliver_segments.
     bool is_stalled = false;
     uint64_t stall_count = 0;

@@ -58,4 +58,13 @@ Duration Links::draw_delay(const Host& source, const Host& destination) {
   return delay + source.extra_delay + destination.extra_delay;
 }
 
+Duration Links::charge_frame(const Host& source, const Host& destination, size_t byte_count,
+                             bool starts_packet, bool is_prioritized) {
+  const Duration now = events_.get_time();
+  if (source.processor) source.processor->send_frame(now, byte_count, starts_packet);
+  return destination.processor
+             ? destination.processor->receive_frame(now, byte_count, starts_packet, is_prioritized)
+             : Duration{};
+}
+
 }  // namespace batchstore::simulation

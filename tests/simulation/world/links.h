@@ -8,6 +8,7 @@
 #include <string>
 
 #include "simulation/world/event_queue.h"
+#include "simulation/world/processor.h"
 
 namespace batchstore::simulation {
 
@@ -18,7 +19,8 @@ struct Host {
   std::string name;
   uint32_t index = 0;
   bool is_powered = true;
-  Duration extra_delay{};  // Added to each frame that the host sends or receives.
+  Duration extra_delay{};                // Added to each frame that the host sends or receives.
+  std::shared_ptr<Processor> processor;  // Without one, packets cost nothing.
   std::map<std::string, SimulatedNetwork*> listeners;
 };
 
@@ -84,6 +86,9 @@ class Links {
   // For SimulatedNetwork and SimulatedMetadataStore.
   bool can_reach(const Host& source, const Host& destination) const;
   Duration draw_delay(const Host& source, const Host& destination);
+  // Charges both processors for a frame, and returns how long it waits for that of `destination`.
+  Duration charge_frame(const Host& source, const Host& destination, size_t byte_count, bool starts_packet,
+                        bool is_prioritized);
   FrameAction inspect_frame(const FrameInfo& info) { return hook_ ? hook_(info) : FrameAction::kDeliver; }
   void wait_for_retry(Callback on_retry) { retry_callbacks_.push_back(std::move(on_retry)); }
 

@@ -38,6 +38,11 @@ void SimulatedNetwork::close(ConnectionId connection) {
   if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);
 }
 
+void SimulatedNetwork::prioritize_connection(ConnectionId connection) {
+  const auto socket = sockets_.find(connection);
+  if (socket != sockets_.end()) socket->second.connection->prioritize(socket->second.side);
+}
+
 size_t SimulatedNetwork::get_datagram_capacity(ConnectionId connection) {
   const auto socket = sockets_.find(connection);
   const bool is_usable = socket != sockets_.end() && socket->second.connection->is_established() &&

@@ -26,6 +26,7 @@ class SimulatedNetwork final : public Network {
   std::byte* append_frame(ConnectionId connection, size_t size) override;
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;
+  void prioritize_connection(ConnectionId connection) override;
   size_t get_datagram_capacity(ConnectionId connection) override;
   bool try_send_datagram(ConnectionId connection, std::span<const SplitFrame> frames,
                          Urgency urgency) override;
