@@ -152,6 +152,7 @@ class SlowMember : public Scenario {
     std::vector<uint64_t> counts;
     for (const ServerNode& server : cluster_->servers) counts.push_back(server.get_status().symbols_served);
     for (int64_t id = 0; id < 100; ++id) read_row(id);
+    run_for(100ms);  // A hedge can finish before the planned read has arrived.
     std::set<ServerId> unused;
     for (ServerId server = 0; server < counts.size(); ++server) {
       if (cluster_->servers[server].get_status().symbols_served == counts[server]) unused.insert(server);
