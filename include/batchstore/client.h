@@ -237,9 +237,8 @@ class Client {
   // Returns whether the writes queued so far, except the newest `max_count`, ended within `timeout`.
   bool wait_for_queued_writes(size_t max_count, std::chrono::nanoseconds timeout) const;
 
-  // Optional. Connects to every leader and in-sync server now, so that the first lookups do not wait for
-  // handshakes. Spends no token. Succeeds once each server has answered or refused; after kTimeout the
-  // client remains usable.
+  // Optional. Connects to every leader now, and starts the handshakes with all servers, which saves the first
+  // lookups a round trip. Spends no token, and waits for no server. After kTimeout the client remains usable.
   Status open_connections(std::chrono::nanoseconds timeout) const;
 
   const ClientOptions& get_options() const;

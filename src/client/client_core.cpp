@@ -138,7 +138,8 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {
-  return state_->start_call<client::ConnectCall>(Role::kReader, deadline, std::move(on_complete));
+  return state_->start_call<client::ConnectCall>(Role::kReader, deadline, state_->servers,
+                                                 std::move(on_complete));
 }
 
 CommitIndex ClientCore::get_commit_index(GroupId group) {

@@ -1,4 +1,5 @@
-// Opens the connections to every group's leader and in-sync servers ahead of their first use.
+// Opens the connections to every group's leader and to all servers ahead of their first use. It waits only
+// for the leaders, so that a dead or slow server delays no start.
 #pragma once
 
 #include "client/group_client.h"
@@ -8,21 +9,17 @@ namespace batchstore::client {
 
 class ConnectCall final : public Call {
  public:
-  ConnectCall(ClientContext& context, const GroupClients& groups, StatusCallback on_complete)
-      : Call(std::move(on_complete)), context_(context), groups_(groups) {}
+  ConnectCall(ClientContext& context, const GroupClients& groups, ServerPool& servers,
+              StatusCallback on_complete)
+      : Call(std::move(on_complete)), context_(context), groups_(groups), servers_(servers) {}
 
   void on_group_change() override {
     if (groups_.empty()) return context_.finder->start_search();
-    is_group_probed_.resize(groups_.size());
-    bool is_complete = true;
-    for (size_t group = 0; group < groups_.size(); ++group) {
-      if (!is_group_probed_[group] && groups_[group]->get_leader().require_leader()) {
-        is_group_probed_[group] = true;
-        groups_[group]->probe_servers();
-      }
-      if (!is_group_probed_[group] || groups_[group]->has_unanswered_probes()) is_complete = false;
-    }
-    if (is_complete) finish({});
+    bool has_all_leaders = true;
+    for (const auto& group : groups_) has_all_leaders &= group->get_leader().require_leader();
+    if (!has_all_leaders) return;
+    for (ServerId server = 0; servers_.contains(server); ++server) servers_.get_server_link(server).open();
+    finish({});
   }
 
  private:
@@ -30,12 +27,12 @@ class ConnectCall final : public Call {
   void stop() override {}
   Status describe_timeout() const override {
     if (groups_.empty()) return {ErrorCode::kTimeout, context_.finder->describe_search().message};
-    return {ErrorCode::kTimeout, "a leader or an in-sync server has not answered"};
+    return {ErrorCode::kTimeout, "a leader has not answered"};
   }
 
   ClientContext& context_;
   const GroupClients& groups_;
-  std::vector<bool> is_group_probed_;
+  ServerPool& servers_;
 };
 
 }  // namespace batchstore::client

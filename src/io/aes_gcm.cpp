@@ -52,23 +52,27 @@ bool OpensslAesGcm::transform_text(const AesGcmParameters& parameters, MutableBy
 #ifdef __x86_64__
 // Only the manager's table of functions for this CPU is used, so threads can share it.
 AesGcm::AesGcm() {
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul")) {
+    fallback_.emplace();
+    return;
+  }
   const ForkGuard guard;
   static const IMB_MGR* const shared_manager = [] {
     IMB_MGR* manager = alloc_mb_mgr(0);
     BATCHSTORE_CHECK(manager != nullptr);
     init_mb_mgr_auto(manager, nullptr);
-    const bool has_aes_instructions = imb_get_errno(manager) == 0;
-    BATCHSTORE_CHECK(has_aes_instructions);
+    BATCHSTORE_CHECK(imb_get_errno(manager) == 0);
     return manager;
   }();
   functions_ = shared_manager;
 }
 
-AesGcmTag AesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const {
-  return transform_text(parameters, text, true);
+AesGcmTag AesGcm::encrypt_text(const AesGcmParameters& parameters, MutableBytes text) {
+  return fallback_ ? fallback_->encrypt_text(parameters, text) : transform_text(parameters, text, true);
 }
 
-bool AesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const {
+bool AesGcm::decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) {
+  if (fallback_) return fallback_->decrypt_text(parameters, text, tag);
   return crypto_verify_16(transform_text(parameters, text, false).data(), tag.data()) == 0;
 }
 

@@ -5,6 +5,7 @@
 #include <openssl/types.h>
 
 #include <array>
+#include <optional>
 
 #include "common/types.h"
 
@@ -39,18 +40,19 @@ class OpensslAesGcm {
 
 #ifdef __x86_64__
 // The same from intel-ipsec-mb, which uses VAES and is several times as fast as OpenSSL 3.0. See
-// journal/encryption.md.
+// journal/encryption.md. On a CPU without AES instructions it uses OpenSSL.
 class AesGcm {
  public:
   AesGcm();
 
-  AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text) const;
-  [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag) const;
+  AesGcmTag encrypt_text(const AesGcmParameters& parameters, MutableBytes text);
+  [[nodiscard]] bool decrypt_text(const AesGcmParameters& parameters, MutableBytes text, AesGcmTag tag);
 
  private:
   AesGcmTag transform_text(const AesGcmParameters& parameters, MutableBytes text, bool encrypts) const;
 
   const IMB_MGR* functions_ = nullptr;
+  std::optional<OpensslAesGcm> fallback_;
 };
 #else
 using AesGcm = OpensslAesGcm;

@@ -13,12 +13,16 @@ namespace batchstore {
 namespace {
 
 constexpr Duration kWarningInterval = std::chrono::seconds(1);
+// Of one connection, beyond the frame that is incomplete.
+constexpr size_t kMaxInputBytesPerTurn = size_t{64} << 10U;
 
 }  // namespace
 
 struct Connection::Setup {
   std::string address;  // Of an outgoing connection, for error messages.
   std::unique_ptr<Timer> timeout_timer;
+  Duration connect_time{};
+  bool is_step_pending = false;
 };
 
 Connection::Connection(ConnectionContext& context, ConnectionId id, NetworkHandler& handler)
@@ -34,6 +38,7 @@ void Connection::prepare_outgoing(const std::string& address, SentByteCounter se
 void Connection::start_outgoing(absl::StatusOr<FileDescriptor> socket) {
   if (is_closed()) return;
   if (!socket.ok()) return report_failure(socket.status());
+  setup_->connect_time = context_.loop.get_time();
   attach_socket(*std::move(socket), EPOLLOUT);
 }
 
@@ -53,7 +58,7 @@ void Connection::begin_setup(std::string address) {
         "no handshake within {} ms", context_.options.handshake_timeout / std::chrono::milliseconds(1))));
   });
   timer->set_deadline(context_.loop.get_time() + context_.options.handshake_timeout);
-  setup_ = std::make_unique<Setup>(Setup{std::move(address), std::move(timer)});
+  setup_ = std::make_shared<Setup>(Setup{std::move(address), std::move(timer)});
 }
 
 void Connection::attach_socket(FileDescriptor socket, uint32_t events) {
@@ -64,20 +69,18 @@ void Connection::attach_socket(FileDescriptor socket, uint32_t events) {
 
 void Connection::on_ready(uint32_t events) {
   if (state_ == State::kConnecting) return send_hello();
+  if (setup_ && setup_->is_step_pending) return;
   if ((events & EPOLLOUT) != 0) schedule_flush();
   if (events != EPOLLOUT) read_input();
 }
 
-void Connection::create_stream() {
-  const Encryption encryption = context_.options.encryption;
-  const bool allows_cleartext =
-      encryption == Encryption::kNever ||
-      (encryption == Encryption::kExceptLoopback && has_loopback_peer(socket_.get()));
-  stream_ = std::make_unique<SecureStream>(context_.tls, context_.pool,
-                                           TlsParameters{.key_ring = context_.shared.keys.get_key_ring(),
-                                                         .is_acceptor = is_accepted_,
-                                                         .allows_cleartext = allows_cleartext,
-                                                         .wire_versions = context_.options.wire_versions});
+std::unique_ptr<SecureStream> Connection::create_stream() const {
+  const IpAddress peer = get_peer_address(socket_.get()).value_or(IpAddress{});
+  return std::make_unique<SecureStream>(
+      context_.pool, TlsParameters{.key_ring = context_.shared.keys.get_key_ring(),
+                                   .is_acceptor = is_accepted_,
+                                   .allows_cleartext = allows_cleartext(context_.options.encryption, peer),
+                                   .wire_versions = context_.options.wire_versions});
 }
 
 void Connection::send_hello() {
@@ -85,21 +88,26 @@ void Connection::send_hello() {
     return report_failure(make_socket_error("cannot connect", static_cast<int>(error_number)));
   }
   state_ = State::kAuthenticating;
-  context_.loop.set_watched_events(socket_.get(), EPOLLIN, *this);
-  Bytes no_input;
-  advance_handshake(no_input);
+  context_.shared.last_connect_duration = context_.loop.get_time() - setup_->connect_time;
+  start_handshake_step({});
 }
 
 void Connection::read_input() {
   std::byte* buffer = context_.read_buffer->get_data();
-  const ssize_t size = recv(socket_.get(), buffer, ConnectionContext::kReadBufferBytes, 0);
+  const size_t max_size =
+      state_ == State::kOpen ? kMaxInputBytesPerTurn + reader_.get_missing_bytes() : kMaxHandshakeBytes;
+  const ssize_t size =
+      recv(socket_.get(), buffer, std::min(max_size, ConnectionContext::kReadBufferBytes), 0);
   if (size == 0) return report_failure(absl::UnavailableError("closed by the peer"));
   if (size < 0) {
     if (errno != EAGAIN) report_failure(make_socket_error("connection lost", errno));
     return;
   }
-  Bytes input(buffer, static_cast<size_t>(size));
-  if (state_ == State::kAuthenticating) advance_handshake(input);
+  const Bytes input(buffer, static_cast<size_t>(size));
+  state_ == State::kOpen ? decrypt_input(input) : start_handshake_step(input);
+}
+
+void Connection::decrypt_input(Bytes input) {
   const MutableBytes plaintext_buffer(context_.plaintext_buffer->get_data(),
                                       ConnectionContext::kPlaintextBufferBytes);
   while (state_ == State::kOpen) {
@@ -133,22 +141,53 @@ void Connection::dispatch_frames(Bytes input) {
   }
 }
 
-void Connection::advance_handshake(Bytes& input) {
-  if (!stream_) create_stream();
-  absl::Status status = stream_->receive_handshake(input);
+void Connection::start_handshake_step(Bytes input) {
+  // Only the first step of a client may wait behind a crowd. All nodes name the same identity, in clear.
+  const std::string identity = context_.shared.keys.get_key_ring()->get_outgoing_key().identity;
+  const bool is_urgent =
+      stream_ || !is_accepted_ || !std::ranges::search(input, std::as_bytes(std::span(identity))).empty();
+  setup_->is_step_pending = true;
+  context_.loop.set_watched_events(socket_.get(), EPOLLONESHOT, *this);  // Reports a hang-up only once.
+  context_.handshakes.submit_job(
+      [this, setup = std::weak_ptr(setup_), stream = stream_ ? std::move(stream_) : create_stream(),
+       bytes = Buffer(input.begin(), input.end())](const TlsContext& tls) mutable -> Callback {
+        if (setup.expired()) return nullptr;
+        HandshakeStep step = stream->advance_handshake(tls, bytes);
+        return [this, setup, stream = std::move(stream), step = std::move(step)]() mutable {
+          if (setup.expired()) return;
+          stream_ = std::move(stream);
+          finish_handshake_step(step);
+        };
+      },
+      is_urgent);
+}
+
+void Connection::finish_handshake_step(const HandshakeStep& step) {
+  absl::Status status = step.status;
   if (status.ok() && is_accepted_) status = admit_initiator();
-  if (status.ok()) status = stream_->send_handshake(socket_.get());
+  // A new socket has room for the few hundred bytes of a handshake.
+  if (status.ok() && !step.output.empty()) status = send_immediately(socket_.get(), step.output);
   if (!status.ok()) return abort_connection(status);
-  const std::optional<ExportedKeys> keys = stream_->try_finish_handshake();
-  if (!keys) return;
+  setup_->is_step_pending = false;
+  context_.loop.set_watched_events(socket_.get(), EPOLLIN, *this);
+  if (!step.keys) return;
   context_.datagrams.add_channel(
-      {id_, &handler_, socket_.get(), peer_role_, is_accepted_, stream_->is_encrypted()}, *keys);
+      {id_, &handler_, socket_.get(), peer_role_, is_accepted_, stream_->is_encrypted()}, *step.keys);
   setup_.reset();
   state_ = State::kOpen;
   if (!output_.empty()) schedule_flush();
   // The secrets may have changed during the handshake.
   const std::shared_ptr<const KeyRing> key_ring = context_.shared.keys.get_key_ring();
   is_accepted_ ? check_credential(*key_ring) : renew_credential(*key_ring);
+  if (is_prioritized_) prioritize_input();
+  decrypt_input(step.unused_input);
+}
+
+void Connection::prioritize_input() {
+  is_prioritized_ = true;
+  if (state_ != State::kOpen) return;
+  context_.loop.prioritize_descriptor(socket_.get(), *this);
+  context_.datagrams.prioritize_connection(id_);
 }
 
 absl::Status Connection::admit_initiator() {
@@ -180,7 +219,7 @@ void Connection::renew_credential(const KeyRing& key_ring) {
 
 void Connection::check_credential(const KeyRing& key_ring) {
   if (state_ == State::kOpen && !key_ring.accepts_credential(stream_->get_credential_id())) {
-    abort_connection(absl::PermissionDeniedError("authentication failed: the secret was retired"));
+    abort_connection(make_retired_secret_error());
   }
 }
 
@@ -304,6 +343,14 @@ void Connection::close_socket() {
   context_.loop.unwatch_descriptor(socket_.get(), *this);
   shutdown(socket_.get(), SHUT_WR);  // A child between vfork and exec holds a copy of the descriptor.
   socket_ = {};
+}
+
+bool allows_cleartext(Encryption encryption, const IpAddress& peer) {
+  return encryption == Encryption::kNever || (encryption == Encryption::kExceptLoopback && is_loopback(peer));
+}
+
+absl::Status make_retired_secret_error() {
+  return absl::PermissionDeniedError("authentication failed: the secret was retired");
 }
 
 absl::Status check_output_limits(size_t frame_size, size_t queued_bytes, const TcpOptions& options) {

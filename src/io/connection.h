@@ -9,7 +9,9 @@
 
 #include "io/datagram_channels.h"
 #include "io/frame.h"
+#include "io/handshake_thread.h"
 #include "io/output_queue.h"
+#include "io/resolver.h"
 #include "io/secure_stream.h"
 #include "io/socket.h"
 #include "io/tcp_network.h"
@@ -25,7 +27,8 @@ using SentByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 struct SharedNetworkState {
   const TcpOptions options;
   KeyStore keys;
-  std::atomic<size_t> client_count = 0;  // Against TcpOptions::max_client_connections.
+  std::atomic<size_t> client_count = 0;           // Against TcpOptions::max_client_connections.
+  std::atomic<Duration> last_connect_duration{};  // Of a TCP handshake, which is one round trip.
 };
 
 // What the connections of one thread share.
@@ -40,11 +43,12 @@ struct ConnectionContext {
   std::vector<Connection*> unflushed_connections;
   std::vector<std::pair<ConnectionId, absl::Status>> failures;
   absl::btree_set<ConnectionId> anonymous_connections;  // Accepted, with no valid ClientHello yet.
-  TlsContext tls;
   ChunkPool pool;
   ChunkPointer read_buffer = pool.allocate_chunk(kReadBufferBytes);
   ChunkPointer plaintext_buffer = pool.allocate_chunk(kPlaintextBufferBytes);
   DatagramChannels datagrams{loop, read_buffer->get_data(), options.max_packet_bytes};
+  Resolver resolver{loop};
+  HandshakeThread handshakes{loop};
   size_t buffered_input_bytes = 0;
   size_t output_bytes = 0;
   size_t accepted_output_bytes = 0;
@@ -71,6 +75,8 @@ class Connection final : private DescriptorHandler {
   size_t try_send_frames(std::span<const SplitFrame> frames);
   // Sends as much of the queued output as the socket takes, if the connection is authenticated.
   void flush_output();
+  // Has the contract of Network::prioritize_connection.
+  void prioritize_input();
   // Proves the outgoing key of `key_ring` to the acceptor, unless the handshake did.
   void renew_credential(const KeyRing& key_ring);
   // Aborts an accepted connection whose credential `key_ring` no longer accepts.
@@ -93,11 +99,13 @@ class Connection final : private DescriptorHandler {
   void begin_setup(std::string address);
   void attach_socket(FileDescriptor socket, uint32_t events);
   void on_ready(uint32_t events) override;
-  void create_stream();
+  std::unique_ptr<SecureStream> create_stream() const;
   void send_hello();
   void read_input();
+  void decrypt_input(Bytes input);
   void dispatch_frames(Bytes input);
-  void advance_handshake(Bytes& input);
+  void start_handshake_step(Bytes input);
+  void finish_handshake_step(const HandshakeStep& step);
   absl::Status admit_initiator();
   void schedule_flush();
   void discard_output(size_t size);
@@ -112,15 +120,20 @@ class Connection final : private DescriptorHandler {
   bool is_accepted_ = false;
   bool is_counted_as_client_ = false;
   bool is_known_to_handler_ = true;
+  bool is_prioritized_ = false;
   bool is_flush_scheduled_ = false;
   bool is_awaiting_writable_ = false;
   bool has_more_input_ = false;           // Behind the frame that is being dispatched.
-  std::unique_ptr<SecureStream> stream_;  // Null until the first bytes are sent or received.
+  std::unique_ptr<SecureStream> stream_;  // Null before the handshake, and while the handshake thread has it.
   FrameReader reader_;
   OutputQueue output_;
-  std::unique_ptr<Setup> setup_;  // Null once authenticated.
+  std::shared_ptr<Setup> setup_;  // Null once authenticated. Its expiry cancels a handshake step.
   SentByteCounter sent_bytes_;
 };
+
+// Whether this end waives encryption towards `peer`.
+bool allows_cleartext(Encryption encryption, const IpAddress& peer);
+absl::Status make_retired_secret_error();
 
 // Checks that a frame of `frame_size` bytes may be appended to `queued_bytes` of output.
 absl::Status check_output_limits(size_t frame_size, size_t queued_bytes, const TcpOptions& options);

@@ -15,13 +15,14 @@ constexpr int kRotationCheckCount = 4;
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(EventLoop& loop, SharedNetworkState& shared)
+ConnectionTable::ConnectionTable(EventLoop& loop, SharedNetworkState& shared, RotationCallback on_rotation)
     : context_{.loop = loop, .shared = shared, .flush_timer = loop.create_flush_timer([this] {
                  finish_turn();
                })},
       key_ring_(shared.keys.get_key_ring()),
-      rotation_timer_(loop.create_timer([this] { follow_key_rotation(); })) {
-  follow_key_rotation();
+      rotation_timer_(loop.create_timer([this] { follow_key_rotation(); })),
+      on_rotation_(std::move(on_rotation)) {
+  rotation_timer_->set_deadline(loop.get_time() + kSecretReloadInterval);
 }
 
 Connection& ConnectionTable::add_connection(ConnectionId id, NetworkHandler& handler) {
@@ -34,7 +35,7 @@ void ConnectionTable::add_outgoing(ConnectionId id, NetworkHandler& handler, con
   connection.prepare_outgoing(address, std::move(sent_bytes));
   const absl::StatusOr<HostAndPort> parsed = parse_address(address);
   if (!parsed.ok()) return connection.start_outgoing(parsed.status());
-  resolver_.find_address(parsed->host, [this, id, port = parsed->port](const auto& ip_address) {
+  context_.resolver.find_address(parsed->host, [this, id, port = parsed->port](const auto& ip_address) {
     start_outgoing(id, ip_address, port);
   });
 }
@@ -92,6 +93,7 @@ void ConnectionTable::follow_key_rotation() {
       connection->check_credential(*key_ring_);
     }
   }
+  if (on_rotation_) on_rotation_(*key_ring_, remaining_rotation_checks_ == 0);
 }
 
 size_t ConnectionTable::get_queued_bytes(ConnectionId id) {

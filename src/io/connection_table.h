@@ -4,13 +4,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "io/connection.h"
-#include "io/resolver.h"
 
 namespace batchstore {
 
 class ConnectionTable {
  public:
-  ConnectionTable(EventLoop& loop, SharedNetworkState& shared);
+  // Called at each of the checks that follow a change of the secrets. The last one ends retired credentials.
+  using RotationCallback = absl::AnyInvocable<void(const KeyRing&, bool is_last_check)>;
+
+  ConnectionTable(EventLoop& loop, SharedNetworkState& shared, RotationCallback on_rotation = nullptr);
 
   // `id` must be new. `sent_bytes` may be null.
   void add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address,
@@ -26,7 +28,7 @@ class ConnectionTable {
   size_t get_queued_bytes(ConnectionId id);
 
   size_t get_accepted_count() const { return accepted_count_; }
-  DatagramChannels& get_datagram_channels() { return context_.datagrams; }
+  ConnectionContext& get_context() { return context_; }
 
  private:
   using MemoryGetter = size_t (*)(const Connection&);
@@ -45,7 +47,7 @@ class ConnectionTable {
   std::shared_ptr<const KeyRing> key_ring_;  // As of the last rotation check.
   int remaining_rotation_checks_ = 0;        // Until the connections with a retired secret are closed.
   std::unique_ptr<Timer> rotation_timer_;
-  Resolver resolver_{context_.loop};
+  RotationCallback on_rotation_;
 };
 
 }  // namespace batchstore

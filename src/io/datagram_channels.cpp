@@ -2,39 +2,60 @@
 
 #include "common/errors.h"
 #include "common/wire.h"
+#include "io/fork_guard.h"
 #include "io/frame.h"
 
 namespace batchstore {
 namespace {
 
-constexpr Duration kMaxProbeInterval = std::chrono::seconds(64);
-constexpr uint32_t kMaxProbeBytes = 9000;
-
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
-size_t get_reserved_bytes(size_t capacity) { return 2 * capacity; }
+size_t get_reserved_bytes(const DatagramPath& path) { return 2 * get_datagram_bytes(path.packet_bytes); }
 
 }  // namespace
 
 absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_t port) {
-  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<FileDescriptor> descriptors,
-                              open_steered_datagram_sockets(address, port, DatagramHeader::kUrgencyOffset));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      std::vector<FileDescriptor> descriptors,
+      open_steered_datagram_sockets(address, port, DatagramHeader::kHandshakeQueue + 1,
+                                    DatagramHeader::kUrgencyOffset));
   for (size_t index = 0; index < descriptors.size(); ++index) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
     BATCHSTORE_RETURN_IF_ERROR(
-        socket->start_receiving(std::move(descriptors[index]), static_cast<Urgency>(index)));
+        socket->start_receiving(std::move(descriptors[index]), static_cast<uint8_t>(index)));
     listening_sockets_.push_back(std::move(socket));
   }
   return absl::OkStatus();
 }
 
-void DatagramChannels::add_channel(const Endpoint& endpoint, const ExportedKeys& keys) {
+// Returns null in the improbable case that the channel id is in use.
+DatagramChannels::Channel* DatagramChannels::insert_channel(const Endpoint& endpoint,
+                                                            const DatagramSecret& incoming,
+                                                            const DatagramSecret& outgoing) {
   last_channel_ = nullptr;
   if (endpoint.is_encrypted && !cipher_) cipher_ = std::make_unique<AesGcm>();
-  Channel channel{endpoint, DatagramKey(keys.incoming.secret), DatagramKey(keys.outgoing.secret),
-                  keys.outgoing.channel_id};
-  if (channels_.emplace(keys.incoming.channel_id, std::move(channel)).second) {
-    incoming_ids_.emplace(endpoint.id, keys.incoming.channel_id);
+  const auto [entry, is_new] = channels_.emplace(
+      incoming.channel_id,
+      Channel{endpoint, DatagramKey(incoming.secret), DatagramKey(outgoing.secret), outgoing.channel_id});
+  if (!is_new) return nullptr;
+  entry->second.replaced_id = std::exchange(incoming_ids_[endpoint.id], incoming.channel_id);
+  return &entry->second;
+}
+
+void DatagramChannels::add_channel(const Endpoint& endpoint, const ExportedKeys& keys) {
+  insert_channel(endpoint, keys.incoming, keys.outgoing);
+}
+
+void DatagramChannels::add_session(Endpoint endpoint, const SessionKeys& keys, DatagramPath path) {
+  if (Channel* previous = find_channel(endpoint.id)) {
+    previous->is_replaced = true;
+    channels_.erase(previous->replaced_id);
   }
+  endpoint.is_encrypted = !keys.terms.allows_cleartext;
+  Channel* channel = insert_channel(endpoint, keys.incoming, keys.outgoing);
+  if (channel == nullptr) return;
+  path.packet_bytes = keys.terms.packet_bytes;
+  set_path(*channel, path);
+  channel->is_confirmed = true;
 }
 
 void DatagramChannels::remove_channel(ConnectionId id) {
@@ -42,11 +63,36 @@ void DatagramChannels::remove_channel(ConnectionId id) {
   if (key.empty()) return;
   last_channel_ = nullptr;
   const Channel channel = std::move(channels_.extract(key.mapped()).mapped());
-  for (OutgoingSocket& outgoing : outgoing_sockets_) {
-    if (outgoing.socket.get() == channel.socket) {
-      outgoing.unreserved_bytes += get_reserved_bytes(channel.capacity);
-    }
-  }
+  channels_.erase(channel.replaced_id);
+  if (channel.endpoint.stream_socket >= 0) release_path(channel.path);
+}
+
+void DatagramChannels::send_reset(ConnectionId id) {
+  const Channel* channel = find_channel(id);
+  if (channel == nullptr) return;
+  const HandshakeHeader reset{.id = get_reverse_channel_id(channel->outgoing_id),
+                              .type = HandshakeHeader::Type::kReset};
+  channel->path.socket->try_send_packet(channel->path.peer, wire::encode(reset));
+}
+
+bool DatagramChannels::has_delivered_frame(ConnectionId id) {
+  const Channel* channel = find_channel(id);
+  return channel != nullptr && channel->has_delivered_frame;
+}
+
+uint32_t DatagramChannels::count_idle_period(ConnectionId id) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr) return UINT32_MAX;
+  channels_.erase(std::exchange(channel->replaced_id, 0));  // Moves no other channel.
+  return ++channel->idle_period_count;
+}
+
+// A listening node's sockets are shared with all clients, so there the sender chooses Urgency::kControl.
+void DatagramChannels::prioritize_connection(ConnectionId id) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr || channel->endpoint.is_accepted) return;
+  channel->is_prioritized = true;
+  if (channel->path.socket != nullptr) channel->path.socket->prioritize_input();
 }
 
 DatagramChannels::Channel* DatagramChannels::find_channel(ConnectionId id) {
@@ -79,66 +125,66 @@ void DatagramChannels::suspend_datagrams(ConnectionId id, size_t awaited_frame_c
 // The interval doubles with each probe and suspension, until the channel has had none for a while.
 void DatagramChannels::postpone_probe(Channel& channel) {
   const Duration now = loop_.get_time();
-  if (now > channel.next_probe_time + kMaxProbeInterval) channel.probe_interval = kMinProbeInterval;
-  channel.next_probe_time = now + channel.probe_interval;
-  channel.probe_interval = std::min(2 * channel.probe_interval, kMaxProbeInterval);
+  if (now > channel.next_probe_time + kPathProbeBackoff.max_delay) channel.probe_count = 0;
+  channel.next_probe_time = now + kPathProbeBackoff.draw_delay(loop_, channel.probe_count++);
 }
 
 void DatagramChannels::send_probe(Channel& channel) {
   postpone_probe(channel);
-  if (channel.socket == nullptr) {
-    const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
-    if (!path) return;
-    channel.peer = path->peer;
-    set_capacity(channel, *path);
-    channel.socket = reserve_socket(path->local, get_reserved_bytes(channel.capacity));
+  if (channel.path.socket == nullptr) {
+    const std::optional<NetworkPath> route = get_network_path(channel.endpoint.stream_socket);
+    if (!route) return;
+    set_path(channel, reserve_path(*route));
+    if (channel.is_prioritized) prioritize_connection(channel.endpoint.id);
   }
-  if (channel.socket != nullptr) send_padding(channel);
+  if (channel.path.socket != nullptr) send_padding(channel);
 }
 
-// Without congestion control, a burst is no larger than TCP's initial window (RFC 6928).
-void DatagramChannels::set_capacity(Channel& channel, const NetworkPath& path) const {
-  constexpr size_t kInitialWindowBytes = 14600;
-  const uint32_t packet_bytes = std::min(path.max_datagram_bytes, max_packet_bytes_);
-  const size_t segment_count =
-      std::min(std::clamp<size_t>(kInitialWindowBytes / packet_bytes, 2, DatagramHeader::kMaxSegmentCount),
-               size_t{kMaxUdpPayloadBytes} / packet_bytes);
-  channel.max_segment_bytes = packet_bytes - DatagramHeader::kEncodedBytes;
-  channel.capacity = segment_count * channel.max_segment_bytes - sizeof(AesGcmTag);
+void DatagramChannels::set_path(Channel& channel, const DatagramPath& path) {
+  channel.path = path;
+  channel.capacity = get_datagram_bytes(path.packet_bytes);
 }
 
-// A full packet, because a path with a wrong MTU can carry TCP and small packets but drop large ones.
 void DatagramChannels::send_padding(Channel& channel) {
-  const size_t size = std::min(channel.max_segment_bytes, kMaxProbeBytes) -
+  const size_t size = get_probe_bytes(channel.path.packet_bytes) - DatagramHeader::kEncodedBytes -
                       (channel.endpoint.is_encrypted ? sizeof(AesGcmTag) : 0);
   std::memset(outgoing_body_->get_data(), 0, size);
   send_body(channel, size, Urgency::kImmediate);
 }
 
-// Channels share a socket only as far as its receive buffer holds a full datagram for each of them. Returns
-// null if no socket can be opened.
-DatagramSocket* DatagramChannels::reserve_socket(const IpAddress& address, size_t buffer_bytes) {
+uint16_t DatagramChannels::get_packet_bytes(const NetworkPath& route) const {
+  return static_cast<uint16_t>(std::min(route.max_datagram_bytes, max_packet_bytes_));
+}
+
+DatagramPath DatagramChannels::reserve_path(const NetworkPath& route) {
+  DatagramPath path{nullptr, route.peer, get_packet_bytes(route)};
+  const size_t buffer_bytes = get_reserved_bytes(path);
   auto outgoing = std::ranges::find_if(outgoing_sockets_, [&](const OutgoingSocket& candidate) {
-    return candidate.unreserved_bytes >= buffer_bytes && is_same_host(candidate.address, address);
+    return candidate.unreserved_bytes >= buffer_bytes && is_same_host(candidate.address, route.local);
   });
   if (outgoing == outgoing_sockets_.end()) {
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
-    absl::StatusOr<FileDescriptor> descriptor = open_datagram_socket(address, 0);
-    if (!descriptor.ok() || !socket->start_receiving(*std::move(descriptor), Urgency::kImmediate).ok()) {
-      return nullptr;
-    }
+    const ForkGuard guard;  // Until the loop watches the socket.
+    absl::StatusOr<FileDescriptor> descriptor = open_datagram_socket(route.local);
+    if (!descriptor.ok() || !socket->start_receiving(*std::move(descriptor), 0).ok()) return path;
     const size_t total_bytes = std::max(socket->get_receive_buffer_bytes(), buffer_bytes);
-    outgoing = outgoing_sockets_.insert(outgoing, {std::move(socket), address, total_bytes});
+    outgoing = outgoing_sockets_.insert(outgoing, {std::move(socket), route.local, total_bytes});
   }
   outgoing->unreserved_bytes -= buffer_bytes;
-  return outgoing->socket.get();
+  path.socket = outgoing->socket.get();
+  return path;
+}
+
+void DatagramChannels::release_path(const DatagramPath& path) {
+  for (OutgoingSocket& outgoing : outgoing_sockets_) {
+    if (outgoing.socket.get() == path.socket) outgoing.unreserved_bytes += get_reserved_bytes(path);
+  }
 }
 
 bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame> frames, Urgency urgency) {
-  size_t size = 0;
-  for (const SplitFrame& frame : frames) size += kFrameOverheadBytes + frame.size();
+  const size_t size = get_framed_bytes(frames);
   if (frames.empty() || frames.size() > kMaxFramesPerSend || size > channel.capacity) return false;
-  if (channel.endpoint.is_encrypted || size > channel.max_segment_bytes) {
+  if (channel.endpoint.is_encrypted || size + DatagramHeader::kEncodedBytes > channel.path.packet_bytes) {
     std::byte* output = outgoing_body_->get_data();
     for (const SplitFrame& frame : frames) {
       wire::encode_into(output, static_cast<FrameHeader>(frame.size()));
@@ -151,12 +197,13 @@ bool DatagramChannels::send_frames(Channel& channel, std::span<const SplitFrame>
   packet.append_prefix(encode_datagram_header(
       {channel.outgoing_id, urgency, channel.sent_count++, static_cast<uint16_t>(size)}));
   for (const SplitFrame& frame : frames) packet.append_frame(frame);
-  return channel.socket->try_send_packets(channel.peer, packet.get_pieces(), 0);
+  return channel.path.socket->try_send_packets(channel.path.peer, packet.get_pieces(), 0);
 }
 
 bool DatagramChannels::send_body(Channel& channel, size_t size, Urgency urgency) {
   if (channel.endpoint.is_encrypted) size += sizeof(AesGcmTag);
-  const size_t count = (size + channel.max_segment_bytes - 1) / channel.max_segment_bytes;
+  const size_t max_segment_bytes = channel.path.packet_bytes - DatagramHeader::kEncodedBytes;
+  const size_t count = (size + max_segment_bytes - 1) / max_segment_bytes;
   DatagramHeader header{channel.outgoing_id, urgency, channel.sent_count++, static_cast<uint16_t>(size),
                         static_cast<uint8_t>(count)};
   std::byte* body = outgoing_body_->get_data();
@@ -170,16 +217,56 @@ bool DatagramChannels::send_body(Channel& channel, size_t size, Urgency urgency)
     pieces[2 * index] = {headers[index].data(), DatagramHeader::kEncodedBytes};
     pieces[2 * index + 1] = {body + index * stride, std::min(stride, size - index * stride)};
   }
-  return channel.socket->try_send_packets(channel.peer, std::span(pieces).first(2 * count),
-                                          count == 1 ? 0 : DatagramHeader::kEncodedBytes + stride);
+  return channel.path.socket->try_send_packets(channel.path.peer, std::span(pieces).first(2 * count),
+                                               count == 1 ? 0 : DatagramHeader::kEncodedBytes + stride);
 }
 
-// Anyone can send to the port, so whatever is unknown, forged or replayed is dropped without an answer.
+bool DatagramChannels::is_listening(const DatagramSocket& socket) const {
+  return std::ranges::any_of(listening_sockets_, [&](const auto& other) { return other.get() == &socket; });
+}
+
+void DatagramChannels::handle_handshake_packet(DatagramSocket& socket, const IpAddress& source,
+                                               const HandshakeHeader& header, Bytes packet) {
+  if (header.type == HandshakeHeader::Type::kReset) {
+    report_lost_session(header.id, absl::UnavailableError("closed by the peer"));
+  } else if (SessionHandler* handler = is_listening(socket) ? acceptor_ : initiator_) {
+    handler->on_handshake_packet(socket, source, header, packet);
+  }
+}
+
+void DatagramChannels::on_undeliverable_packet(DatagramSocket& socket, Bytes packet, int error_number) {
+  if (std::optional<HandshakeHeader> header = HandshakeHeader::parse_packet(packet)) {
+    if (std::exchange(header->type, HandshakeHeader::Type::kRefusal) == HandshakeHeader::Type::kHello) {
+      handle_handshake_packet(socket, {}, *header, {});
+    }
+  } else if (uint64_t channel_id = 0; wire::consume_value(packet, channel_id)) {
+    report_lost_session(channel_id, make_socket_error("connection lost", error_number));
+  }
+}
+
+// As with a reset of TCP, the only proof is a number that is unknown off the path.
+void DatagramChannels::report_lost_session(uint64_t outgoing_id, const absl::Status& cause) {
+  const auto entry = channels_.find(get_reverse_channel_id(outgoing_id));
+  if (entry == channels_.end()) return;
+  const Endpoint& endpoint = entry->second.endpoint;
+  if (endpoint.stream_socket >= 0 || entry->second.is_replaced) return;
+  (endpoint.is_accepted ? acceptor_ : initiator_)->on_session_lost(endpoint.id, cause);
+}
+
+// Anyone can send to the port, so whatever is forged or replayed is dropped without an answer.
 void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source, MutableBytes packet) {
+  if (const std::optional<HandshakeHeader> header = HandshakeHeader::parse_packet(packet)) {
+    return handle_handshake_packet(socket, source, *header, packet);
+  }
   DatagramHeader header;
   if (Bytes input = packet; !wire::consume_value(input, header)) return;
   const auto entry = channels_.find(header.channel_id);
-  if (entry == channels_.end()) return;
+  if (entry == channels_.end()) {
+    if (header.segment_index != 0 || !is_listening(socket)) return;
+    socket.try_send_packet(source, wire::encode(HandshakeHeader{.id = header.channel_id,
+                                                                .type = HandshakeHeader::Type::kReset}));
+    return;
+  }
   Channel& channel = entry->second;
   MutableBytes body = packet.subspan(DatagramHeader::kEncodedBytes);
   ChunkPointer joined_segments;
@@ -197,33 +284,34 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
                           !channel.replay_window.record_counter(header.counter)) {
     return;
   }
-  last_channel_ = &channel;
-  if (first_frame_size == 0) return handle_probe(channel, socket, source);
+  channel.idle_period_count = 0;
+  first_frame_size == 0 ? handle_probe(channel, socket, source) : deliver_frames(channel, body);
+}
+
+void DatagramChannels::deliver_frames(Channel& channel, Bytes body) {
   const Endpoint endpoint = channel.endpoint;
+  last_channel_ = channel.is_replaced ? nullptr : &channel;
   // The handler may close the connection.
-  Bytes frame;
-  for (Bytes input = body;
-       wire::consume_value(input, frame) && !frame.empty() && find_channel(endpoint.id);) {
-    if (last_channel_->awaited_frame_count == 1) {
-      last_channel_->is_confirmed = true;
-      last_channel_->probe_interval = std::max(last_channel_->probe_interval / 2, kMinProbeInterval);
+  for (Bytes frame; wire::consume_value(body, frame) && !frame.empty() && find_channel(endpoint.id);) {
+    Channel& current = *last_channel_;
+    current.has_delivered_frame = true;
+    if (current.awaited_frame_count != 0 && --current.awaited_frame_count == 0) {
+      current.is_confirmed = true;
+      current.probe_count -= std::min(current.probe_count, 1U);
     }
-    if (last_channel_->awaited_frame_count != 0) --last_channel_->awaited_frame_count;
     endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
   }
 }
 
 void DatagramChannels::handle_probe(Channel& channel, DatagramSocket& socket, const IpAddress& source) {
-  if (channel.endpoint.is_accepted) {
+  if (channel.endpoint.is_accepted && channel.endpoint.stream_socket >= 0) {
     // Replies go only to the host that authenticated, so that a peer cannot direct them at another.
-    const std::optional<NetworkPath> path = get_network_path(channel.endpoint.stream_socket);
-    if (!path || !is_same_host(path->peer, source)) return;
-    channel.socket = &socket;
-    channel.peer = source;
-    set_capacity(channel, *path);
-    send_padding(channel);
+    const std::optional<NetworkPath> route = get_network_path(channel.endpoint.stream_socket);
+    if (!route || !is_same_host(route->peer, source)) return;
+    set_path(channel, {&socket, source, get_packet_bytes(*route)});
   }
-  channel.is_confirmed = channel.socket == &socket;
+  if (channel.endpoint.is_accepted) send_padding(channel);
+  channel.is_confirmed = channel.path.socket != nullptr;
 }
 
 }  // namespace batchstore

@@ -1,6 +1,30 @@
 #include "io/datagram_format.h"
 
+#include <algorithm>
+
+#include "io/socket.h"
+
 namespace batchstore {
+
+// Without congestion control, a burst is no larger than TCP's initial window (RFC 6928).
+size_t get_datagram_bytes(size_t packet_bytes) {
+  constexpr size_t kInitialWindowBytes = 14600;
+  const size_t segment_count =
+      std::min(std::clamp<size_t>(kInitialWindowBytes / packet_bytes, 2, DatagramHeader::kMaxSegmentCount),
+               kMaxUdpPayloadBytes / packet_bytes);
+  return segment_count * (packet_bytes - DatagramHeader::kEncodedBytes) - sizeof(AesGcmTag);
+}
+
+size_t get_probe_bytes(size_t packet_bytes) {
+  constexpr size_t kMaxProbeBytes = 9000;
+  return std::min(packet_bytes, kMaxProbeBytes);
+}
+
+size_t get_framed_bytes(std::span<const SplitFrame> frames) {
+  size_t size = 0;
+  for (const SplitFrame& frame : frames) size += kFrameOverheadBytes + frame.size();
+  return size;
+}
 
 EncodedDatagramHeader encode_datagram_header(const DatagramHeader& header) {
   EncodedDatagramHeader encoding{};

@@ -9,10 +9,19 @@
 
 namespace batchstore {
 
-// Starts every packet. A body is split into segments of equal size, except for a shorter last one.
+// Keys the datagrams in one direction of a channel.
+struct DatagramSecret {
+  uint64_t channel_id = 0;
+  Secret secret;
+};
+
+// Starts every packet of a channel. A body is split into segments of equal size, except for a shorter last
+// one.
 struct DatagramHeader {
   static constexpr size_t kEncodedBytes = 21;
   static constexpr uint32_t kUrgencyOffset = 8;
+  // The byte at kUrgencyOffset selects one socket of a listening node: an Urgency, or this.
+  static constexpr uint8_t kHandshakeQueue = 3;
   static constexpr size_t kMaxSegmentCount = 10;
 
   size_t get_segment_stride() const { return (body_size + segment_count - 1) / segment_count; }
@@ -28,6 +37,14 @@ struct DatagramHeader {
 
 using EncodedDatagramHeader = std::array<std::byte, DatagramHeader::kEncodedBytes>;
 EncodedDatagramHeader encode_datagram_header(const DatagramHeader& header);
+
+// Returns the capacity of a datagram whose packets have up to `packet_bytes` of UDP payload.
+size_t get_datagram_bytes(size_t packet_bytes);
+// Returns the size of a packet that tests a path. It is a full one, because a path with a wrong MTU can carry
+// TCP and small packets but drop large ones.
+size_t get_probe_bytes(size_t packet_bytes);
+// Includes kFrameOverheadBytes per frame.
+size_t get_framed_bytes(std::span<const SplitFrame> frames);
 
 // The keys of one direction of a channel. Each protects 2^kEpochShift consecutive counter values.
 class DatagramKey {

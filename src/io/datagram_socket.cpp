@@ -1,17 +1,21 @@
 #include "io/datagram_socket.h"
 
+#include <linux/errqueue.h>
 #include <netinet/udp.h>
 #include <sys/epoll.h>
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 
 #include "common/errors.h"
+#include "io/datagram_format.h"
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kMaxDatagramsPerTurn = 128;
+constexpr size_t kMaxHandshakesPerTurn = 16;  // One without a ticket takes a key exchange.
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
@@ -31,11 +35,19 @@ DatagramSocket::~DatagramSocket() {
   if (socket_.is_open()) loop_.unwatch_descriptor(socket_.get(), *this);
 }
 
-absl::Status DatagramSocket::start_receiving(FileDescriptor socket, Urgency urgency) {
+absl::Status DatagramSocket::start_receiving(FileDescriptor socket, uint8_t queue) {
   BATCHSTORE_RETURN_IF_ERROR(loop_.watch_descriptor(socket.get(), EPOLLIN, *this));
   socket_ = std::move(socket);
-  if (urgency == Urgency::kDeferrable) poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
+  max_datagrams_per_turn_ =
+      queue == DatagramHeader::kHandshakeQueue ? kMaxHandshakesPerTurn : kMaxDatagramsPerTurn;
+  if (Urgency{queue} == Urgency::kDeferrable) poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
+  if (Urgency{queue} == Urgency::kControl) prioritize_input();
   return absl::OkStatus();
+}
+
+bool DatagramSocket::try_send_packet(const IpAddress& destination, Bytes packet) {
+  iovec piece{const_cast<std::byte*>(packet.data()), packet.size()};
+  return try_send_packets(destination, {&piece, 1}, 0);
 }
 
 bool DatagramSocket::try_send_packets(const IpAddress& destination, std::span<iovec> pieces,
@@ -54,14 +66,34 @@ bool DatagramSocket::try_send_packets(const IpAddress& destination, std::span<io
     header->cmsg_type = UDP_SEGMENT;
     std::memcpy(CMSG_DATA(header), &packet_bytes, sizeof packet_bytes);
   }
-  return sendmsg(socket_.get(), &message, 0) >= 0;
+  // The first attempt may only report an ICMP error about an earlier packet. ENOBUFS is a loss in this host.
+  const auto try_send = [&] { return sendmsg(socket_.get(), &message, 0) >= 0 || errno == ENOBUFS; };
+  return try_send() || (errno != EAGAIN && try_send());
 }
 
 size_t DatagramSocket::get_receive_buffer_bytes() const {
   return get_socket_option(socket_.get(), SOL_SOCKET, SO_RCVBUF);
 }
 
-void DatagramSocket::on_ready(uint32_t /*events*/) {
+void DatagramSocket::receive_errors() {
+  for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
+    std::array<std::byte, DatagramHeader::kEncodedBytes> quote{};
+    iovec buffer{quote.data(), quote.size()};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(IpAddress))>
+        control{};
+    msghdr message{
+        .msg_iov = &buffer, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    const ssize_t size = recvmsg(socket_.get(), &message, MSG_ERRQUEUE);
+    if (size < 0) return;
+    const cmsghdr* header = CMSG_FIRSTHDR(&message);
+    sock_extended_err error{};
+    if (header != nullptr) std::memcpy(&error, CMSG_DATA(header), sizeof error);
+    receiver_.on_undeliverable_packet(*this, Bytes(quote).first(size), static_cast<int>(error.ee_errno));
+  }
+}
+
+void DatagramSocket::on_ready(uint32_t events) {
+  if ((events & EPOLLERR) != 0) receive_errors();
   const size_t datagram_count = receive_datagrams();
   if (!poll_timer_) return;
   const Duration now = loop_.get_time();
@@ -79,7 +111,7 @@ size_t DatagramSocket::receive_datagrams() {
   std::array<mmsghdr, kDatagramsPerRead> messages{};
   std::array<ControlBuffer, kDatagramsPerRead> controls;
   size_t total_count = 0;
-  while (total_count < kMaxDatagramsPerTurn) {
+  while (total_count < max_datagrams_per_turn_) {
     for (size_t index = 0; index < kDatagramsPerRead; ++index) {
       buffers[index] = {read_buffer_ + index * kMaxDatagramBytes, kMaxDatagramBytes};
       messages[index].msg_hdr = {&sources[index],  sizeof(IpAddress),    &buffers[index], 1,

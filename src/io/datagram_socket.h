@@ -20,6 +20,8 @@ class DatagramSocket final : private DescriptorHandler {
     virtual ~Receiver() = default;
     // `packet` is valid until the call returns. The call must not destroy `socket`.
     virtual void on_packet(DatagramSocket& socket, const IpAddress& source, MutableBytes packet) = 0;
+    // An ICMP error has quoted `packet`, the start of one that `socket` sent.
+    virtual void on_undeliverable_packet(DatagramSocket& socket, Bytes packet, int error_number) = 0;
   };
 
   // `read_buffer` has kReadBufferBytes, and is used only while the loop dispatches this socket.
@@ -27,8 +29,11 @@ class DatagramSocket final : private DescriptorHandler {
       : loop_(loop), read_buffer_(read_buffer), receiver_(receiver) {}
   ~DatagramSocket() override;
 
-  // `urgency` is that of the datagrams that `socket` receives. Call it once.
-  absl::Status start_receiving(FileDescriptor socket, Urgency urgency);
+  // `queue` is the byte that steers packets to `socket`; see DatagramHeader::kHandshakeQueue. Call it once.
+  absl::Status start_receiving(FileDescriptor socket, uint8_t queue);
+  // See EventLoop::prioritize_descriptor.
+  void prioritize_input() { loop_.prioritize_descriptor(socket_.get(), *this); }
+  bool try_send_packet(const IpAddress& destination, Bytes packet);
   // Unless `packet_bytes` is 0, the kernel or the network card splits `pieces` into packets of that size.
   // Returns false if the kernel refuses them: its send buffer is full, or the path's MTU too small.
   bool try_send_packets(const IpAddress& destination, std::span<iovec> pieces, uint16_t packet_bytes);
@@ -39,11 +44,13 @@ class DatagramSocket final : private DescriptorHandler {
   void on_ready(uint32_t events) override;
   // Returns the number of datagrams.
   size_t receive_datagrams();
+  void receive_errors();
 
   EventLoop& loop_;
   std::byte* read_buffer_;
   Receiver& receiver_;
   FileDescriptor socket_;
+  size_t max_datagrams_per_turn_ = 0;
   bool is_polling_ = false;
   PollingPolicy polling_;
   std::unique_ptr<Timer> poll_timer_;  // Null unless the datagrams are deferrable.

@@ -1,5 +1,7 @@
 #include "io/event_loop.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
@@ -19,6 +21,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxEventsPerTurn = 256;
+constexpr Duration kInputTimePerTurn = std::chrono::milliseconds(1);
 
 timespec make_timespec(Duration time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
@@ -61,7 +64,7 @@ class EpollLoop final : public EventLoop {
 
   void run() override {
     do {
-      dispatch_descriptors(prepare_wait());
+      dispatch_descriptors();
       run_posted_callbacks();
       const Duration now = get_time();
       timers_.fire_due_timers(now);
@@ -96,7 +99,12 @@ class EpollLoop final : public EventLoop {
     BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, events, &handler));
   }
 
+  void prioritize_descriptor(int descriptor, DescriptorHandler& handler) override {
+    priority_handlers_[descriptor] = &handler;
+  }
+
   void unwatch_descriptor(int descriptor, DescriptorHandler& handler) override {
+    priority_handlers_.erase(descriptor);
     BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr));
     set_close_on_fork(descriptor, false);
     for (epoll_event& event : ready_events_) {
@@ -136,7 +144,7 @@ class EpollLoop final : public EventLoop {
     return -1;
   }
 
-  void dispatch_descriptors(int timeout) {
+  void wait_for_events(int timeout) {
     int event_count = epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerTurn, timeout);
     // After SIGSTOP and SIGCONT, the input that arrived meanwhile must precede the overdue timers.
     while (event_count < 0 && errno == EINTR) {
@@ -144,10 +152,32 @@ class EpollLoop final : public EventLoop {
     }
     BATCHSTORE_CHECK(event_count >= 0);
     ready_events_ = std::span(events_).first(static_cast<size_t>(event_count));
-    for (const epoll_event& event : ready_events_) {
+  }
+
+  // Events that a turn leaves stay in ready_events_. epoll would report them behind those that were served.
+  void dispatch_descriptors() {
+    const bool has_backlog = !ready_events_.empty();
+    if (!has_backlog) wait_for_events(prepare_wait());
+    const bool is_timed = ready_events_.size() > 1 && !priority_handlers_.empty();
+    const Duration deadline = is_timed ? get_time() + kInputTimePerTurn : Duration{};
+    while (!ready_events_.empty()) {
+      const epoll_event event = std::exchange(ready_events_, ready_events_.subspan(1)).front();
       if (event.data.ptr != nullptr) static_cast<DescriptorHandler*>(event.data.ptr)->on_ready(event.events);
+      if (is_timed && !ready_events_.empty() && get_time() > deadline) break;
     }
-    ready_events_ = {};
+    if (has_backlog || !ready_events_.empty()) dispatch_priority_descriptors();
+  }
+
+  void dispatch_priority_descriptors() {
+    std::vector<pollfd> requests;
+    for (const auto& [descriptor, handler] : priority_handlers_) requests.push_back({descriptor, POLLIN});
+    if (poll(requests.data(), requests.size(), 0) <= 0) return;
+    for (const pollfd& request : requests) {
+      if (request.revents == 0) continue;
+      // An earlier handler may have closed the descriptor.
+      const auto entry = priority_handlers_.find(request.fd);
+      if (entry != priority_handlers_.end()) entry->second->on_ready(EPOLLIN);
+    }
   }
 
   void run_posted_callbacks() {
@@ -171,7 +201,8 @@ class EpollLoop final : public EventLoop {
   TimerQueue flush_timers_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_posted_callbacks_ = false;
-  std::span<epoll_event> ready_events_;
+  std::span<epoll_event> ready_events_;  // Not yet dispatched.
+  absl::flat_hash_map<int, DescriptorHandler*> priority_handlers_;
   std::vector<Callback> running_callbacks_;
   std::mutex mutex_;
   std::vector<Callback> posted_callbacks_;  // Guarded by mutex_.

@@ -40,6 +40,9 @@ class EventLoop : public Runtime {
   // one descriptor at a time.
   virtual absl::Status watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) = 0;
   virtual void set_watched_events(int descriptor, uint32_t events, DescriptorHandler& handler) = 0;
+  // The input of a watched descriptor is dispatched in every turn from now on. While there is such a
+  // descriptor, a turn spends about a millisecond on the others, and leaves the rest to the next turns.
+  virtual void prioritize_descriptor(int descriptor, DescriptorHandler& handler) = 0;
   // Must precede closing `descriptor`. `handler` is not called again, not even in the current turn.
   virtual void unwatch_descriptor(int descriptor, DescriptorHandler& handler) = 0;
 

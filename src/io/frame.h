@@ -56,6 +56,10 @@ class FrameReader {
   absl::StatusOr<Bytes> read_frame(Bytes& input, size_t max_size, ChunkPool& pool);
 
   size_t get_buffered_bytes() const { return partial_payload_ ? partial_payload_->capacity : 0; }
+  // What the incomplete frame still lacks, roughly.
+  size_t get_missing_bytes() const {
+    return partial_payload_ ? partial_payload_->capacity - partial_payload_->end : 0;
+  }
   // Whether the failure of read_frame was an error frame.
   bool has_error_frame() const { return (header_ & kErrorFrameFlag) != 0; }
   // Whether the last payload of read_frame was that of a renewal frame.

@@ -25,6 +25,11 @@ Secret derive_preshared_key(const Secret& cluster_secret, const Secret& exchange
   return compute_hmac(cluster_secret, wire::encode(exchanged_key));
 }
 
+struct Ticket {
+  std::array<uint8_t, crypto_secretbox_NONCEBYTES> nonce{};
+  std::array<uint8_t, crypto_secretbox_MACBYTES + sizeof(Secret)> sealed_key{};
+};
+
 std::string format_identity(const Buffer& bytes) {
   return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
@@ -33,7 +38,8 @@ PresharedKey create_outgoing_key(const Credential& credential, const std::string
   const Secret cluster_secret = bind_to_cluster(credential, cluster_id);
   const CredentialId id = derive_credential_id(cluster_secret);
   if (!credential.node_public_key) {
-    return {format_identity(wire::encode(id)), derive_preshared_key(cluster_secret, {}), id, credential.role};
+    return {format_identity(wire::encode(id)), derive_preshared_key(cluster_secret, {}), id, credential.role,
+            credential.role != Role::kNode};
   }
   const KeyPair pair = KeyPair::derive_from_seed(generate_secret());
   Secret exchanged_key;
@@ -57,7 +63,10 @@ KeyRing::KeyRing(const std::string& cluster_id, std::vector<Credential> credenti
     const KeyPair pair = derive_node_key_pair(node_credential.secret);
     const auto accept_credential = [&](const Credential& credential) {
       const Secret secret = bind_to_cluster(credential, cluster_id);
-      accepted_credentials_.push_back({derive_credential_id(secret), credential.role, secret, pair});
+      const CredentialId id = derive_credential_id(secret);
+      const Secret ticket_key =
+          compute_hmac(node_credential.secret, wire::encode(std::string("batchstore ticket key"), id));
+      accepted_credentials_.push_back({id, credential.role, secret, pair, ticket_key});
     };
     accept_credential(node_credential);
     for (const Role role : kClientRoles) {
@@ -66,7 +75,7 @@ KeyRing::KeyRing(const std::string& cluster_id, std::vector<Credential> credenti
   }
 }
 
-std::optional<PresharedKey> KeyRing::find_incoming_key(const std::string& identity) const {
+std::optional<PresharedKey> KeyRing::find_incoming_key(const std::string& identity, Bytes ticket) const {
   const std::string decoded = absl::HexStringToBytes(identity);
   const Bytes fields = std::as_bytes(std::span(decoded));
   CredentialId id = 0;
@@ -75,6 +84,15 @@ std::optional<PresharedKey> KeyRing::find_incoming_key(const std::string& identi
   if (!has_public_key && !wire::decode(fields, id)) return std::nullopt;
   const auto credential = std::ranges::find(accepted_credentials_, id, &AcceptedCredential::id);
   if (credential == accepted_credentials_.end()) return std::nullopt;
+  PresharedKey key{identity, {}, id, credential->role, !has_public_key && credential->role != Role::kNode};
+  if (!ticket.empty()) {
+    Ticket box;
+    const bool is_valid =
+        wire::decode(ticket, box) &&
+        crypto_secretbox_open_easy(key.key.bytes.data(), box.sealed_key.data(), box.sealed_key.size(),
+                                   box.nonce.data(), credential->ticket_key.bytes.data()) == 0;
+    return is_valid ? std::optional(std::move(key)) : std::nullopt;
+  }
   const KeyPair& pair = credential->node_key_pair;
   Secret exchanged_key;
   Secret unused_key;
@@ -83,8 +101,18 @@ std::optional<PresharedKey> KeyRing::find_incoming_key(const std::string& identi
                             pair.private_key.bytes.data(), peer_public_key.bytes.data()) != 0) {
     return std::nullopt;
   }
-  return PresharedKey{identity, derive_preshared_key(credential->cluster_secret, exchanged_key), id,
-                      credential->role};
+  key.key = derive_preshared_key(credential->cluster_secret, exchanged_key);
+  return key;
+}
+
+Buffer KeyRing::create_ticket(const PresharedKey& key) const {
+  const auto credential =
+      std::ranges::find(accepted_credentials_, key.credential_id, &AcceptedCredential::id);
+  Ticket box;
+  randombytes_buf(box.nonce.data(), box.nonce.size());
+  crypto_secretbox_easy(box.sealed_key.data(), key.key.bytes.data(), key.key.bytes.size(), box.nonce.data(),
+                        credential->ticket_key.bytes.data());
+  return wire::encode(box);
 }
 
 bool KeyRing::accepts_credential(CredentialId id) const {

@@ -13,6 +13,7 @@ struct PresharedKey {
   Secret key;
   CredentialId credential_id = 0;
   Role role = Role::kReader;
+  bool is_known_to_other_clients = false;  // Of a client without Credential::node_public_key.
 };
 
 // Immutable.
@@ -25,8 +26,11 @@ class KeyRing {
   // With Credential::node_public_key, only this object and the nodes can compute it.
   const PresharedKey& get_outgoing_key() const { return outgoing_key_; }
 
-  // A node accepts each of its node secrets, and the client credentials derived from them.
-  std::optional<PresharedKey> find_incoming_key(const std::string& identity) const;
+  // A node accepts each of its node secrets, and the client credentials derived from them. With a
+  // `ticket`, that takes no key exchange.
+  std::optional<PresharedKey> find_incoming_key(const std::string& identity, Bytes ticket = {}) const;
+  // Seals an incoming key so that only the nodes can open it. The ticket is no secret.
+  Buffer create_ticket(const PresharedKey& key) const;
   bool accepts_credential(CredentialId id) const;
 
  private:
@@ -35,6 +39,7 @@ class KeyRing {
     Role role = Role::kReader;
     Secret cluster_secret;
     KeyPair node_key_pair;
+    Secret ticket_key;
   };
 
   std::vector<Credential> credentials_;

@@ -11,7 +11,6 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxEncryptedBytesPerSend = size_t{256} << 10U;
-constexpr size_t kMaxHandshakeBytes = 8192;
 constexpr std::byte kHandshakeRecordType{22};
 // A fatal handshake_failure alert, which any TLS client understands.
 constexpr std::array<uint8_t, 7> kAlertRecord{21, 3, 3, 0, 2, 2, 40};
@@ -43,14 +42,16 @@ Secret compute_renewal_proof(const PresharedKey& key, const Secret& channel_bind
 
 }  // namespace
 
-absl::Status SecureStream::receive_handshake(Bytes& input) {
+absl::Status SecureStream::receive_handshake(const TlsContext& context, Bytes& input) {
+  BATCHSTORE_RETURN_IF_ERROR(context.get_status());
+  if (!session_) session_ = std::make_unique<TlsSession>(context, *handshake_pool_, std::move(parameters_));
   if (!input.empty() && handshake_input_size_ == 0) {
     has_tls_peer_ = input[0] == kHandshakeRecordType;
     BATCHSTORE_RETURN_IF_ERROR(check_first_input(input, initiator_role_.has_value()));
   }
   handshake_input_size_ += input.size();
   BATCHSTORE_RETURN_IF_ERROR(session_->advance_handshake(input));
-  if (!session_->is_established() && handshake_input_size_ > kMaxHandshakeBytes) {
+  if (!session_->is_established() && handshake_input_size_ >= kMaxHandshakeBytes) {
     return make_invalid_argument("the TLS handshake exceeds {} bytes", kMaxHandshakeBytes);
   }
   if (const std::optional<PresharedKey>& key = session_->get_key()) {
@@ -60,16 +61,21 @@ absl::Status SecureStream::receive_handshake(Bytes& input) {
   return absl::OkStatus();
 }
 
-// A new socket has room for the few hundred bytes of a handshake.
-absl::Status SecureStream::send_handshake(int socket) {
+HandshakeStep SecureStream::advance_handshake(const TlsContext& context, Bytes input) {
+  HandshakeStep step{.status = receive_handshake(context, input)};
+  if (!step.status.ok()) return step;
   OutputQueue& output = session_->get_output();
-  if (output.empty()) return absl::OkStatus();
-  const ssize_t sent_size = output.send_bytes(socket);
-  if (sent_size != static_cast<ssize_t>(output.size())) {
-    return make_socket_error("cannot connect", sent_size < 0 ? errno : ENOBUFS);
-  }
+  output.visit_prefix(
+      output.size(), [&](Bytes piece) { step.output.insert(step.output.end(), piece.begin(), piece.end()); });
   output.discard_bytes(output.size());
-  return absl::OkStatus();
+  if (!session_->is_established()) return step;
+  step.keys = session_->export_keys();
+  step.unused_input.assign(input.begin(), input.end());
+  channel_binding_ = step.keys->channel_binding;
+  session_->replace_pool(pool_);
+  handshake_pool_.reset();
+  if (session_->is_cleartext()) session_.reset();
+  return step;
 }
 
 void send_refusal(int socket, const absl::Status& cause, bool speaks_tls) {
@@ -77,14 +83,6 @@ void send_refusal(int socket, const absl::Status& cause, bool speaks_tls) {
   const Bytes alert = std::as_bytes(std::span(kAlertRecord));
   if (speaks_tls) refusal.insert(refusal.begin(), alert.begin(), alert.end());
   send_immediately(socket, refusal).IgnoreError();
-}
-
-std::optional<ExportedKeys> SecureStream::try_finish_handshake() {
-  if (!session_->is_established()) return std::nullopt;
-  ExportedKeys keys = session_->export_keys();
-  channel_binding_ = keys.channel_binding;
-  if (session_->is_cleartext()) session_.reset();
-  return keys;
 }
 
 absl::StatusOr<Bytes> SecureStream::receive_bytes(Bytes& input, MutableBytes buffer) {

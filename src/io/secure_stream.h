@@ -5,25 +5,31 @@
 
 namespace batchstore {
 
+inline constexpr size_t kMaxHandshakeBytes = 8192;
+
 // Tells an initiator, in clear, why its handshake ends.
 void send_refusal(int socket, const absl::Status& cause, bool speaks_tls = true);
 
+struct HandshakeStep {
+  absl::Status status;               // If the peer sent a refusal, that is the error.
+  Buffer output;                     // For the peer.
+  std::optional<ExportedKeys> keys;  // Set if the handshake is complete.
+  Buffer unused_input;               // What followed its end.
+};
+
+// Any thread may use a stream until its handshake is complete, and afterwards only the thread of `pool`.
 class SecureStream {
  public:
-  SecureStream(const TlsContext& context, ChunkPool& pool, TlsParameters parameters)
-      : session_(std::make_unique<TlsSession>(context, pool, std::move(parameters))) {}
+  SecureStream(ChunkPool& pool, TlsParameters parameters) : pool_(pool), parameters_(std::move(parameters)) {}
 
-  // Consumes `input` up to the end of the handshake. Its answer waits for send_handshake. If the peer sent a
-  // refusal, that is the error.
-  absl::Status receive_handshake(Bytes& input);
-  absl::Status send_handshake(int socket);
+  // An initiator starts with an empty input.
+  HandshakeStep advance_handshake(const TlsContext& context, Bytes input);
   // False if the peer's first bytes are of another protocol.
   bool has_tls_peer() const { return has_tls_peer_; }
   // An acceptor learns it from the ClientHello, and only the end of the handshake rules out a replay.
   std::optional<Role> get_initiator_role() const { return initiator_role_; }
-  // Returns the keys once, when the handshake is complete. The functions below require that.
-  std::optional<ExportedKeys> try_finish_handshake();
 
+  // The functions below require a complete handshake.
   bool is_encrypted() const { return session_ != nullptr; }
   // As TlsSession::decrypt_bytes. Cleartext is returned without a copy.
   absl::StatusOr<Bytes> receive_bytes(Bytes& input, MutableBytes buffer);
@@ -39,6 +45,11 @@ class SecureStream {
   void accept_renewal(const KeyRing& key_ring, Bytes payload);
 
  private:
+  absl::Status receive_handshake(const TlsContext& context, Bytes& input);
+
+  ChunkPool& pool_;
+  TlsParameters parameters_;  // Moves into the session.
+  std::unique_ptr<ChunkPool> handshake_pool_ = std::make_unique<ChunkPool>();
   std::unique_ptr<TlsSession> session_;  // Null after the handshake of a cleartext stream.
   size_t encrypted_size_ = 0;            // The prefix of the plaintext whose records are not yet all sent.
   size_t handshake_input_size_ = 0;

@@ -91,12 +91,6 @@ absl::StatusOr<FileDescriptor> bind_datagram_socket(IpAddress address, uint16_t 
   return make_socket_error("cannot bind the UDP port", errno);
 }
 
-std::optional<IpAddress> get_peer_address(int socket) {
-  IpAddress address{};
-  socklen_t size = sizeof address;
-  return getpeername(socket, &address.generic, &size) == 0 ? std::optional(address) : std::nullopt;
-}
-
 }  // namespace
 
 bool is_same_host(const IpAddress& left, const IpAddress& right) {
@@ -111,6 +105,11 @@ bool is_loopback(const IpAddress& address) {
     return ntohl(address.ipv4.sin_addr.s_addr) >> 24U == IN_LOOPBACKNET;
   const in6_addr& ipv6 = address.ipv6.sin6_addr;
   return IN6_IS_ADDR_LOOPBACK(&ipv6) || (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr[12] == IN_LOOPBACKNET);
+}
+
+IpAddress replace_port(IpAddress address, uint16_t port) {
+  set_port(address, port);
+  return address;
 }
 
 std::string format_ip_address(const IpAddress& address) {
@@ -171,14 +170,18 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_
   return socket;
 }
 
-absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port) {
-  return bind_datagram_socket(address, port, false);
+absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address) {
+  BATCHSTORE_ASSIGN_OR_RETURN(FileDescriptor socket, bind_datagram_socket(address, 0, false));
+  // Without them, a peer's exit is noticed only by a timeout.
+  set_option(socket, IPPROTO_IP, IP_RECVERR, 1);
+  if (address.generic.sa_family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
+  return socket;
 }
 
 absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const IpAddress& address,
-                                                                          uint16_t port,
+                                                                          uint16_t port, size_t count,
                                                                           uint32_t selector_offset) {
-  std::vector<FileDescriptor> sockets(2);
+  std::vector<FileDescriptor> sockets(count);
   for (FileDescriptor& socket : sockets) {
     BATCHSTORE_ASSIGN_OR_RETURN(socket, bind_datagram_socket(address, port, true));
   }
@@ -186,7 +189,7 @@ absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const 
       {{.code = BPF_LD | BPF_B | BPF_ABS, .k = selector_offset}, {.code = BPF_RET | BPF_A}}};
   const sock_fprog program{instructions.size(), instructions.data()};
   if (setsockopt(sockets[0].get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) != 0) {
-    sockets.pop_back();
+    sockets.resize(1);
   }
   return sockets;
 }
@@ -213,9 +216,16 @@ std::optional<NetworkPath> get_network_path(int socket) {
   return path;
 }
 
-bool has_loopback_peer(int socket) {
-  const std::optional<IpAddress> address = get_peer_address(socket);
-  return address && is_loopback(*address);
+std::optional<NetworkPath> find_network_path(const IpAddress& peer) {
+  const FileDescriptor socket = create_socket(peer.generic.sa_family, SOCK_DGRAM);
+  if (connect(socket.get(), &peer.generic, sizeof peer) != 0) return std::nullopt;
+  return get_network_path(socket.get());
+}
+
+std::optional<IpAddress> get_peer_address(int socket) {
+  IpAddress address{};
+  socklen_t size = sizeof address;
+  return getpeername(socket, &address.generic, &size) == 0 ? std::optional(address) : std::nullopt;
 }
 
 std::string get_peer_host(int socket) {

@@ -33,6 +33,7 @@ struct NetworkPath {
 // Ignores the ports.
 bool is_same_host(const IpAddress& left, const IpAddress& right);
 bool is_loopback(const IpAddress& address);
+IpAddress replace_port(IpAddress address, uint16_t port);
 std::string format_ip_address(const IpAddress& address);
 
 // Accepts "host:port" and "[IPv6 address]:port".
@@ -52,19 +53,22 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(IpAddress address, uint16_
                                                       Duration dead_peer_timeout);
 
 // The socket's datagrams are never fragmented, and its buffers are as large as the system permits, up to 8
-// MiB.
-absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address, uint16_t port);
-// Opens two such sockets on one port. The byte at `selector_offset` of a datagram, 0 or 1, is the index of
-// the socket that receives it. Returns a single socket if the kernel cannot steer datagrams.
+// MiB. It has a port of the kernel's choice, and queues ICMP errors (IP_RECVERR).
+absl::StatusOr<FileDescriptor> open_datagram_socket(IpAddress address);
+// Opens `count` such sockets on one port, without the error queue. The byte at `selector_offset` of a
+// datagram is the index of the socket that receives it. Returns a single socket if the kernel cannot steer
+// datagrams.
 absl::StatusOr<std::vector<FileDescriptor>> open_steered_datagram_sockets(const IpAddress& address,
-                                                                          uint16_t port,
+                                                                          uint16_t port, size_t count,
                                                                           uint32_t selector_offset);
 
 // Returns 0 on failure.
 uint32_t get_socket_option(int socket, int level, int name);
 // Returns nothing if `socket` is no longer connected.
 std::optional<NetworkPath> get_network_path(int socket);
-bool has_loopback_peer(int socket);
+// Asks the routing table, and sends nothing. Returns nothing without a route or a free descriptor.
+std::optional<NetworkPath> find_network_path(const IpAddress& peer);
+std::optional<IpAddress> get_peer_address(int socket);
 // Returns the IP address of the peer as text, or "an unknown host".
 std::string get_peer_host(int socket);
 

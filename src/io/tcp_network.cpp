@@ -5,13 +5,18 @@
 #include "common/errors.h"
 #include "io/connection_table.h"
 #include "io/io_thread.h"
+#include "io/lazy_connections.h"
 #include "io/listener.h"
+#include "io/session_acceptor.h"
 
 namespace batchstore {
 namespace {
 
 // The top byte of a ConnectionId is 0 for the loop's own connections, and i + 1 for those of I/O thread i.
 constexpr unsigned kThreadShift = 56;
+// Connections that are no streams have one of these bits.
+constexpr ConnectionId kLazyFlag = ConnectionId{1} << (kThreadShift - 1);
+constexpr ConnectionId kAcceptedSessionFlag = ConnectionId{1} << (kThreadShift - 2);
 constexpr uint32_t kMaxIoThreadCount = 64;
 // An evicted connection is counted until its thread reports it, so eviction starts this far below the limit.
 constexpr size_t kEvictionMargin = 32;
@@ -19,7 +24,12 @@ constexpr size_t kEvictionMargin = 32;
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(EventLoop& loop, NetworkIdentity identity, const TcpOptions& options)
-      : loop_(loop), shared_{options, KeyStore(std::move(identity))}, connections_(loop, shared_) {}
+      : loop_(loop),
+        shared_{options, KeyStore(std::move(identity))},
+        connections_(loop, shared_, [this](const KeyRing& key_ring, bool is_last_check) {
+          lazy_connections_.renew_sessions(key_ring);
+          if (is_last_check && sessions_) sessions_->end_retired_sessions(key_ring);
+        }) {}
 
   absl::Status listen(const std::string& address, NetworkHandler& handler) override {
     if (get_role() != Role::kNode) return absl::FailedPreconditionError("listening requires the node secret");
@@ -45,7 +55,20 @@ class TcpNetwork final : public Network {
     return id;
   }
 
+  ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) override {
+    // Only TLS's key exchange keeps such a client's traffic from the others.
+    if (shared_.keys.get_key_ring()->get_outgoing_key().is_known_to_other_clients)
+      return connect(address, handler);
+    return lazy_connections_.add_connection(address, handler);
+  }
+
+  void prioritize_connection(ConnectionId id) override {
+    if (Connection* connection = connections_.find_connection(id)) connection->prioritize_input();
+  }
+
   std::byte* append_frame(ConnectionId id, size_t size) override {
+    if ((id & kAcceptedSessionFlag) != 0) return sessions_->append_frame(id, size);
+    if ((id & kLazyFlag) != 0) id = lazy_connections_.open_stream(id);
     std::byte* frame = nullptr;
     if (IoThread* thread = find_io_thread(id)) {
       frame = thread->append_frame(id, size);
@@ -58,6 +81,7 @@ class TcpNetwork final : public Network {
   }
 
   void send_frames(ConnectionId id, std::span<const SplitFrame> frames) override {
+    if ((id & kLazyFlag) != 0) id = lazy_connections_.open_stream(id);
     Connection* connection = connections_.find_connection(id);
     while (connection != nullptr && !frames.empty()) {
       const size_t sent_count = connection->try_send_frames(frames);
@@ -68,25 +92,30 @@ class TcpNetwork final : public Network {
   }
 
   size_t get_queued_bytes(ConnectionId id) override {
+    if ((id & kLazyFlag) != 0) id = lazy_connections_.find_stream(id);
     if (const IoThread* thread = find_io_thread(id)) return thread->get_queued_bytes(id);
     return connections_.get_queued_bytes(id);
   }
 
   void close(ConnectionId id) override {
+    if ((id & kAcceptedSessionFlag) != 0) return sessions_->close(id);
+    if ((id & kLazyFlag) != 0) return lazy_connections_.close_connection(id);
     if (IoThread* thread = find_io_thread(id)) return thread->close_connection(id);
     connections_.close_connection(id);
   }
 
   size_t get_datagram_capacity(ConnectionId id) override {
-    return connections_.get_datagram_channels().get_datagram_capacity(id);
+    return channels_.has_channel(id) ? channels_.get_datagram_capacity(id)
+                                     : lazy_connections_.get_datagram_capacity(id);
   }
 
   bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency) override {
-    return connections_.get_datagram_channels().try_send_datagram(id, frames, urgency);
+    return channels_.has_channel(id) ? channels_.try_send_datagram(id, frames, urgency)
+                                     : lazy_connections_.try_send_datagram(id, frames, urgency);
   }
 
   void suspend_datagrams(ConnectionId id, size_t awaited_frame_count) override {
-    connections_.get_datagram_channels().suspend_datagrams(id, awaited_frame_count);
+    channels_.suspend_datagrams(id, awaited_frame_count);
   }
 
  private:
@@ -99,8 +128,8 @@ class TcpNetwork final : public Network {
     BATCHSTORE_RETURN_IF_ERROR(
         listener->start_listening(ip_address, parsed.port, options_.dead_peer_timeout));
     if (options_.accepts_datagrams) {
-      BATCHSTORE_RETURN_IF_ERROR(
-          connections_.get_datagram_channels().start_listening(ip_address, parsed.port));
+      BATCHSTORE_RETURN_IF_ERROR(channels_.start_listening(ip_address, parsed.port));
+      if (!sessions_) sessions_.emplace(connections_.get_context(), handler, kAcceptedSessionFlag);
     }
     listeners_.push_back(std::move(listener));
     return absl::OkStatus();
@@ -152,6 +181,9 @@ class TcpNetwork final : public Network {
   SharedNetworkState shared_;
   const TcpOptions& options_ = shared_.options;
   ConnectionTable connections_;
+  DatagramChannels& channels_ = connections_.get_context().datagrams;
+  LazyConnections lazy_connections_{connections_.get_context(), *this, kLazyFlag};
+  std::optional<SessionAcceptor> sessions_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   Buffer discarded_frame_;

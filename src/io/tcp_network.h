@@ -39,8 +39,13 @@ struct TcpOptions {
   // because each message is then copied between threads. A coordinator with spare cores turns it on
   // (journal/transport.md), and so does an import (journal/parallel-import.md).
   uint32_t io_thread_count = 0;
-  // Whether listen also binds the UDP port of the same number. Connections of I/O threads get no datagrams.
+  // Whether listen also binds the UDP port of the same number. Streams of I/O threads get no datagrams.
+  // All calls to listen must then pass the same handler.
   bool accepts_datagrams = false;
+  // Sessions of Network::connect_lazily. Further initiators use their streams.
+  size_t max_accepted_sessions = 32768;
+  // An initiator ends a session that has received nothing for 1 to 2 of these, and an acceptor after 3 to 4.
+  Duration session_idle_period = std::chrono::seconds(15);
   // Limits UDP payloads beyond what the path's MTU does. At least 512.
   uint32_t max_packet_bytes = UINT16_MAX;
   // If not empty, listen binds these instead of its argument, which is then the advertised address.

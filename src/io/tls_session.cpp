@@ -23,6 +23,14 @@ absl::Status make_authentication_error() {
       "authentication failed: the secret does not belong to this cluster_id, or was retired");
 }
 
+absl::Status make_configuration_error(const char* reason) {
+  return make_failed_precondition(
+      "the system's OpenSSL configuration (openssl.cnf) does not permit TLS 1.3 with TLS_AES_128_GCM_SHA256 "
+      "and "
+      "X25519: {}",
+      reason != nullptr ? reason : "unknown cause");
+}
+
 }  // namespace
 
 struct TlsCallbacks {
@@ -45,7 +53,7 @@ struct TlsCallbacks {
 
   static int write_output(BIO* bio, const char* data, size_t size, size_t* written_size) {
     TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
-    std::memcpy(session.output_.append_bytes(session.pool_, size), data, size);
+    std::memcpy(session.output_.append_bytes(*session.pool_, size), data, size);
     *written_size = size;
     return 1;
   }
@@ -121,11 +129,13 @@ TlsContext::TlsContext() {
   // An application may exit while a client's thread is inside OpenSSL.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   context_ = SSL_CTX_new(TLS_method());
-  BATCHSTORE_CHECK(context_ != nullptr && SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1 &&
-                   SSL_CTX_set_max_proto_version(context_, TLS1_3_VERSION) == 1 &&
-                   SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256") == 1 &&
-                   SSL_CTX_set1_groups_list(context_, "X25519") == 1 &&
-                   SSL_CTX_set_num_tickets(context_, 0) == 1);
+  if (context_ == nullptr || SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_max_proto_version(context_, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context_, "X25519") != 1 || SSL_CTX_set_num_tickets(context_, 0) != 1) {
+    status_ = make_configuration_error(ERR_reason_error_string(ERR_peek_last_error()));
+    return;
+  }
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
@@ -140,7 +150,7 @@ TlsContext::~TlsContext() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, ChunkPool& pool, TlsParameters parameters)
-    : pool_(pool), parameters_(std::move(parameters)) {
+    : pool_(&pool), parameters_(std::move(parameters)) {
   for (const Protocol& protocol : list_protocols()) {
     const std::string name = protocol.get_name();
     encoded_protocols_ += static_cast<char>(name.size()) + name;
@@ -211,6 +221,10 @@ absl::Status TlsSession::convert_error(int result) const {
   if (!refusal_.ok()) return refusal_;
   if (ERR_GET_REASON(error) == SSL_R_BINDER_DOES_NOT_VERIFY) return make_authentication_error();
   const char* reason = ERR_reason_error_string(error);
+  if (ERR_GET_REASON(error) == SSL_R_NO_CIPHERS_AVAILABLE ||
+      ERR_GET_REASON(error) == SSL_R_NO_SUITABLE_GROUPS) {
+    return make_configuration_error(reason);
+  }
   return absl::UnavailableError(
       fmt::format("TLS failure: {}", reason != nullptr ? reason : fmt::format("result {}", result)));
 }

@@ -6,17 +6,12 @@
 
 #include <memory>
 
+#include "io/datagram_format.h"
 #include "io/key_ring.h"
 #include "io/output_queue.h"
 #include "io/wire_version.h"
 
 namespace batchstore {
-
-// The exported keys for the datagrams in one direction.
-struct DatagramSecret {
-  uint64_t channel_id = 0;
-  Secret secret;
-};
 
 struct ExportedKeys {
   DatagramSecret incoming;
@@ -32,10 +27,13 @@ class TlsContext {
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
 
+  // Not OK if the system's OpenSSL configuration lacks an algorithm. No session may be created then.
+  const absl::Status& get_status() const { return status_; }
   SSL_CTX* get() const { return context_; }
 
  private:
   SSL_CTX* context_ = nullptr;
+  absl::Status status_;
 };
 
 struct TlsParameters {
@@ -48,7 +46,7 @@ struct TlsParameters {
 // After a failure, only get_output may be used.
 class TlsSession {
  public:
-  // `pool` must outlive the session.
+  // `pool` must outlive the session, or be replaced.
   TlsSession(const TlsContext& context, ChunkPool& pool, TlsParameters parameters);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
@@ -56,6 +54,8 @@ class TlsSession {
 
   // The records to send. Every call below may append to it.
   OutputQueue& get_output() { return output_; }
+  // Requires an empty output.
+  void replace_pool(ChunkPool& pool) { pool_ = &pool; }
 
   // Consumes `input` up to the end of the handshake. An initiator starts with an empty input. Fails with
   // PermissionDenied for a wrong key, and with FailedPrecondition without a common wire version.
@@ -90,7 +90,7 @@ class TlsSession {
   // Returns OK if the OpenSSL call that returned `result` only needs more input.
   absl::Status convert_error(int result) const;
 
-  ChunkPool& pool_;
+  ChunkPool* pool_;
   const TlsParameters parameters_;
   SSL* ssl_ = nullptr;
   Bytes input_;

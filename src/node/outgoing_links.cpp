@@ -12,7 +12,8 @@ ConnectionId OutgoingLinks::open_link(uint32_t node) {
   Link& link = links_[node];
   link.is_idle = false;
   if (link.connection == 0) {
-    link.connection = network_.connect(nodes_[node].address, *this);
+    link.connection = is_lazy_ ? network_.connect_lazily(nodes_[node].address, *this)
+                               : network_.connect(nodes_[node].address, *this);
     connected_nodes_[link.connection] = node;
   }
   return link.connection;

@@ -18,12 +18,14 @@ class OutgoingLinks final : private NetworkHandler {
     absl::AnyInvocable<void(uint32_t)> on_failure;
   };
 
-  OutgoingLinks(Network& network, const std::vector<NodeConfig>& nodes, Handlers handlers)
-      : network_(network), nodes_(nodes), handlers_(std::move(handlers)) {}
+  OutgoingLinks(Network& network, const std::vector<NodeConfig>& nodes, Handlers handlers,
+                bool is_lazy = false)
+      : network_(network), nodes_(nodes), handlers_(std::move(handlers)), is_lazy_(is_lazy) {}
   OutgoingLinks(const OutgoingLinks&) = delete;
   OutgoingLinks& operator=(const OutgoingLinks&) = delete;
   ~OutgoingLinks() override;
 
+  ConnectionId open_link(uint32_t node);
   // Drops the message if the node has stopped reading.
   template <typename Message>
   void send(uint32_t node, const Message& message) {
@@ -42,13 +44,13 @@ class OutgoingLinks final : private NetworkHandler {
     bool is_idle = false;
   };
 
-  ConnectionId open_link(uint32_t node);
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
   Network& network_;
   const std::vector<NodeConfig>& nodes_;
   Handlers handlers_;
+  bool is_lazy_;
   absl::btree_map<uint32_t, Link> links_;
   absl::flat_hash_map<ConnectionId, uint32_t> connected_nodes_;
 };

@@ -5,8 +5,8 @@
 #include <atomic>
 #include <csignal>
 
-#include "client/backoff.h"
 #include "client/row_ids.h"
+#include "io/backoff.h"
 
 namespace batchstore::client {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "client/backoff.h"
 #include "client/links/cluster_finder.h"
+#include "io/backoff.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {

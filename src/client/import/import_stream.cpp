@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "client/backoff.h"
 #include "common/check.h"
+#include "io/backoff.h"
 
 namespace batchstore::client {
 namespace {

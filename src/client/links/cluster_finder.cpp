@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "client/backoff.h"
+#include "io/backoff.h"
 
 namespace batchstore::client {
 namespace {

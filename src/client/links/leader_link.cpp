@@ -4,9 +4,9 @@
 
 #include <utility>
 
-#include "client/backoff.h"
 #include "common/check.h"
 #include "common/errors.h"
+#include "io/backoff.h"
 #include "protocol/leader_announcement.h"
 
 namespace batchstore::client {

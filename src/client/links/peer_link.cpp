@@ -4,8 +4,8 @@
 
 #include <utility>
 
-#include "client/backoff.h"
 #include "common/check.h"
+#include "io/backoff.h"
 
 namespace batchstore::client {
 namespace {
@@ -16,17 +16,19 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 }  // namespace
 
 PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index,
-                   Duration max_reconnect_delay, Observer& observer)
+                   Duration max_reconnect_delay, Observer& observer, bool is_lazy)
     : context_(context),
       observer_(observer),
       index_(index),
+      is_lazy_(is_lazy),
       name_(node.name),
       address_(node.address),
       max_reconnect_delay_(max_reconnect_delay) {}
 
 bool PeerLink::connect() {
   if (context_.runtime.get_time() < reconnect_time_) return false;
-  connection_ = context_.network.connect(address_, *this);
+  connection_ =
+      is_lazy_ ? context_.network.connect_lazily(address_, *this) : context_.network.connect(address_, *this);
   return true;
 }
 

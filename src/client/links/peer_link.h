@@ -18,9 +18,9 @@ class PeerLink final : private NetworkHandler {
     virtual void on_peer_failure(PeerLink& peer) = 0;
   };
 
-  // `index` identifies the peer to the observer.
+  // `index` identifies the peer to the observer. With `is_lazy`, it uses Network::connect_lazily.
   PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index, Duration max_reconnect_delay,
-           Observer& observer);
+           Observer& observer, bool is_lazy = false);
   PeerLink(const PeerLink&) = delete;
   PeerLink& operator=(const PeerLink&) = delete;
   ~PeerLink() override { close(); }
@@ -73,6 +73,7 @@ class PeerLink final : private NetworkHandler {
   Observer& observer_;
   ConnectionId connection_ = 0;
   uint32_t index_;
+  bool is_lazy_;
   uint32_t failure_count_ = 0;
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   std::string name_;

@@ -23,7 +23,7 @@ class ServerPool {
     std::unique_ptr<PeerLink>& link = links_[server];
     if (!link) [[unlikely]] {
       link = std::make_unique<PeerLink>(context_, context_.config.servers[server], server, kMaxReconnectDelay,
-                                        observer_);
+                                        observer_, /*is_lazy=*/true);
     }
     return *link;
   }

@@ -3,8 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
-#include "client/backoff.h"
 #include "common/check.h"
+#include "io/backoff.h"
 #include "protocol/status_messages.h"
 
 namespace batchstore::client {

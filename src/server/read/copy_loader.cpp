@@ -22,7 +22,8 @@ CopyLoader::CopyLoader(const ServerEnvironment& environment)
                 fail_loads([&](const Load& load) {
                   return std::ranges::count(load.message.sources, server, &CopySource::server) != 0;
                 });
-              }}),
+              }},
+             /*is_lazy=*/true),
       timeout_timer_(environment.runtime.create_timer([this] { check_timeouts(); })),
       idle_timer_(environment.runtime.create_timer([this] {
         links_.close_idle_links();
@@ -52,12 +53,31 @@ void CopyLoader::start_load(CopyLoad message, RecordCallback on_record) {
       request.items = {{tag, message.key.stripe, source.round}};
       request.pins = message.pins;
     }
-    links_.send(source.server, request);
+    send_request(source.server, request, message.record_bytes);
   }
   const Duration now = environment_.runtime.get_time();
   loads_.emplace(tag, Load{std::move(message), now + get_timeout(), std::move(on_record)});
   if (!timeout_timer_->is_set()) timeout_timer_->set_deadline(now + get_timeout());
   if (!idle_timer_->is_set()) idle_timer_->set_deadline(now + kIdleLinkTimeout);
+}
+
+// Datagrams have no congestion control, so all outstanding replies of a server must fit in one.
+void CopyLoader::send_request(ServerId server, ReadRequest& request, size_t record_bytes) {
+  constexpr size_t kReplyOverheadBytes = kFrameOverheadBytes + kSymbolReplyHeadBytes;
+  size_t reply_bytes = kReplyOverheadBytes + record_bytes;
+  for (const auto& [tag, load] : loads_) {
+    reply_bytes += std::ranges::count(load.message.sources, server, &CopySource::server) *
+                   (kReplyOverheadBytes + load.record.size());
+  }
+  Network& network = environment_.network;
+  const ConnectionId connection = links_.open_link(server);
+  request.is_datagram = true;
+  const Buffer encoding = wire::encode(ReadRequest::kType, request);
+  const SplitFrame frame{encoding};
+  request.is_datagram = reply_bytes <= environment_.config.limits.datagram_bytes &&
+                        reply_bytes <= network.get_datagram_capacity(connection) &&
+                        network.try_send_datagram(connection, {&frame, 1}, Urgency::kImmediate);
+  if (!request.is_datagram) links_.send(server, request);
 }
 
 bool CopyLoader::handle_symbol(ServerId server, const SymbolReply& reply) {
@@ -66,7 +86,7 @@ bool CopyLoader::handle_symbol(ServerId server, const SymbolReply& reply) {
   CopyLoad& message = entry->second.message;
   Buffer& record = entry->second.record;
   if (std::erase_if(message.sources, [&](const CopySource& source) { return source.server == server; }) == 0)
-    return false;
+    return true;  // A duplicated datagram.
   if (reply.code != ReplyCode::kOk || reply.symbol.size() != record.size()) {
     finish_load(reply.tag, /*is_verified=*/false);
     return true;
@@ -95,6 +115,12 @@ void CopyLoader::fail_loads(absl::FunctionRef<bool(const Load&)> has_failed) {
 
 void CopyLoader::check_timeouts() {
   const Duration now = environment_.runtime.get_time();
+  for (const auto& [tag, load] : loads_) {
+    if (now < load.deadline) break;
+    for (const CopySource& source : load.message.sources) {
+      environment_.network.suspend_datagrams(links_.open_link(source.server), 1);
+    }
+  }
   fail_loads([&](const Load& load) { return now >= load.deadline; });
   if (!loads_.empty()) timeout_timer_->set_deadline(loads_.begin()->second.deadline);
 }

@@ -28,6 +28,7 @@ class CopyLoader {
     Buffer record = Buffer(message.record_bytes);
   };
 
+  void send_request(ServerId server, ReadRequest& request, size_t record_bytes);
   bool handle_symbol(ServerId server, const SymbolReply& reply);
   void finish_load(uint64_t tag, bool is_verified);
   void fail_loads(absl::FunctionRef<bool(const Load&)> has_failed);

@@ -5,8 +5,8 @@
 
 namespace batchstore::simulation {
 
-ConnectionId Connection::open(SimulatedNetwork& network, const std::string& address,
-                              NetworkHandler& handler) {
+std::shared_ptr<Connection> Connection::create(SimulatedNetwork& network, const std::string& address,
+                                               NetworkHandler& handler) {
   const auto self = std::make_shared<Connection>();
   Links& links = network.links_;
   Host& server_host = links.get_host(address.substr(0, address.rfind(':')));
@@ -15,9 +15,76 @@ ConnectionId Connection::open(SimulatedNetwork& network, const std::string& addr
   self->client_role_ = network.role_;
   self->endpoints_[0] = {&network.host_, &network, &handler, network.add_socket({self, 0}), true};
   self->endpoints_[1].host = &server_host;
-  links.get_events().schedule_after(2 * links.draw_delay(network.host_, server_host),
-                                    [self] { self->attempt_handshake(); });
-  return self->endpoints_[0].id;
+  return self;
+}
+
+ConnectionId Connection::open(SimulatedNetwork& network, const std::string& address,
+                              NetworkHandler& handler) {
+  const auto self = create(network, address, handler);
+  network.links_.get_events().schedule_after(self->draw_round_trip(), [self] { self->attempt_handshake(); });
+  return self->get_initiator_id();
+}
+
+std::shared_ptr<Connection> Connection::create_session(SimulatedNetwork& network, const std::string& address,
+                                                       NetworkHandler& handler,
+                                                       std::function<void(bool)> on_answer) {
+  auto self = create(network, address, handler);
+  self->on_answer_ = std::move(on_answer);
+  return self;
+}
+
+void Connection::send_packet(size_t side, Callback on_arrival) {
+  EventQueue& events = links_->get_events();
+  if (events.get_random().draw_boolean(links_->get_options().datagram_loss_probability)) return;
+  events.schedule_after(links_->draw_delay(*endpoints_[side].host, *endpoints_[1 - side].host),
+                        [self = shared_from_this(), side, on_arrival = std::move(on_arrival)]() mutable {
+                          const auto& ends = self->endpoints_;
+                          if (self->links_->can_reach(*ends[side].host, *ends[1 - side].host)) on_arrival();
+                        });
+}
+
+void Connection::run_in_process(size_t side, Callback callback) {
+  if (endpoints_[side].network == nullptr) return;
+  endpoints_[side].network->runtime_->schedule_after(
+      {}, [self = shared_from_this(), side, callback = std::move(callback)]() mutable {
+        if (self->endpoints_[side].network != nullptr) callback();
+      });
+}
+
+void Connection::send_hello() {
+  send_packet(0, [this] {
+    if (endpoints_[1].id != 0 ? endpoints_[1].network != nullptr : try_accept()) {
+      run_in_process(1, [this] { answer_hello(); });
+    } else {
+      send_packet(1, [this] { run_in_process(0, [this] { on_answer_(false); }); });
+    }
+  });
+}
+
+void Connection::answer_hello() {
+  send_packet(1, [this] {
+    run_in_process(0, [this] {
+      if (!std::exchange(is_established_, true)) on_answer_(true);
+    });
+  });
+}
+
+void Connection::send_session_reset(size_t side) {
+  send_packet(side, [this, side] {
+    run_in_process(1 - side, [this, side] {
+      report_disconnect(1 - side, absl::UnavailableError("closed by the peer"));
+    });
+  });
+}
+
+bool Connection::try_accept() {
+  Endpoint& server = endpoints_[1];
+  const auto listener = server.host->listeners.find(address_);
+  if (listener == server.host->listeners.end()) return false;
+  server.network = listener->second;
+  server.handler = server.network->listen_handlers_.at(address_);
+  server.id = server.network->add_socket({shared_from_this(), 1});
+  return true;
 }
 
 void Connection::attempt_handshake() {
@@ -27,11 +94,7 @@ void Connection::attempt_handshake() {
     start_stall_timeout(0);
     return links_->wait_for_retry([self = shared_from_this()] { self->attempt_handshake(); });
   }
-  const auto listener = server.host->listeners.find(address_);
-  if (listener == server.host->listeners.end()) return reset(absl::UnavailableError("connection refused"));
-  server.network = listener->second;
-  server.handler = server.network->listen_handlers_.at(address_);
-  server.id = server.network->add_socket({shared_from_this(), 1});
+  if (!try_accept()) return reset(absl::UnavailableError("connection refused"));
   is_established_ = true;
   client.is_stalled = false;
   schedule_delivery(0);
@@ -39,6 +102,16 @@ void Connection::attempt_handshake() {
 
 std::byte* Connection::append_frame(size_t side, size_t size) {
   BATCHSTORE_CHECK(size != 0 && size <= kMaxFrameBytes);
+  if (is_session()) {
+    std::vector<Buffer> frames{Buffer(size)};
+    std::byte* content = frames[0].data();
+    links_->get_events().schedule_after(
+        {}, [self = shared_from_this(), side, size, frames = std::move(frames)] {
+          if (size + kFrameOverheadBytes <= self->links_->get_options().datagram_capacity)
+            self->send_datagram(side, frames);
+        });
+    return content;
+  }
   if (get_unsent_bytes(side) + size > links_->get_options().max_queued_bytes) {
     reset(absl::ResourceExhaustedError("the send queue exceeds max_queued_bytes"));
   }
@@ -71,6 +144,7 @@ void Connection::truncate_segments(size_t side, size_t byte_limit) {
 void Connection::close(size_t side) {
   const auto self = shared_from_this();
   detach_endpoint(side);
+  if (is_session()) return send_session_reset(side);
   truncate_segments(side, links_->get_options().socket_buffer_bytes);
   push_segment(side, {});
 }
@@ -78,6 +152,7 @@ void Connection::close(size_t side) {
 void Connection::abort(size_t side, bool is_silent) {
   const auto self = shared_from_this();
   detach_endpoint(side);
+  if (is_session()) return;
   truncate_segments(side, links_->get_events().get_random().draw_integer(0, 2 * get_unsent_bytes(side)));
   if (!is_silent) return push_segment(side, {});
   start_keepalive_timeout();
@@ -173,7 +248,11 @@ void Connection::send_datagram(size_t side, const std::vector<Buffer>& frames) {
 void Connection::deliver_datagram(size_t side, const std::vector<Buffer>& frames) {
   const Endpoint& sender = endpoints_[side];
   const Endpoint& receiver = endpoints_[1 - side];
-  if (receiver.network == nullptr || !links_->can_reach(*sender.host, *receiver.host)) return;
+  if (!links_->can_reach(*sender.host, *receiver.host)) return;
+  if (receiver.network == nullptr) {
+    if (is_session() && side == 0) send_session_reset(1);
+    return;
+  }
   if (receiver.network->runtime_->is_paused()) {
     return receiver.network->runtime_->schedule_after(
         {}, [self = shared_from_this(), side, frames] { self->deliver_datagram(side, frames); });

@@ -1,4 +1,5 @@
-// One simulated TCP connection. Side 0 connected and side 1 accepted.
+// One simulated TCP connection, or one session, which has only datagrams. Side 0 connected and side 1
+// accepted.
 #pragma once
 
 #include <array>
@@ -12,6 +13,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // Starts the handshake and returns the connection's id in `network`.
   static ConnectionId open(SimulatedNetwork& network, const std::string& address, NetworkHandler& handler);
+  // `on_answer` tells the initiator that a hello was accepted, or that nothing listens.
+  static std::shared_ptr<Connection> create_session(SimulatedNetwork& network, const std::string& address,
+                                                    NetworkHandler& handler,
+                                                    std::function<void(bool)> on_answer);
+
+  ConnectionId get_initiator_id() const { return endpoints_[0].id; }
+  Duration draw_round_trip() { return 2 * links_->draw_delay(*endpoints_[0].host, *endpoints_[1].host); }
+  void send_hello();
 
   std::byte* append_frame(size_t side, size_t size);
   size_t get_unsent_bytes(size_t side) const { return endpoints_[side].unsent_bytes; }
@@ -50,7 +59,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
     uint64_t stall_count = 0;
   };
 
+  static std::shared_ptr<Connection> create(SimulatedNetwork& network, const std::string& address,
+                                            NetworkHandler& handler);
   void attempt_handshake();
+  bool try_accept();
+  bool is_session() const { return on_answer_ != nullptr; }
+  // Runs `on_arrival` on the other side's host, unless the packet is lost.
+  void send_packet(size_t side, Callback on_arrival);
+  // Runs `callback` in the process of `side`, if that end is still open then.
+  void run_in_process(size_t side, Callback callback);
+  void answer_hello();
+  void send_session_reset(size_t side);
   void push_segment(size_t side, Buffer frame);
   void truncate_segments(size_t side, size_t byte_limit);
   void schedule_delivery(size_t side);
@@ -69,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Links* links_ = nullptr;
   std::string address_;
   Role client_role_ = Role::kClient;
+  std::function<void(bool)> on_answer_;
   bool is_established_ = false;
   bool is_reset_ = false;
   std::array<Endpoint, 2> endpoints_;

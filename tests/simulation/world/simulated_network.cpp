@@ -1,8 +1,14 @@
 #include "simulation/world/simulated_network.h"
 
-#include "simulation/world/connection.h"
+#include "simulation/world/lazy_connection.h"
 
 namespace batchstore::simulation {
+
+SimulatedNetwork::SimulatedNetwork(Links& links, Host& host, std::shared_ptr<SimulatedRuntime> runtime,
+                                   Role role)
+    : links_(links), host_(host), runtime_(std::move(runtime)), role_(role) {}
+
+SimulatedNetwork::~SimulatedNetwork() = default;
 
 absl::Status SimulatedNetwork::listen(const std::string& address, NetworkHandler& handler) {
   if (!address.starts_with(host_.name + ":")) {
@@ -19,7 +25,21 @@ ConnectionId SimulatedNetwork::connect(const std::string& address, NetworkHandle
   return runtime_->is_crashed() ? ++last_connection_id_ : Connection::open(*this, address, handler);
 }
 
+ConnectionId SimulatedNetwork::connect_lazily(const std::string& address, NetworkHandler& handler) {
+  if (runtime_->is_crashed() || links_.get_options().datagram_capacity == 0) return connect(address, handler);
+  auto connection = std::make_unique<LazyConnection>(*this, address, handler);
+  const ConnectionId id = connection->get_id();
+  lazy_connections_.emplace(id, std::move(connection));
+  return id;
+}
+
+LazyConnection* SimulatedNetwork::find_lazy_connection(ConnectionId connection) const {
+  const auto entry = lazy_connections_.find(connection);
+  return entry == lazy_connections_.end() ? nullptr : entry->second.get();
+}
+
 std::byte* SimulatedNetwork::append_frame(ConnectionId connection, size_t size) {
+  if (LazyConnection* lazy = find_lazy_connection(connection)) connection = lazy->open_stream();
   const auto socket = sockets_.find(connection);
   if (socket != sockets_.end()) return socket->second.connection->append_frame(socket->second.side, size);
   discarded_frame_.resize(size);
@@ -27,6 +47,7 @@ std::byte* SimulatedNetwork::append_frame(ConnectionId connection, size_t size) 
 }
 
 size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) {
+  if (const LazyConnection* lazy = find_lazy_connection(connection)) connection = lazy->get_stream();
   const auto socket = sockets_.find(connection);
   if (socket == sockets_.end()) return 0;
   const size_t unsent_bytes = socket->second.connection->get_unsent_bytes(socket->second.side);
@@ -34,6 +55,7 @@ size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) {
 }
 
 void SimulatedNetwork::close(ConnectionId connection) {
+  if (const auto lazy = lazy_connections_.extract(connection)) close(lazy.mapped()->get_stream());
   const auto socket = sockets_.find(connection);
   if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);
 }
@@ -44,6 +66,8 @@ void SimulatedNetwork::prioritize_connection(ConnectionId connection) {
 }
 
 size_t SimulatedNetwork::get_datagram_capacity(ConnectionId connection) {
+  LazyConnection* lazy = find_lazy_connection(connection);
+  if (lazy != nullptr && lazy->holds_datagrams()) return links_.get_options().datagram_capacity;
   const auto socket = sockets_.find(connection);
   const bool is_usable = socket != sockets_.end() && socket->second.connection->is_established() &&
                          links_.get_events().get_time() >= socket->second.datagram_resume_time;
@@ -59,6 +83,10 @@ bool SimulatedNetwork::try_send_datagram(ConnectionId connection, std::span<cons
     size += kFrameOverheadBytes + frame.size();
   }
   if (size > get_datagram_capacity(connection)) return false;
+  if (LazyConnection* lazy = find_lazy_connection(connection); lazy != nullptr && lazy->holds_datagrams()) {
+    lazy->hold_datagram(std::move(datagram));
+    return true;
+  }
   const Socket& socket = sockets_.at(connection);
   socket.connection->send_datagram(socket.side, datagram);
   return true;
@@ -71,6 +99,7 @@ void SimulatedNetwork::suspend_datagrams(ConnectionId connection, size_t /*await
 }
 
 void SimulatedNetwork::abort_connections(bool is_silent) {
+  lazy_connections_.clear();
   for (const auto& [address, handler] : std::exchange(listen_handlers_, {})) host_.listeners.erase(address);
   for (const auto& [id, socket] : std::exchange(sockets_, {})) {
     socket.connection->abort(socket.side, is_silent);

@@ -14,15 +14,18 @@
 namespace batchstore::simulation {
 
 class Connection;
+class LazyConnection;
 
 class SimulatedNetwork final : public Network {
  public:
   // `role` is what the peers of outgoing connections see.
-  SimulatedNetwork(Links& links, Host& host, std::shared_ptr<SimulatedRuntime> runtime, Role role)
-      : links_(links), host_(host), runtime_(std::move(runtime)), role_(role) {}
+  SimulatedNetwork(Links& links, Host& host, std::shared_ptr<SimulatedRuntime> runtime, Role role);
+  ~SimulatedNetwork() override;
 
   absl::Status listen(const std::string& address, NetworkHandler& handler) override;
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override;
+  // Is an ordinary connection if the network carries no datagrams.
+  ConnectionId connect_lazily(const std::string& address, NetworkHandler& handler) override;
   std::byte* append_frame(ConnectionId connection, size_t size) override;
   size_t get_queued_bytes(ConnectionId connection) override;
   void close(ConnectionId connection) override;
@@ -40,6 +43,7 @@ class SimulatedNetwork final : public Network {
 
  private:
   friend class Connection;
+  friend class LazyConnection;
 
   struct Socket {
     std::shared_ptr<Connection> connection;
@@ -48,6 +52,7 @@ class SimulatedNetwork final : public Network {
   };
 
   ConnectionId add_socket(Socket socket);
+  LazyConnection* find_lazy_connection(ConnectionId connection) const;
 
   Links& links_;
   Host& host_;
@@ -55,6 +60,7 @@ class SimulatedNetwork final : public Network {
   Role role_;
   std::map<std::string, NetworkHandler*> listen_handlers_;
   absl::btree_map<ConnectionId, Socket> sockets_;
+  std::map<ConnectionId, std::unique_ptr<LazyConnection>> lazy_connections_;
   ConnectionId last_connection_id_ = 0;
   Buffer discarded_frame_;
 };

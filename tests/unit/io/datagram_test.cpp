@@ -8,14 +8,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Field;
 
-bool try_send_texts(Network& network, ConnectionId connection, const std::vector<std::string>& texts,
-                    Urgency urgency = Urgency::kImmediate) {
-  std::vector<SplitFrame> frames;
-  frames.reserve(texts.size());
-  for (const std::string& text : texts) frames.push_back({std::as_bytes(std::span(text))});
-  return network.try_send_datagram(connection, frames, urgency);
-}
-
 class DatagramTest : public NetworkTest {
  protected:
   void open_channel(uint32_t max_packet_bytes = UINT16_MAX) {
@@ -166,7 +158,7 @@ class DatagramInputTest : public LoopTest {
   }
 
   FileDescriptor send_from(const std::string& host, const Buffer& datagram) const {
-    FileDescriptor socket = open_datagram_socket(resolve_host(host).value(), 0).value();
+    FileDescriptor socket = open_datagram_socket(resolve_host(host).value()).value();
     const IpAddress node = get_network_path(stream_.get()).value_or(NetworkPath{}).peer;
     EXPECT_EQ(sendto(socket.get(), datagram.data(), datagram.size(), 0, &node.generic, sizeof node),
               datagram.size());
@@ -212,7 +204,7 @@ TEST_F(DatagramInputTest, AcceptsReorderingAcrossKeysButNoReplay) {
 TEST_F(DatagramInputTest, IsSteeredToASocketByItsSelectorByte) {
   const ReservedPort port;
   IpAddress address = resolve_host("127.0.0.1").value();
-  const auto sockets = open_steered_datagram_sockets(address, port.get_port(), sizeof(uint64_t)).value();
+  const auto sockets = open_steered_datagram_sockets(address, port.get_port(), 2, sizeof(uint64_t)).value();
   if (sockets.size() == 1) GTEST_SKIP() << "the kernel lacks SO_ATTACH_REUSEPORT_CBPF";
   socklen_t size = sizeof address;
   ASSERT_EQ(getsockname(sockets[0].get(), &address.generic, &size), 0);

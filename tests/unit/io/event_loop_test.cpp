@@ -22,6 +22,7 @@ class ReadySource final : public DescriptorHandler {
     EXPECT_TRUE(loop_.watch_descriptor(descriptor_.get(), EPOLLIN, *this).ok());
   }
   ~ReadySource() override { loop_.unwatch_descriptor(descriptor_.get(), *this); }
+  void prioritize_input() { loop_.prioritize_descriptor(descriptor_.get(), *this); }
   void on_ready(uint32_t /*events*/) override { callback_(); }
 
  private:
@@ -98,6 +99,24 @@ TEST_F(EventLoopTest, UnwatchedHandlerIsSkippedInTheSameTurn) {
   loop_->stop();
   loop_->run();
   EXPECT_EQ(call_count, 1);
+}
+
+TEST_F(EventLoopTest, PrioritizedDescriptorIsServedInEveryTurnAndNoOtherStarves) {
+  std::vector<int> order;
+  std::vector<std::unique_ptr<ReadySource>> slow_sources;
+  for (int index = 0; index < 3; ++index) {
+    slow_sources.push_back(std::make_unique<ReadySource>(*loop_, [&, index] {
+      order.push_back(index);
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }));
+  }
+  ReadySource control(*loop_, [&] { order.push_back(-1); });
+  control.prioritize_input();
+  for (int turn = 0; turn < 3; ++turn) {
+    loop_->stop();
+    loop_->run();
+    EXPECT_THAT(std::exchange(order, {}), testing::ElementsAre(turn, -1));
+  }
 }
 
 TEST_F(EventLoopTest, PostsFromSeveralThreadsKeepTheirOrder) {

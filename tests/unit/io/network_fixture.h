@@ -36,6 +36,14 @@ inline void send_text(Network& network, ConnectionId connection, const std::stri
   std::memcpy(network.append_frame(connection, text.size()), text.data(), text.size());
 }
 
+inline bool try_send_texts(Network& network, ConnectionId connection, const std::vector<std::string>& texts,
+                           Urgency urgency = Urgency::kImmediate) {
+  std::vector<SplitFrame> frames;
+  frames.reserve(texts.size());
+  for (const std::string& text : texts) frames.push_back({std::as_bytes(std::span(text))});
+  return network.try_send_datagram(connection, frames, urgency);
+}
+
 MATCHER_P2(is_error, code, text, "") {
   return arg.code() == code && arg.ToString().find(text) != std::string::npos;
 }

@@ -56,15 +56,14 @@ class TcpLimitsTest : public NetworkTest {
   absl::Status run_handshake(const FileDescriptor& socket) {
     ChunkPool pool;
     const TlsContext context;
-    SecureStream stream(
-        context, pool,
-        {.key_ring = std::make_shared<KeyRing>(client_identity_.cluster_id, client_identity_.credentials),
-         .allows_cleartext = true});
+    SecureStream stream(pool, {.key_ring = std::make_shared<KeyRing>(client_identity_.cluster_id,
+                                                                     client_identity_.credentials),
+                               .allows_cleartext = true});
     for (Buffer data;; data = receive_bytes(socket, 4096)) {
-      Bytes input = data;
-      BATCHSTORE_RETURN_IF_ERROR(stream.receive_handshake(input));
-      BATCHSTORE_RETURN_IF_ERROR(stream.send_handshake(socket.get()));
-      if (stream.try_finish_handshake()) return absl::OkStatus();
+      const HandshakeStep step = stream.advance_handshake(context, data);
+      BATCHSTORE_RETURN_IF_ERROR(step.status);
+      send_bytes(socket, step.output);
+      if (step.keys) return absl::OkStatus();
     }
   }
 

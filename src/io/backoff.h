@@ -1,11 +1,11 @@
-// Exponential backoff with jitter, so that clients that fail together do not retry together.
+// Exponential backoff with jitter, so that processes that fail together do not retry together.
 #pragma once
 
 #include <algorithm>
 
 #include "io/runtime.h"
 
-namespace batchstore::client {
+namespace batchstore {
 
 // Returns a uniformly random duration in [delay / 2, delay].
 inline Duration add_jitter(Runtime& runtime, Duration delay) {
@@ -23,4 +23,4 @@ struct Backoff {
   }
 };
 
-}  // namespace batchstore::client
+}  // namespace batchstore

@@ -1,0 +1,253 @@
+#include "io/lazy_connections.h"
+
+#include "io/backoff.h"
+
+namespace batchstore {
+namespace {
+
+// Twice the duration of the last TCP handshake is added.
+constexpr Duration kHelloTimeout = std::chrono::milliseconds(50);
+// Once UDP is known to pass, a late welcome means loss or load, and a TLS handshake would add to the load.
+constexpr uint32_t kMaxHelloCount = 4;
+constexpr uint32_t kInitiatorIdlePeriodCount = 2;
+// Assumed until the address is resolved.
+constexpr uint16_t kEthernetPacketBytes = 1500 - kPacketHeaderBytes;
+
+}  // namespace
+
+struct LazyConnections::Handshake {
+  struct HeldDatagram {
+    std::vector<Buffer> frames;
+    Urgency urgency = Urgency::kImmediate;
+  };
+
+  bool holds_datagrams = false;
+  std::vector<HeldDatagram> held_datagrams;
+  size_t held_bytes = 0;
+  std::shared_ptr<const KeyRing> key_ring;
+  std::optional<SessionHello> hello;  // Once the address is resolved. A late welcome still counts.
+  uint32_t hello_count = 0;
+  std::unique_ptr<Timer> timer;
+};
+
+// Handles the stream on behalf of the connection's handler.
+class LazyConnections::Entry final : public NetworkHandler {
+ public:
+  Entry(LazyConnections& owner, ConnectionId connection_id, std::string peer_address, NetworkHandler& target)
+      : id(connection_id), address(std::move(peer_address)), handler(target), owner_(owner) {}
+
+  void on_frame(ConnectionId /*stream*/, Role peer_role, Bytes frame) override {
+    handler.on_frame(id, peer_role, frame);
+  }
+  void on_disconnect(ConnectionId /*stream*/, const absl::Status& cause) override {
+    owner_.report_failure(*this, cause);
+  }
+
+  const ConnectionId id;
+  const std::string address;
+  NetworkHandler& handler;
+  ConnectionId stream = 0;
+  DatagramPath path;                     // Has a socket while it is reserved.
+  CredentialId credential_id = 0;        // Of the session; 0 without one.
+  std::unique_ptr<Handshake> handshake;  // Null if none is unanswered.
+  uint32_t failed_handshake_count = 0;
+  Duration next_handshake_time{};
+
+ private:
+  LazyConnections& owner_;
+};
+
+LazyConnections::LazyConnections(ConnectionContext& context, Network& network, ConnectionId last_id)
+    : context_(context), network_(network), last_id_(last_id) {
+  channels_.set_session_initiator(*this);
+}
+
+LazyConnections::~LazyConnections() {
+  for (const auto& [id, entry] : entries_) channels_.send_reset(id);
+}
+
+LazyConnections::Entry* LazyConnections::find_entry(ConnectionId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second.get();
+}
+
+ConnectionId LazyConnections::add_connection(const std::string& address, NetworkHandler& handler) {
+  const ConnectionId id = ++last_id_;
+  start_handshake(*(entries_[id] = std::make_unique<Entry>(*this, id, address, handler)), true);
+  return id;
+}
+
+void LazyConnections::close_connection(ConnectionId id) {
+  const auto node = entries_.extract(id);
+  if (node.empty()) return;
+  network_.close(node.mapped()->stream);
+  channels_.send_reset(id);
+  channels_.remove_channel(id);
+  channels_.release_path(node.mapped()->path);
+}
+
+void LazyConnections::report_failure(const Entry& entry, const absl::Status& cause) {
+  const ConnectionId id = entry.id;
+  NetworkHandler& handler = entry.handler;
+  close_connection(id);
+  handler.on_disconnect(id, cause);
+}
+
+ConnectionId LazyConnections::open_stream(ConnectionId id) {
+  Entry* entry = find_entry(id);
+  if (entry == nullptr) return 0;
+  if (entry->stream == 0) entry->stream = network_.connect(entry->address, *entry);
+  return entry->stream;
+}
+
+ConnectionId LazyConnections::find_stream(ConnectionId id) const {
+  const Entry* entry = find_entry(id);
+  return entry == nullptr ? 0 : entry->stream;
+}
+
+size_t LazyConnections::get_datagram_capacity(ConnectionId id) {
+  Entry* entry = find_entry(id);
+  if (entry == nullptr) return 0;
+  if (context_.loop.get_time() >= entry->next_handshake_time) {
+    start_handshake(*entry, entry->failed_handshake_count == 0);
+  }
+  if (!entry->handshake || !entry->handshake->holds_datagrams) return 0;
+  return get_datagram_bytes(entry->path.socket != nullptr ? entry->path.packet_bytes : kEthernetPacketBytes);
+}
+
+bool LazyConnections::try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames,
+                                        Urgency urgency) {
+  const size_t capacity = get_datagram_capacity(id);
+  if (capacity == 0 || frames.empty() || frames.size() > kMaxFramesPerSend) return false;
+  Handshake& handshake = *find_entry(id)->handshake;
+  const size_t held_bytes = handshake.held_bytes + get_framed_bytes(frames);
+  if (held_bytes > capacity) return false;
+  handshake.held_bytes = held_bytes;
+  std::vector<Buffer>& copies = handshake.held_datagrams.emplace_back().frames;
+  handshake.held_datagrams.back().urgency = urgency;
+  for (const SplitFrame& frame : frames) frame.copy_to(copies.emplace_back(frame.size()).data());
+  return true;
+}
+
+void LazyConnections::start_handshake(Entry& entry, bool holds_datagrams) {
+  entry.next_handshake_time = Duration::max();
+  entry.handshake = std::make_unique<Handshake>();
+  entry.handshake->holds_datagrams = holds_datagrams && (has_received_welcome_ || !has_timed_out_);
+  const absl::StatusOr<HostAndPort> parsed = parse_address(entry.address);
+  if (!parsed.ok()) return fall_back_to_stream(entry);
+  context_.resolver.find_address(parsed->host, [this, id = entry.id,
+                                                port = parsed->port](const auto& address) {
+    Entry* current = find_entry(id);
+    if (current == nullptr || !current->handshake || current->handshake->hello) return;
+    address.ok() ? send_first_hello(*current, replace_port(*address, port)) : fall_back_to_stream(*current);
+  });
+}
+
+void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
+  Handshake& handshake = *entry.handshake;
+  handshake.key_ring = context_.shared.keys.get_key_ring();
+  const std::optional<NetworkPath> route = find_network_path(address);
+  if (!route) return fall_back_to_stream(entry);
+  channels_.release_path(entry.path);
+  entry.path = channels_.reserve_path(*route);
+  if (entry.path.socket == nullptr) return fall_back_to_stream(entry);
+  const TcpOptions& options = context_.options;
+  handshake.hello.emplace(entry.id ^ hello_id_mask_, handshake.key_ring->get_outgoing_key(),
+                          handshake.key_ring == ticket_key_ring_ ? Bytes(ticket_) : Bytes(),
+                          SessionTerms{options.wire_versions, entry.path.packet_bytes,
+                                       allows_cleartext(options.encryption, address)},
+                          is_loopback(address) ? 0 : get_probe_bytes(entry.path.packet_bytes));
+  handshake.timer = context_.loop.create_timer([this, &entry] { handle_hello_timeout(entry); });
+  send_hello(entry);
+}
+
+void LazyConnections::send_hello(Entry& entry) {
+  Handshake& handshake = *entry.handshake;
+  if (!entry.path.socket->try_send_packet(entry.path.peer, handshake.hello->get_packet())) {
+    return fall_back_to_stream(entry);
+  }
+  const Duration timeout = kHelloTimeout + 2 * context_.shared.last_connect_duration.load();
+  handshake.timer->set_deadline(context_.loop.get_time() + timeout * (1U << handshake.hello_count++));
+}
+
+void LazyConnections::handle_hello_timeout(Entry& entry) {
+  has_timed_out_ = true;
+  const bool should_repeat = has_received_welcome_ && entry.handshake->hello_count < kMaxHelloCount;
+  should_repeat ? send_hello(entry) : fall_back_to_stream(entry);
+}
+
+// The stream also finds out whether the peer is down, or why it refuses this process.
+void LazyConnections::fall_back_to_stream(Entry& entry) {
+  if (entry.next_handshake_time != Duration::max()) return;
+  Handshake& handshake = *entry.handshake;
+  handshake.timer.reset();
+  handshake.holds_datagrams = false;
+  entry.next_handshake_time =
+      context_.loop.get_time() + kPathProbeBackoff.draw_delay(context_.loop, entry.failed_handshake_count++);
+  for (const Handshake::HeldDatagram& datagram : std::exchange(handshake.held_datagrams, {})) {
+    for (const Buffer& frame : datagram.frames) {
+      std::ranges::copy(frame, network_.append_frame(entry.id, frame.size()));
+    }
+  }
+}
+
+void LazyConnections::on_handshake_packet(DatagramSocket& /*socket*/, const IpAddress& /*source*/,
+                                          const HandshakeHeader& header, Bytes packet) {
+  Entry* entry = find_entry(header.id ^ hello_id_mask_);
+  if (entry == nullptr || !entry->handshake || !entry->handshake->hello) return;
+  if (header.type == HandshakeHeader::Type::kRefusal) return fall_back_to_stream(*entry);
+  if (const std::optional<SessionKeys> keys = entry->handshake->hello->open_welcome(packet)) {
+    finish_handshake(*entry, *keys);
+  }
+}
+
+void LazyConnections::finish_handshake(Entry& entry, const SessionKeys& keys) {
+  const std::unique_ptr<Handshake> handshake = std::move(entry.handshake);
+  has_received_welcome_ = true;
+  if (!keys.ticket.empty()) {
+    ticket_ = keys.ticket;
+    ticket_key_ring_ = handshake->key_ring;
+  }
+  entry.credential_id = keys.credential_id;
+  entry.failed_handshake_count = 0;
+  entry.next_handshake_time = {};
+  channels_.add_session({.id = entry.id, .handler = &entry.handler}, keys, entry.path);
+  for (const Handshake::HeldDatagram& datagram : handshake->held_datagrams) {
+    std::vector<SplitFrame> frames;
+    for (const Buffer& frame : datagram.frames) frames.push_back({frame});
+    if (!channels_.try_send_datagram(entry.id, frames, datagram.urgency))
+      network_.send_frames(entry.id, frames);
+  }
+  if (!idle_timer_->is_set()) {
+    idle_timer_->set_deadline(context_.loop.get_time() + context_.options.session_idle_period);
+  }
+}
+
+void LazyConnections::on_session_lost(ConnectionId id, const absl::Status& cause) {
+  const Entry& entry = *find_entry(id);
+  channels_.remove_channel(id);
+  report_failure(entry, prefix_with_address(entry.address, cause));
+}
+
+// The acceptor, or a NAT in between, will forget an idle session. The next datagram opens another.
+void LazyConnections::end_idle_sessions() {
+  for (const auto& [id, entry] : entries_) {
+    if (entry->credential_id == 0) continue;
+    if (channels_.count_idle_period(id) >= kInitiatorIdlePeriodCount) {
+      channels_.remove_channel(id);
+      entry->credential_id = 0;
+    } else {
+      idle_timer_->set_deadline(context_.loop.get_time() + context_.options.session_idle_period);
+    }
+  }
+}
+
+void LazyConnections::renew_sessions(const KeyRing& key_ring) {
+  for (const auto& [id, entry] : entries_) {
+    if (entry->credential_id != 0 && entry->credential_id != key_ring.get_outgoing_key().credential_id) {
+      start_handshake(*entry, false);
+    }
+  }
+}
+
+}  // namespace batchstore

@@ -1,0 +1,203 @@
+#include <fstream>
+
+#include "io/socket.h"
+#include "unit/io/network_fixture.h"
+
+namespace batchstore {
+namespace {
+
+using absl::StatusCode;
+using std::chrono::milliseconds;
+using testing::IsEmpty;
+
+class LazyConnectionTest : public NetworkTest {
+ protected:
+  // No stream can open, so whatever arrives has needed none.
+  static TcpOptions make_datagram_only_options() {
+    return {.max_accepted_connections = 0, .accepts_datagrams = true};
+  }
+
+  ConnectionId connect_lazily() { return client_->connect_lazily(port_.get_address(), client_handler_); }
+
+  // Sends a datagram, and returns the node's id of the connection on which it arrives.
+  ConnectionId deliver_datagram(ConnectionId connection) {
+    const size_t frame_count = node_handler_.frames.size();
+    EXPECT_TRUE(try_send_texts(*client_, connection, {"request"}));
+    BATCHSTORE_CHECK(run_until([&] { return node_handler_.frames.size() > frame_count; }));
+    return node_handler_.frames.back().connection;
+  }
+
+  ReceivedFrame wait_for_reply() {
+    BATCHSTORE_CHECK(run_until([&] { return !client_handler_.frames.empty(); }));
+    return std::exchange(client_handler_.frames, {}).front();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(IoThreads, LazyConnectionTest, combine_with_encryptions(0, 1));
+
+TEST_P(LazyConnectionTest, CarriesDatagramsAtOnceWithoutAStream) {
+  start_node(make_datagram_only_options());
+  for (int count = 0; count < 2; ++count) {  // The second has a ticket.
+    const ConnectionId connection = connect_lazily();
+    EXPECT_GT(client_->get_datagram_capacity(connection), 4200);
+    const ConnectionId accepted = deliver_datagram(connection);
+    EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kClient);
+    ASSERT_TRUE(try_send_texts(*node_, accepted, {"reply"}));
+    const ReceivedFrame reply = wait_for_reply();
+    EXPECT_EQ(std::tuple(reply.connection, reply.peer_role, reply.text),
+              std::tuple(connection, Role::kNode, "reply"));
+  }
+  EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(LazyConnectionTest, HoldsNoMoreThanOneDatagramsCapacity) {
+  const ConnectionId connection = connect_lazily();
+  const std::string text(client_->get_datagram_capacity(connection) / 2, 'x');
+  EXPECT_TRUE(try_send_texts(*client_, connection, {text}));
+  EXPECT_FALSE(try_send_texts(*client_, connection, {text}));
+}
+
+TEST_P(LazyConnectionTest, OpensTheStreamWithItsFirstFrameAndEndsWithIt) {
+  start_node({.accepts_datagrams = true});
+  const ConnectionId connection = connect_lazily();
+  const ConnectionId session = deliver_datagram(connection);
+  const ConnectionId stream = introduce_connection(connection);
+  EXPECT_NE(stream, session);
+  send_text(*node_, stream, "reply");
+  EXPECT_EQ(wait_for_reply().connection, connection);
+  node_->close(stream);
+  EXPECT_FALSE(wait_for_disconnect(client_handler_, connection).ok());
+  EXPECT_FALSE(wait_for_disconnect(node_handler_, session).ok());
+}
+
+TEST_P(LazyConnectionTest, DeliversTheAcceptorsLastFrameAndThenItsClose) {
+  start_node(make_datagram_only_options());
+  const ConnectionId connection = connect_lazily();
+  const ConnectionId accepted = deliver_datagram(connection);
+  send_text(*node_, accepted, "last");
+  node_->close(accepted);
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kUnavailable, "closed by the peer"));
+  EXPECT_EQ(wait_for_reply().text, "last");
+  EXPECT_THAT(node_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(LazyConnectionTest, ReportsAPeerThatIsDown) {
+  const ConnectionId connection = connect_lazily();
+  ASSERT_TRUE(try_send_texts(*client_, connection, {"request"}));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kUnavailable, "refused"));
+}
+
+// Shuts the node's UDP sockets down, so that it sends no reset, like a process that is killed.
+void silence_datagram_sockets(uint16_t port) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    IpAddress address{};
+    socklen_t size = sizeof address;
+    if (get_socket_option(descriptor, SOL_SOCKET, SO_TYPE) == SOCK_DGRAM &&
+        getsockname(descriptor, &address.generic, &size) == 0 && ntohs(address.ipv4.sin_port) == port) {
+      shutdown(descriptor, SHUT_WR);
+    }
+  }
+}
+
+TEST_P(LazyConnectionTest, ReportsAKilledOrRestartedPeerAfterTheNextDatagram) {
+  for (const bool is_restarted : {false, true}) {
+    start_node(make_datagram_only_options());
+    const ConnectionId connection = connect_lazily();
+    deliver_datagram(connection);
+    silence_datagram_sockets(port_.get_port());
+    node_.reset();
+    if (is_restarted) start_node(make_datagram_only_options());
+    run_for(milliseconds(1));
+    ASSERT_TRUE(try_send_texts(*client_, connection, {"request"}));
+    EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+                is_error(StatusCode::kUnavailable, is_restarted ? "closed by the peer" : "refused"));
+  }
+}
+
+TEST_P(LazyConnectionTest, UsesTheStreamIfThePathRejectsOrDropsDatagrams) {
+  start_node();
+  for (const bool is_dropped : {false, true}) {
+    std::vector<FileDescriptor> unread_sockets;
+    if (is_dropped) {
+      unread_sockets =
+          open_steered_datagram_sockets(resolve_host("127.0.0.1").value(), port_.get_port(), 1, 0).value();
+    }
+    const ConnectionId connection = connect_lazily();
+    const ConnectionId accepted = deliver_datagram(connection);
+    EXPECT_EQ(client_->get_datagram_capacity(connection), 0);
+    send_text(*node_, accepted, "reply");
+    EXPECT_EQ(wait_for_reply().connection, connection);
+  }
+  // No later connection waits for the timeout.
+  EXPECT_EQ(client_->get_datagram_capacity(connect_lazily()), 0);
+}
+
+TEST_P(LazyConnectionTest, LearnsTheCauseOfARefusalFromTheStream) {
+  start_node({.accepts_datagrams = true});
+  client_ = create_client(make_identity(derive_client_credential(generate_secret(), Role::kReader)));
+  const ConnectionId connection = connect_lazily();
+  ASSERT_TRUE(try_send_texts(*client_, connection, {"request"}));
+  EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
+              is_error(StatusCode::kPermissionDenied, "authentication failed"));
+  EXPECT_THAT(node_handler_.frames, IsEmpty());
+}
+
+TEST_P(LazyConnectionTest, AtTheLimitAnUnusedSessionGivesWayAndThenStreamsServe) {
+  start_node({.accepts_datagrams = true, .max_accepted_sessions = 2});
+  const ConnectionId first = connect_lazily();
+  const ConnectionId first_accepted = deliver_datagram(first);
+  const ConnectionId unused = connect_lazily();
+  EXPECT_NE(node_->get_datagram_capacity(deliver_datagram(connect_lazily())), 0);
+  EXPECT_FALSE(wait_for_disconnect(client_handler_, unused).ok());
+  EXPECT_EQ(node_->get_datagram_capacity(deliver_datagram(connect_lazily())), 0);
+  EXPECT_EQ(deliver_datagram(first), first_accepted);
+}
+
+TEST_P(LazyConnectionTest, ReplacesAnIdleSessionUnnoticed) {
+  TcpOptions options = make_datagram_only_options();
+  options.session_idle_period = milliseconds(50);
+  start_node(options);
+  client_ = create_client(client_identity_, {.session_idle_period = options.session_idle_period});
+  const ConnectionId connection = connect_lazily();
+  const ConnectionId accepted = deliver_datagram(connection);
+  EXPECT_THAT(wait_for_disconnect(node_handler_, accepted), is_error(StatusCode::kUnavailable, "idle"));
+  EXPECT_NE(deliver_datagram(connection), accepted);
+  EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+}
+
+using SessionRotationTest = LazyConnectionTest;
+INSTANTIATE_TEST_SUITE_P(Encrypted, SessionRotationTest,
+                         testing::Values(NetworkParameters{0, Encryption::kAlways}));
+
+TEST_P(SessionRotationTest, EndsOnlyTheSessionsThatKeepTheOldSecret) {
+  const ScratchDirectory directory;
+  const auto outdated_client = create_client(client_identity_);
+  node_identity_.secret_file = directory / "node";
+  client_identity_.secret_file = directory / "client";
+  start_node({.accepts_datagrams = true});
+  client_ = create_client(client_identity_);
+  const ConnectionId connection = connect_lazily();
+  const ConnectionId old_session = deliver_datagram(connection);
+  RecordingHandler outdated_handler;
+  const ConnectionId outdated = outdated_client->connect_lazily(port_.get_address(), outdated_handler);
+
+  const std::vector<Credential> added{{Role::kNode, generate_secret()}};
+  std::ofstream(node_identity_.secret_file) << format_credentials(added);
+  std::ofstream(client_identity_.secret_file)
+      << format_credentials(std::vector{derive_client_credential(added[0].secret, Role::kClient)});
+  while (deliver_datagram(connection) == old_session) run_for(milliseconds(20));
+  ASSERT_TRUE(try_send_texts(*node_, old_session, {"late reply"}));
+  EXPECT_EQ(wait_for_reply().connection, connection);
+
+  EXPECT_THAT(wait_for_disconnect(node_handler_, old_session),
+              is_error(StatusCode::kPermissionDenied, "was retired"));
+  ASSERT_TRUE(try_send_texts(*outdated_client, outdated, {"request"}));
+  EXPECT_FALSE(wait_for_disconnect(outdated_handler, outdated).ok());
+  deliver_datagram(connection);
+  EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+}
+
+}  // namespace
+}  // namespace batchstore
