@@ -12,8 +12,12 @@ enum class OptimizerKind : uint8_t {
   kSgd,             // No state. w -= r * g.
   kAdagrad,         // State s += g^2. w -= r * g / (sqrt(initial_accumulator + s) + epsilon).
   kRowWiseAdagrad,  // Like kAdagrad, with one element of state: s += mean(g^2).
-  // State: the moving averages m of g, then v of g^2, which decay by beta1 and beta2.
-  // w -= r * sqrt(1 - beta2^step_number) / (1 - beta1^step_number) * m / (sqrt(v) + epsilon).
+  // The state of kAdam as releases before 0.5.0 stored it. It serves kAdam, with t = step_number.
+  kAdamWithoutStepCount,
+  // State: the moving averages m of g, then v of g^2, which decay by beta1 and beta2, then the step count t.
+  // t = max(t + 1, step_number); w -= r * sqrt(1 - beta2^t) / (1 - beta1^t) * m / (sqrt(v) + epsilon).
+  // So t is step_number with one trainer, and counts the steps of all that share the row.
+  // If m and v fill the largest row, the state has no t either.
   kAdam,
 };
 

@@ -6,7 +6,9 @@
 namespace batchstore {
 
 inline bool is_state_table_of(const TableSpec& table, const TableSpec& parent, OptimizerKind optimizer) {
-  return table.parent_id == parent.id && table.optimizer == optimizer;
+  const bool is_older_format =
+      optimizer == OptimizerKind::kAdam && table.optimizer == OptimizerKind::kAdamWithoutStepCount;
+  return table.parent_id == parent.id && (table.optimizer == optimizer || is_older_format);
 }
 
 }  // namespace batchstore

@@ -12,7 +12,12 @@ namespace batchstore {
 namespace {
 
 // Indexed by OptimizerKind. Stored in the catalog as the names of the state tables.
-constexpr std::array<std::string_view, 4> kOptimizerNames = {"sgd", "adagrad", "row_wise_adagrad", "adam"};
+constexpr std::array<std::string_view, 5> kOptimizerNames = {"sgd", "adagrad", "row_wise_adagrad", "adam",
+                                                             "adam"};
+
+bool is_adam(OptimizerKind kind) {
+  return kind == OptimizerKind::kAdam || kind == OptimizerKind::kAdamWithoutStepCount;
+}
 
 template <typename Format>
 bool has_only_finite_elements(Bytes values) {
@@ -31,16 +36,22 @@ std::vector<Value> copy_values(Bytes bytes) {
   return values;
 }
 
-double get_step_size(const OptimizerStep& step) {
-  if (step.kind != OptimizerKind::kAdam) return step.learning_rate;
-  const auto exponent = static_cast<double>(step.step_number);
+// Returns the step size. `step_count` is the part of Adam's state after the moving averages, which may be
+// empty.
+template <typename Value>
+double count_adam_step(const OptimizerStep& step, std::span<Value> step_count) {
+  auto exponent = static_cast<double>(step.step_number);
+  if (!step_count.empty()) {
+    exponent = std::max(exponent, double{step_count[0]} + 1);
+    step_count[0] = static_cast<Value>(exponent);
+  }
   return step.learning_rate * std::sqrt(1 - std::pow(step.beta2, exponent)) /
          (1 - std::pow(step.beta1, exponent));
 }
 
-// Advances `state`, and replaces `gradient` by the direction that is then multiplied by the step size.
+// Advances `state`, and replaces `gradient` by the direction of the step. Returns the step size.
 template <typename Value>
-void precondition_gradient(const OptimizerStep& step, std::span<Value> gradient, std::span<Value> state) {
+double precondition_gradient(const OptimizerStep& step, std::span<Value> gradient, std::span<Value> state) {
   const size_t dimension = gradient.size();
   const auto epsilon = static_cast<Value>(step.epsilon);
   const auto initial_accumulator = static_cast<Value>(step.initial_accumulator);
@@ -55,7 +66,7 @@ void precondition_gradient(const OptimizerStep& step, std::span<Value> gradient,
     state[0] += static_cast<Value>(square_sum / static_cast<double>(dimension));
     const Value divisor = std::sqrt(initial_accumulator + state[0]) + epsilon;
     for (Value& element : gradient) element /= divisor;
-  } else if (step.kind == OptimizerKind::kAdam) {
+  } else if (is_adam(step.kind)) {
     const auto mean_weight = static_cast<Value>(1 - step.beta1);
     const auto square_weight = static_cast<Value>(1 - step.beta2);
     const std::span<Value> squares = state.subspan(dimension);
@@ -64,7 +75,9 @@ void precondition_gradient(const OptimizerStep& step, std::span<Value> gradient,
       squares[i] += (gradient[i] * gradient[i] - squares[i]) * square_weight;
       gradient[i] = state[i] / (std::sqrt(squares[i]) + epsilon);
     }
+    return count_adam_step(step, state.subspan(2 * dimension));
   }
+  return step.learning_rate;
 }
 
 // Both 16-bit formats are sign and magnitude, so adjacent values of one sign have adjacent encodings.
@@ -85,8 +98,7 @@ bool apply_gradient(const OptimizerStep& step, uint64_t random_seed, Bytes gradi
   using Value = decltype(Format::decode_element({}));
   std::vector<Value> direction = copy_values<Value>(gradient);
   std::vector<Value> new_state = copy_values<Value>(state);
-  precondition_gradient<Value>(step, direction, new_state);
-  const auto step_size = static_cast<Value>(get_step_size(step));
+  const auto step_size = static_cast<Value>(precondition_gradient<Value>(step, direction, new_state));
   for (size_t i = 0; i < direction.size(); ++i) {
     direction[i] = load_element<Format>(content.data(), i) - step_size * direction[i];
   }
@@ -119,7 +131,8 @@ TableOptions get_state_options(const TableOptions& table, OptimizerKind kind) {
   TableOptions state{.row_count = table.row_count, .data_type = get_gradient_type(table.data_type)};
   if (kind == OptimizerKind::kAdagrad) state.dimension = table.dimension;
   if (kind == OptimizerKind::kRowWiseAdagrad) state.dimension = 1;
-  if (kind == OptimizerKind::kAdam) state.dimension = 2 * table.dimension;
+  if (is_adam(kind)) state.dimension = 2 * table.dimension;
+  if (kind == OptimizerKind::kAdam && get_row_bytes(state) < kMaxRowBytes) ++state.dimension;
   return state;
 }
 
@@ -162,7 +175,12 @@ bool is_all_finite(DataType data_type, Bytes values) {
 bool apply_row_update(const TableOptions& table, const RowUpdate& update, uint64_t random_seed, Bytes input,
                       MutableBytes content, MutableBytes state) {
   BATCHSTORE_CHECK(input.size() == get_update_bytes(table, update) && content.size() == get_row_bytes(table));
-  BATCHSTORE_CHECK(state.size() == get_row_bytes(get_state_options(table, update.step.kind)));
+  const auto has_state_of = [&](OptimizerKind kind) {
+    return state.size() == get_row_bytes(get_state_options(table, kind));
+  };
+  BATCHSTORE_CHECK(has_state_of(update.step.kind) ||
+                   (update.step.kind == OptimizerKind::kAdam && !update.replaces_state &&
+                    has_state_of(OptimizerKind::kAdamWithoutStepCount)));
   if (update.replaces_state) {
     if (!is_all_finite(get_gradient_type(table.data_type), input)) return false;
     std::ranges::copy(input, state.begin());

@@ -69,7 +69,7 @@ def test_export_has_the_rows_of_one_instant(client, live_table, tmp_path):
 
 def test_optimizer_state_is_exported_through_a_snapshot_of_its_table(live_table, tmp_path):
     state = live_table.open_optimizer_state("adam")
-    state.put([3], [[1, 2]])
+    state.put([3], [[1, 2, 3]])
     state.export(tmp_path / "state.npy", snapshot=True)
     np.testing.assert_array_equal(np.load(tmp_path / "state.npy"), state.get(range(ROW_COUNT)))
 

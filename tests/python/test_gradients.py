@@ -8,7 +8,7 @@ import batchstore
 import numpy as np
 import pytest
 from batchstore import Gradient, OptimizerStep
-from support.local_cluster import wait_until
+from support.local_cluster import REPOSITORY, wait_until
 
 ONES = np.ones((1, 4), np.float32)
 ADAGRAD = OptimizerStep("adagrad", learning_rate=1, epsilon=0)
@@ -50,6 +50,19 @@ def test_dropped_state_starts_afresh(client, create_table):
         client.write_many([write])
     client.write_many([Gradient(table, [7], ONES, ADAGRAD, table.open_optimizer_state("adagrad"))])
     assert table.get(7)[0] == -2
+
+
+def test_adam_continues_from_a_state_without_step_counts(client, tmp_path):
+    """Release 0.4.0 exported the backup after one step with gradient 1 and learning rate 1 on row 1."""
+    table = client.import_table(tmp_path.name, REPOSITORY / "tests/compatibility/adam-0.4.0.safetensors")
+    state = table.open_optimizer_state("adam")
+    np.testing.assert_allclose(state.get(1), [0.1] * 4 + [0.001] * 4, rtol=1e-6)
+    state.put([2], state.get([1]))
+    step = OptimizerStep("adam", learning_rate=1, step_number=2)
+    client.write_many([Gradient(table, [1, 2], np.ones((2, 4)), step, state)])
+    np.testing.assert_allclose(table.get([1, 2])[:, 0], [-2, -1], rtol=1e-5)
+    table.drop_optimizer_state("adam")
+    assert table.open_optimizer_state("adam").dim == 9
 
 
 def test_misused_state_is_refused(client, create_table):

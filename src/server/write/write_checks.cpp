@@ -14,6 +14,7 @@ ReplyCode check_update(const TableDirectory& tables, const TableSpec& table, con
   }
   const TableEntry* state = tables.find_visible_table(update.state_table);
   if (state == nullptr) return tables.get_missing_table_code(update.state_table);
+  if (update.replaces_state && state->spec.optimizer != update.step.kind) return ReplyCode::kInvalidArgument;
   return is_state_table_of(state->spec, table, update.step.kind) ? ReplyCode::kOk
                                                                  : ReplyCode::kInvalidArgument;
 }

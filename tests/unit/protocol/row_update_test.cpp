@@ -34,7 +34,16 @@ TEST(RowUpdateTest, ComputesEachOptimizer) {
              {16});
   // The bias correction is sqrt(1 - 0.75) / (1 - 0.5) = 1.
   check_step({.kind = OptimizerKind::kAdam, .learning_rate = 3, .epsilon = 0, .beta1 = 0.5, .beta2 = 0.75},
-             {1, 0, 9, 0}, {8, 23}, {2, -2, 9, 4});
+             {1, 0, 9, 0, 0}, {8, 23}, {2, -2, 9, 4, 1});
+}
+
+TEST(RowUpdateTest, AdamUsesTheLargerOfTheStepCountsOfRowAndTrainer) {
+  OptimizerStep step{.kind = OptimizerKind::kAdam, .epsilon = 0, .beta1 = 0.5, .beta2 = 0.75};
+  step.learning_rate = 3 * (1 - 0.25) / std::sqrt(1 - 0.5625);  // The size of step 2 is 3.
+  check_step(step, {1, 0, 9, 0, 1}, {8, 23}, {2, -2, 9, 4, 2});
+  step.step_number = 2;
+  check_step(step, {1, 0, 9, 0, 0}, {8, 23}, {2, -2, 9, 4, 2});
+  check_step(step, {1, 0, 9, 0}, {8, 23}, {2, -2, 9, 4});  // As stored by 0.4.0.
 }
 
 TEST(RowUpdateTest, NonFiniteResultChangesNothing) {
