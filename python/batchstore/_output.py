@@ -1,6 +1,7 @@
 """The array or tensor that a lookup fills."""
 
 import sys
+import threading
 from typing import Any
 
 import numpy as np
@@ -22,25 +23,37 @@ class Output:
 
 
 class _TensorOutput(Output):
-    """A caller's tensor. One on a GPU is filled through pinned memory, by an asynchronous copy."""
+    """A caller's tensor. One on a GPU is filled through pinned memory, by an asynchronous copy.
+
+    The copy is on the stream that started the lookup. The stream that calls get_rows waits for it.
+    """
 
     def __init__(self, out: Any) -> None:
         if out.device.type not in ("cpu", "cuda") or out.requires_grad or out.is_sparse:
             raise InvalidArgumentError("out must be a dense CPU or CUDA tensor with requires_grad=False")
-        self._host_rows = out
+        self._host_rows, self._stream = out, None
+        self._copy_event: Any = None
+        self._lock = threading.Lock()
         if out.is_cuda:
-            self._host_rows = sys.modules["torch"].empty(
-                out.shape, dtype=out.dtype, device="cpu", pin_memory=True
-            )
+            torch = sys.modules["torch"]
+            self._host_rows = torch.empty(out.shape, dtype=out.dtype, device="cpu", pin_memory=True)
+            self._stream = torch.cuda.current_stream(out.device)
         super().__init__(out, view_tensor(self._host_rows))
         self._increment_version()
 
     def get_rows(self) -> Array:
-        if (host_rows := self._host_rows) is not None:
-            if host_rows is not self._rows:
-                self._rows.copy_(host_rows, non_blocking=True)
-            self._increment_version()
-            self._host_rows = None
+        cuda = sys.modules["torch"].cuda
+        with self._lock:
+            if self._host_rows is not None:
+                if self._stream is not None:
+                    with cuda.stream(self._stream):
+                        self._rows.copy_(self._host_rows, non_blocking=True)
+                    self._rows.record_stream(self._stream)
+                    self._copy_event = self._stream.record_event()
+                self._increment_version()
+                self._host_rows = None
+        if self._copy_event is not None:
+            cuda.current_stream(self._rows.device).wait_event(self._copy_event)
         return self._rows
 
     def _increment_version(self) -> None:

@@ -1,12 +1,13 @@
 """The result of a call that runs in the background."""
 
+import contextlib
 from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
 from batchstore import _native
 from batchstore._arguments import convert_timeout
 from batchstore._asyncio import wait_for_operation
-from batchstore.errors import TimeoutError
+from batchstore.errors import Error, TimeoutError
 
 Result = TypeVar("Result")
 
@@ -32,7 +33,11 @@ class Future(Generic[Result]):
         return self._get_result()
 
     def done(self) -> bool:
-        return self._operation.is_complete()
+        """Once this is True, `out` has the rows, as after result(): on a GPU, for the current stream."""
+        if is_complete := self._operation.is_complete():
+            with contextlib.suppress(Error):
+                self.result()
+        return is_complete
 
     def cancel(self) -> None:
         """Ends the call if it is in progress. After this returns, nothing writes to its output."""
