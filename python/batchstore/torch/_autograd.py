@@ -5,6 +5,8 @@ from typing import Any
 import torch
 from torch.autograd.function import once_differentiable
 
+from batchstore.errors import UnsupportedOperationError
+from batchstore.torch._version import call_after_backward, get_backward_id
 from batchstore.torch._weight import TableWeight
 
 
@@ -14,7 +16,7 @@ def remove_padding(
     if padding_idx is None:
         return ids, values
     is_trained = ids != padding_idx
-    return ids[is_trained], values[is_trained]
+    return ids[is_trained], values[is_trained.to(values.device)]
 
 
 class GatheredRows(torch.autograd.Function):
@@ -34,6 +36,11 @@ class GatheredRows(torch.autograd.Function):
         return gradient._coalesced_(True), None, None, None
 
 
+# The ids and values that compiled graphs have computed, by backward pass and id of the weight. An entry lives
+# only until its pass reaches the weight's proxy, or ends.
+_compiled_parts: dict[tuple[int | None, int], list[tuple[torch.Tensor, torch.Tensor]]] = {}
+
+
 class _Proxy(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, weight: TableWeight) -> torch.Tensor:
@@ -43,18 +50,9 @@ class _Proxy(torch.autograd.Function):
 
     @staticmethod
     def backward(ctx: Any, _: torch.Tensor) -> torch.Tensor | None:
-        state = ctx.weight.gradient_state
-        parts, state.compiled_parts = _list_current_parts(ctx.weight), []
-        if not parts:
-            return None
-        _, ids, values = zip(*parts, strict=True)
-        return ctx.weight.make_gradient(torch.cat(ids), torch.cat(values))
-
-
-def _list_current_parts(weight: TableWeight) -> list[tuple[int, torch.Tensor, torch.Tensor]]:
-    """Omits the parts of earlier backward passes, which did not ask for the weight's gradient."""
-    task_id = torch._C._current_graph_task_id()
-    return [part for part in weight.gradient_state.compiled_parts if part[0] == task_id]
+        if parts := _compiled_parts.pop((get_backward_id(), id(ctx.weight)), None):
+            return ctx.weight.make_gradient(*map(torch.cat, zip(*parts, strict=True)))
+        return None
 
 
 def create_proxy(weight: TableWeight) -> torch.Tensor:
@@ -62,17 +60,14 @@ def create_proxy(weight: TableWeight) -> torch.Tensor:
 
     When a backward pass reaches it, the weight receives what that pass has given to add_proxy_gradient.
     """
-    requires_grad = weight.requires_grad
-    with torch.enable_grad():
-        proxy = _Proxy.apply(weight.requires_grad_())
-    weight.requires_grad = requires_grad
-    return proxy
+    with weight.require_gradient(), torch.inference_mode(False), torch.enable_grad():
+        return _Proxy.apply(weight)
 
 
 def add_proxy_gradient(weight: TableWeight, ids: torch.Tensor, values: torch.Tensor) -> None:
-    part = (
-        torch._C._current_graph_task_id(),
-        ids.to(weight.device, copy=True),
-        values.to(weight.device, copy=True),
-    )
-    weight.gradient_state.compiled_parts = [*_list_current_parts(weight), part]
+    key = (backward_id := get_backward_id(), id(weight))
+    if backward_id is None:
+        raise UnsupportedOperationError(f"compiled autograd cannot train table {weight.table.name!r}")
+    part = (ids.to(weight.device, copy=True), values.to(weight.device, copy=True))
+    _compiled_parts.setdefault(key, []).append(part)
+    call_after_backward(lambda: _compiled_parts.pop(key, None))

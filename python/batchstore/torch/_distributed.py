@@ -1,19 +1,69 @@
-"""Makes DistributedDataParallel average the gradients of tables, which its ranks share."""
+"""Synchronous training. The ranks of a process group agree on one gradient, and each writes a share of it."""
 
 import contextlib
-from collections.abc import Iterator
+import weakref
+import zlib
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
 from torch import distributed
-from torch.nn.parallel.distributed import DistributedDataParallel, _find_tensors
-from torch.utils._pytree import tree_flatten
+from torch.nn.parallel import DistributedDataParallel
 
 from batchstore.errors import OutcomeUnknownError, UnsupportedOperationError
-from batchstore.torch._version import HAS_EXTENSION_API, disable_compilation
+from batchstore.torch._gradient import make_sparse_rows
+from batchstore.torch._version import (
+    HAS_EXTENSION_API,
+    call_after_backward,
+    disable_compilation,
+    find_method_call,
+    get_backward_id,
+)
 from batchstore.torch._weight import TableWeight, list_dense_parameters
 
 _NO_GRADIENT = -1
+
+_prepared_models: weakref.WeakSet[DistributedDataParallel] = weakref.WeakSet()
+
+
+def _is_initialized() -> bool:
+    return bool(distributed.is_available() and distributed.is_initialized())
+
+
+def _count_collectives() -> int | None:
+    """Returns the number of collectives that this process has started, or None if it has no peer."""
+    if not (HAS_EXTENSION_API and _is_initialized() and distributed.get_world_size() > 1):
+        return None
+    return sum(group._get_sequence_number_for_group() for group in distributed.distributed_c10d._world.pg_map)
+
+
+def record_collective_count(weights: Sequence[TableWeight]) -> None:
+    """Called by each lookup, for find_process_group."""
+    if (count := _count_collectives()) is not None and get_backward_id() is None:
+        for weight in weights:
+            if not weight.has_gradient_rows():
+                weight.collective_count = count
+
+
+def _get_parallel_model(weight: TableWeight) -> Any:
+    return weight.parallel_model() if weight.parallel_model and _is_initialized() else None
+
+
+def find_process_group(weight: TableWeight) -> Any:
+    """Returns the ranks that train `weight` together, or None if this trainer is independent.
+
+    Ranks that exchanged nothing since the lookup are independent. After any other exchange than that of
+    DistributedDataParallel, it is unknown whether each of them holds the whole gradient or a part.
+    """
+    if (model := _get_parallel_model(weight)) is not None:
+        return model.process_group
+    if _count_collectives() not in (None, weight.collective_count) and weight.has_gradient_rows():
+        raise UnsupportedOperationError(
+            f"the ranks communicated while they computed the gradient of table {weight.table.name!r}. "
+            "Create its optimizer with process_group=torch.distributed.group.WORLD to apply their "
+            "mean gradient once, or with process_group=False to apply the gradient of each rank."
+        )
+    return None
 
 
 def _gather_tensors(tensor: torch.Tensor, group: Any) -> list[torch.Tensor]:
@@ -46,7 +96,7 @@ def _gather_gradients(
         _gather_tensors(torch.tensor([len(payload), *row_counts, *identities], device=device), group)
     ).tolist()
     if any(header[1 + len(weights) :] != identities for header in headers):
-        raise UnsupportedOperationError("the ranks of DistributedDataParallel must train the same tables")
+        raise UnsupportedOperationError("the ranks of a process group must train the same tables")
     padded_payload = torch.nn.functional.pad(
         payload, (0, max(header[0] for header in headers) - len(payload))
     )
@@ -70,65 +120,33 @@ def _average_gradients(weights: list[TableWeight], group: Any) -> None:
     for weight, gradients in zip(weights, _gather_gradients(weights, group), strict=True):
         if gradients:
             ids, values = map(torch.cat, zip(*gradients, strict=True))
-            weight.grad = weight.make_gradient(ids, values.div_(group.size()))
-            weight.gradient_state.process_group = group
+            weight.grad = make_sparse_rows(ids, values.div_(group.size()), weight.shape)
 
 
 class _AveragingHook:
-    """A forward hook of DistributedDataParallel. Averages at the end of the backward pass, as that does."""
+    """Follows each accumulated gradient of a DistributedDataParallel, and averages when the pass ends."""
 
-    def __init__(self, weights: list[TableWeight]) -> None:
-        self._weights = weights
-        self._scheduled_task_id: int | None = None
+    def __init__(self, model: DistributedDataParallel, weights: list[TableWeight]) -> None:
+        self._model, self._weights = weakref.ref(model), weights
+        self._backward_id: int | None = None
 
     @disable_compilation
-    def __call__(self, model: DistributedDataParallel, inputs: object, output: object) -> None:
-        if not any(weight.gradient_state.is_trainable for weight in self._weights):
+    def __call__(self, _: torch.Tensor) -> None:
+        if (backward_id := get_backward_id()) != self._backward_id:
+            self._backward_id = backward_id
+            call_after_backward(self._average_gradients)
+
+    def _average_gradients(self) -> None:
+        model = self._model()
+        weights = [
+            each for each in self._weights if each.requires_grad and _get_parallel_model(each) is model
+        ]
+        if model is None or not weights:
             return
         if model._join_config.enable:
             raise UnsupportedOperationError("join() for uneven inputs does not support trainable tables")
-        if not torch.is_grad_enabled() or not model.require_backward_grad_sync:
-            return
-        tensors = list(_find_tensors(tree_flatten(output)[0]))
-        if not tensors:
-            raise UnsupportedOperationError(
-                f"DistributedDataParallel with trainable tables cannot find a tensor in an output "
-                f"of type {type(output).__name__}"
-            )
-        for tensor in tensors:
-            if tensor.grad_fn is not None:
-                tensor.register_hook(lambda _: self._schedule_averaging(model.process_group))
-
-    def _schedule_averaging(self, group: Any) -> None:
-        if (task_id := torch._C._current_graph_task_id()) != self._scheduled_task_id:
-            self._scheduled_task_id = task_id
-            weights = [weight for weight in self._weights if weight.requires_grad]
-            torch.autograd.Variable._execution_engine.queue_callback(
-                lambda: _average_gradients(weights, group)
-            )
-
-
-def _prepare_data_parallel(parent: torch.nn.Module, name: str, module: torch.nn.Module | None) -> None:
-    """Runs when DistributedDataParallel.__init__ sets its module, before it broadcasts parameters."""
-    if not isinstance(parent, DistributedDataParallel) or name != "module" or module is None:
-        return
-    parameters = module.named_parameters(remove_duplicate=False)
-    weights = {name: parameter for name, parameter in parameters if isinstance(parameter, TableWeight)}
-    if not weights:
-        return
-    averaged_weights = {
-        id(weight): weight for name, weight in weights.items() if name not in parent.parameters_to_ignore
-    }
-    parent.register_forward_hook(_AveragingHook(list(averaged_weights.values())))
-    if parent.process_group.size() > 1:
-        for weight in averaged_weights.values():
-            weight.parallel_models.add(parent)
-    parent.parameters_to_ignore.update(weights)
-    # It derives the name of a parameter of the root module differently in one place.
-    parent.parameters_to_ignore.update(f".{name}" for name in weights)
-    if not any(parameter.requires_grad for parameter in list_dense_parameters(module)):
-        name, weight = next(iter(weights.items()))
-        module.get_submodule(name.rpartition(".")[0]).reducer_placeholder = _Placeholder(weight.device)
+        if model.require_forward_param_sync:  # The last forward pass was outside no_sync.
+            _average_gradients(weights, model.process_group)
 
 
 class _Placeholder(torch.nn.Module):
@@ -145,16 +163,85 @@ class _Placeholder(torch.nn.Module):
         pass
 
 
+def join_data_parallel() -> None:
+    """If a DistributedDataParallel is listing its parameters, takes over the tables among them."""
+    call = find_method_call(DistributedDataParallel, "__init__") if _is_initialized() else None
+    if (
+        call is None
+        or (model := call["self"]) in _prepared_models
+        or "parameters_to_ignore" not in vars(model)
+    ):
+        return
+    _prepared_models.add(model)
+    module, ignored_names = call["module"], model.parameters_to_ignore
+    parameters = module.named_parameters(remove_duplicate=False)
+    weights = {name: parameter for name, parameter in parameters if isinstance(parameter, TableWeight)}
+    if not weights:
+        return
+    averaged_weights = list(dict.fromkeys(weights[name] for name in weights if name not in ignored_names))
+    # It derives the name of a parameter of the root module differently in one place.
+    ignored_names.update(weights, (f".{name}" for name in weights))
+    dense_parameters = [parameter for parameter in list_dense_parameters(module) if parameter.requires_grad]
+    hook = _AveragingHook(model, averaged_weights)
+    handles = [parameter.register_post_accumulate_grad_hook(hook) for parameter in dense_parameters]
+    for weight in averaged_weights:
+        weight.parallel_model = weakref.ref(model)
+        with weight.require_gradient():
+            handles.append(weight.register_post_accumulate_grad_hook(hook))
+    weakref.finalize(model, lambda: [handle.remove() for handle in handles])
+    if not dense_parameters:
+        name, weight = next(iter(weights.items()))
+        module.get_submodule(name.rpartition(".")[0]).reducer_placeholder = _Placeholder(weight.device)
+
+
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:
     failure_count = torch.tensor([int(has_failed)], device=device)
     distributed.all_reduce(failure_count, group=group)
     return bool(failure_count)
 
 
+def _hash_gradients(weights: list[TableWeight]) -> int:
+    checksum = 0
+    for weight in weights:
+        gradient: Any = weight.grad
+        checksum = zlib.crc32(b"%d %d" % (weight.table.creation_id, gradient is None), checksum)
+        for part in (gradient._indices(), gradient._values()) if weight.has_gradient_rows() else ():
+            checksum = zlib.crc32(part.flatten().to("cpu", copy=True).view(torch.uint8).numpy(), checksum)
+    return checksum
+
+
+def _is_within_rounding(gradient: torch.Tensor | None, mean: torch.Tensor | None) -> bool:
+    if gradient is None or mean is None:
+        return gradient is mean
+    error = (gradient - mean).coalesce()._values().norm()
+    return not error > torch.finfo(mean.dtype).eps ** 0.5 * mean._values().norm()
+
+
+def agree_on_gradients(weights: list[TableWeight], group: Any) -> None:
+    """Gives all ranks the mean gradients. No rank returns before all have stopped reading."""
+    device = weights[0].device
+    checksums = _gather_tensors(torch.tensor([_hash_gradients(weights)], device=device), group)
+    if len(set(torch.cat(checksums).tolist())) == 1:
+        return
+    own_gradients = [weight.grad for weight in weights]
+    _average_gradients(weights, group)
+    # The replicas of a local weight would diverge. An optimizer that runs in the backward pass is just early.
+    has_diverged = get_backward_id() is None and any(
+        _get_parallel_model(weight) is not None and not _is_within_rounding(gradient, weight.grad)
+        for weight, gradient in zip(weights, own_gradients, strict=True)
+    )
+    if _has_any_failed(group, device, has_diverged):
+        for weight, gradient in zip(weights, own_gradients, strict=True):
+            weight.grad = gradient
+        raise UnsupportedOperationError(
+            "DistributedDataParallel has not averaged the gradients of the tables; "
+            "run the last backward pass before a step through it, outside no_sync"
+        )
+
+
 @contextlib.contextmanager
-def synchronize_writes(group: Any, device: torch.device) -> Iterator[None]:
-    """No rank enters the block before all have stopped reading, or leaves it before all have written."""
-    _has_any_failed(group, device, False)
+def wait_for_all_writes(group: Any, device: torch.device) -> Iterator[None]:
+    """No rank leaves the block before all have written. If one fails, all raise."""
     try:
         yield
     except Exception:
@@ -162,7 +249,3 @@ def synchronize_writes(group: Any, device: torch.device) -> Iterator[None]:
         raise
     if _has_any_failed(group, device, False):
         raise OutcomeUnknownError("another rank failed to write its share of the optimizer step")
-
-
-if HAS_EXTENSION_API:
-    torch.nn.modules.module.register_module_module_registration_hook(_prepare_data_parallel)

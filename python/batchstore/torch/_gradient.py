@@ -1,26 +1,10 @@
 """The sparse gradient of a table's weight."""
 
-from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 
-from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._version import disable_compilation
-
-
-@dataclass(eq=False)
-class GradientState:
-    """What has happened to the gradient of one weight in this process."""
-
-    is_trainable: bool  # Mirrors weight.requires_grad, which compiled code cannot read.
-    is_unscaled: bool = False  # By a GradScaler.
-    is_applied: bool = False  # An optimizer step has used it, or a part of it.
-    process_group: Any = None  # The ranks over which it was averaged.
-    # The gradient that a torch optimizer skipped. That optimizer's zero_grad must not discard it.
-    skipped_gradient: torch.Tensor | None = None
-    # From compiled backward passes, on their way to the weight: autograd's task id, ids and values.
-    compiled_parts: list[tuple[int, torch.Tensor, torch.Tensor]] = field(default_factory=list)
 
 
 def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:
@@ -50,34 +34,18 @@ def _needs_only_values(name: str, arguments: tuple[Any, ...], options: dict[str,
 def _extract_values(gradient: Any) -> Any:
     if isinstance(gradient, list | tuple):
         return [_extract_values(element) for element in gradient]
-    if not isinstance(gradient, RowGradient) or not gradient.is_sparse:
+    if not isinstance(gradient, RowGradient):
         return gradient
     # The maximum norm of an empty tensor is undefined.
     return gradient._values() if gradient._nnz() else gradient._values().new_zeros(1)
 
 
-def _unscale_once(
-    gradients: list[torch.Tensor], found_inf: torch.Tensor, inverse_scale: torch.Tensor
-) -> None:
-    """A GradScaler visits a weight twice if a torch optimizer was given model.parameters() too."""
-    for gradient in gradients:
-        factor = inverse_scale
-        if isinstance(gradient, RowGradient):
-            if gradient.state.is_unscaled:
-                factor = torch.ones_like(inverse_scale)
-            gradient.state.is_unscaled = True
-        torch._amp_foreach_non_finite_check_and_unscale_([gradient], found_inf, factor)
-
-
 class RowGradient(torch.Tensor):
-    """A coalesced sparse gradient, or its values. Unlike torch's sparse tensors, it can be clipped."""
-
-    state: GradientState
+    """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
     @classmethod
-    def wrap_tensor(cls, tensor: torch.Tensor, state: GradientState) -> "RowGradient":
+    def wrap_tensor(cls, tensor: torch.Tensor) -> "RowGradient":
         gradient: RowGradient = torch.Tensor._make_subclass(cls, tensor)
-        gradient.state = state
         return gradient
 
     def __deepcopy__(self, memo: object) -> torch.Tensor:
@@ -90,18 +58,10 @@ class RowGradient(torch.Tensor):
     @disable_compilation
     def __torch_function__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         name, kwargs = func.__name__, kwargs or {}
-        if name == "all_reduce":
-            raise UnsupportedOperationError(
-                "after all_reduce, each rank would apply the whole gradient to the one shared table; "
-                "use DistributedDataParallel"
-            )
         with torch._C.DisableTorchFunction():
-            if name == "_amp_foreach_non_finite_check_and_unscale_":
-                return _unscale_once(*args, **kwargs)
             if args and _needs_only_values(name, args[1:], kwargs):
                 result = func(_extract_values(args[0]), *args[1:], **kwargs)
                 return args[0] if name.endswith("_") and result is not None else result
             result = func(*args, **kwargs)
-            if name in ("detach", "_values") or func == torch.Tensor.data.__get__:
-                return cls.wrap_tensor(result, args[0].state)
-            return result
+            is_alias = name == "detach" or func == torch.Tensor.data.__get__
+            return cls.wrap_tensor(result) if is_alias else result

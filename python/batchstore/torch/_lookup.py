@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
+from batchstore.table_requests import Lookup
+from batchstore.torch._distributed import record_collective_count
 from batchstore.torch._version import disable_compilation
 from batchstore.torch._weight import TableWeight
 
@@ -39,52 +41,51 @@ def convert_input(input: Any) -> torch.Tensor:
     return torch.tensor(convert_ids(input), device=input.device if isinstance(input, torch.Tensor) else "cpu")
 
 
+def _copy_to_device(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
+    """Returns `tensor` for use on the current stream of `device`. The host does not wait for a GPU."""
+    if tensor.is_cuda:
+        tensor.record_stream(torch.cuda.current_stream(tensor.device))
+    elif device.type == "cuda":
+        tensor = tensor.pin_memory()
+    return tensor.to(device, non_blocking=device.type == "cuda")
+
+
 class TableLookup:
     """The distinct ids of one input, in ascending order, and the input as indices into them."""
 
     def __init__(self, weight: TableWeight, input: torch.Tensor) -> None:
         self.weight = weight
-        self.device = weight.device if input.device.type == "cpu" else input.device
-        ids, indices = torch.unique(input, return_inverse=True)
-        if self.device.type == "cuda" and not indices.is_cuda:
-            indices = indices.pin_memory()
-        self.ids, self.indices = ids.cpu(), indices.to(self.device, non_blocking=True)
-        if len(self.ids) and (last_id := self.ids.numpy()[-1]) >= len(weight):  # The table may have grown.
+        self.device = input.device if input.is_cuda else weight.device
+        ids, self.indices = torch.unique(input, return_inverse=True)
+        self.ids = ids.cpu()  # From a GPU, this waits for `indices` too, so that any stream can use them.
+        self.id_array = self.ids.numpy()
+        if self.id_array.size and (last_id := self.id_array[-1]) >= weight.shape[0]:  # The table may grow.
             raise InvalidArgumentError(
                 f"id {last_id} is out of range [0, {len(weight)}) of the module of {weight.table!r}"
             )
-        # Per later step of this process. Once it is full, all rows count as outdated.
+        # Per later write of this process. Once it is full, all rows count as outdated.
         self.written_ids: deque[NDArray[np.int64]] = deque(maxlen=16)
 
-    def allocate_rows(self) -> torch.Tensor | None:
-        if self.device.type == "cpu":
-            return None
-        table = self.weight.table
-        return torch.empty(len(self.ids), table.dim, dtype=get_torch_dtype(table.dtype), device=self.device)
+    def make_read(self, indices: NDArray[np.intp] | slice = slice(None)) -> Lookup:
+        table, ids = self.weight.table, self.id_array[indices]
+        options = {"dtype": get_torch_dtype(table.dtype), "pin_memory": self.device.type == "cuda"}
+        return Lookup(table, ids, torch.empty(len(ids), table.dim, device="cpu", **options))
 
-    def list_outdated_indices(self) -> torch.Tensor:
-        if len(self.written_ids) == self.written_ids.maxlen:
-            return torch.arange(len(self.ids), device="cpu")
-        ids, is_written = self.ids.numpy(), np.zeros(len(self.ids), bool)
-        for written_ids in self.written_ids:
+    def list_outdated_indices(self) -> NDArray[np.intp]:
+        ids = self.id_array
+        is_written = np.full(len(ids), len(self.written_ids) == self.written_ids.maxlen)
+        for written_ids in list(self.written_ids):
             is_written |= written_ids.take(written_ids.searchsorted(ids), mode="clip") == ids
-        return torch.from_numpy(is_written.nonzero()[0])
-
-
-def mark_written_rows(weight: TableWeight, ids: torch.Tensor) -> None:
-    """Makes the prefetched inputs of `weight` read the ascending `ids` again. Thread-safe."""
-    for reference in weight.prefetched_lookups.valuerefs():
-        if (lookup := reference()) and len(ids):
-            lookup.written_ids.append(ids.numpy())
+        return is_written.nonzero()[0]
 
 
 class _Reads:
-    """Lookups (table, ids, out) in progress, as one call per client."""
+    """Lookups in progress, as one call per client."""
 
-    def __init__(self, lookups: Sequence[tuple[Any, ...]]) -> None:
-        self._clients = [lookup[0].client for lookup in lookups]
+    def __init__(self, lookups: Sequence[Lookup]) -> None:
+        self._clients: list[Any] = [lookup.table.client for lookup in lookups]
         self._futures = {
-            client: client.prefetch_many(lookup for lookup in lookups if lookup[0].client is client)
+            client: client.prefetch_many(lookup for lookup in lookups if lookup.table.client is client)
             for client in set(self._clients)
         }
 
@@ -93,40 +94,53 @@ class _Reads:
         return [next(results[client]) for client in self._clients]
 
 
+def check_weights(weights: Sequence[object]) -> None:
+    for weight in weights:
+        if not isinstance(weight, TableWeight):
+            raise UnsupportedOperationError(
+                "the weight of a batchstore module was replaced by a local tensor"
+            )
+
+
 class PrefetchedInput:
-    """The result of a module's prefetch. Pass it to that module instead of the input."""
+    """The result of a module's prefetch. Pass it to that module instead of the input.
+
+    Its rows stay in host memory until then, so the forward call may use another CUDA stream.
+    """
 
     @disable_compilation
     def __init__(self, weights: Sequence[TableWeight], inputs: Sequence[Any], features: Any = None) -> None:
         check_not_tracing()
-        if not all(isinstance(weight, TableWeight) for weight in weights):
-            raise UnsupportedOperationError(
-                "the weight of a batchstore module was replaced by a local tensor"
-            )
+        check_weights(weights)
         self.features = features
         self.inputs = [convert_input(input).clone() for input in inputs]
         self.handle = create_handle(self)
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
             lookup.weight.prefetched_lookups[id(lookup)] = lookup
-        self._reads = _Reads(
-            [(lookup.weight.table, lookup.ids, lookup.allocate_rows()) for lookup in self.lookups]
-        )
+        self._reads = _Reads([lookup.make_read() for lookup in self.lookups])
 
-    def wait_for_rows(self, weights: Sequence[TableWeight]) -> list[torch.Tensor]:
-        """Returns the distinct rows per table, with the steps that their optimizers have made since."""
+    def wait_for_rows(self, weights: Sequence[TableWeight]) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Returns the indices and distinct rows per table, with this trainer's steps since the prefetch."""
         if [id(weight) for weight in weights] != [id(lookup.weight) for lookup in self.lookups]:
             raise InvalidArgumentError("input was prefetched by another module")
+        record_collective_count(weights)
         outdated = {
             index: indices
             for index, lookup in enumerate(self.lookups)
             if lookup.written_ids and len(indices := lookup.list_outdated_indices())
         }
-        rereads = _Reads(
-            [(weights[index].table, self.lookups[index].ids[outdated[index]]) for index in outdated]
-        )
+        rereads = _Reads([self.lookups[index].make_read(indices) for index, indices in outdated.items()])
         rows = self._reads.wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
-            device = rows[index].device
-            rows[index] = rows[index].index_copy(0, indices.to(device), new_rows.to(device))
-        return [table_rows.to(weight.dtype) for table_rows, weight in zip(rows, weights, strict=True)]
+            rows[index] = rows[index].index_copy(0, torch.from_numpy(indices), new_rows)
+        for input in self.inputs:  # Compiled graphs read them.
+            if input.is_cuda:
+                input.record_stream(torch.cuda.current_stream(input.device))
+        return [
+            (
+                _copy_to_device(lookup.indices, lookup.device),
+                _copy_to_device(table_rows, lookup.device).to(lookup.weight.dtype),
+            )
+            for lookup, table_rows in zip(self.lookups, rows, strict=True)
+        ]

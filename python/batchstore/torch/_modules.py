@@ -1,20 +1,25 @@
 """Embedding and EmbeddingBag."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import torch
 from torch.nn import functional
 
 from batchstore._arguments import check_type
-from batchstore._arrays import get_torch_dtype
 from batchstore.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from batchstore.table import Table
+from batchstore.torch import _operator  # noqa: F401  Registers torch.ops.batchstore.
 from batchstore.torch._autograd import GatheredRows, create_proxy
-from batchstore.torch._checkpoint import check_entry, copy_rows, find_changed_rows, is_reference, make_entry
-from batchstore.torch._lookup import PrefetchedInput, create_handle, mark_written_rows
-from batchstore.torch._operator import is_compiling
-from batchstore.torch._weight import TableWeight
+from batchstore.torch._distributed import join_data_parallel
+from batchstore.torch._lookup import PrefetchedInput, check_weights, create_handle
+from batchstore.torch._matrix import TableMatrix
+from batchstore.torch._version import is_compiling
+from batchstore.torch._view import TableView
+from batchstore.torch._weight import TableWeight, open_weight
+
+# Attributes of the torch.nn modules that a program can assign, with the only value that a table supports.
+_FIXED_OPTIONS = {"max_norm": None, "scale_grad_by_freq": False, "sparse": True}
 
 
 class LocalEmbedding(NamedTuple):
@@ -40,14 +45,21 @@ class TableModule(torch.nn.Module):
         self.num_embeddings = row_count
         self.embedding_dim = table.dim
         self.padding_idx = None if padding_idx is None else padding_idx % row_count
-        self.weight = TableWeight(
-            table,
-            save_rows,
-            (row_count, table.dim),
-            get_torch_dtype(table.dtype),
-            torch.device("cpu"),
-            not freeze,
-        )
+        self.weight = open_weight(table, save_rows, requires_grad=not freeze)
+        self.__dict__.update(_FIXED_OPTIONS)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name in _FIXED_OPTIONS and value != _FIXED_OPTIONS[name]:
+            raise UnsupportedOperationError(f"{name} is {value}; tables support only {_FIXED_OPTIONS[name]}")
+        if name == "padding_idx" and value is not None and value < 0:
+            value += self.num_embeddings
+        super().__setattr__(name, value)
+
+    def named_modules(self, *arguments: Any, **options: Any) -> Iterator[tuple[str, torch.nn.Module]]:
+        if not is_compiling():
+            join_data_parallel()
+        modules: Iterator[tuple[str, torch.nn.Module]] = super().named_modules(*arguments, **options)
+        return modules
 
     @property
     def table(self) -> Table:
@@ -80,10 +92,9 @@ class TableModule(torch.nn.Module):
         """Sets the attributes through which compiled code reaches the weight."""
         self._handle = create_handle(self)
         self._proxy = create_proxy(self.weight)
-        self._gradient_state = self.weight.gradient_state
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_handle": None, "_proxy": None, "_gradient_state": None}
+        return {**self.__dict__, "_handle": None, "_proxy": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)
@@ -97,7 +108,7 @@ class TableModule(torch.nn.Module):
             )
         weight = self.weight
         if id(weight) not in memo:
-            rows = copy_rows(weight, self.table).to(weight.device, weight.dtype)
+            rows = weight.detach().clone()
             memo[id(weight)] = torch.nn.Parameter(rows, weight.requires_grad)
         module = self._make_local_module(memo[id(weight)].detach())
         module.weight = memo[id(weight)]
@@ -122,8 +133,10 @@ class TableModule(torch.nn.Module):
         if self.weight.save_rows is False:
             del destination[prefix + "weight"]
         elif not keep_vars:
-            entry = make_entry(self.weight, self.table)
-            destination[prefix + "weight"] = entry if is_reference(entry) else entry.to(self.weight.dtype)
+            destination[prefix + "weight"] = self._make_entry()
+
+    def _make_entry(self) -> TableView:
+        return TableView(TableMatrix(self.weight, is_writable=True), self.weight.device)
 
     def _load_from_state_dict(
         self,
@@ -140,17 +153,12 @@ class TableModule(torch.nn.Module):
         entry = state_dict.get(key)
         if strict and (entry is not None or weight.save_rows is False or self.freeze):
             missing_keys.remove(key)
-        if entry is None or entry is weight or (weight.save_rows is False and is_reference(entry)):
-            return
-        check_entry(key, entry, weight, self.table)
-        for ids, rows in () if is_reference(entry) else find_changed_rows(self.table, entry, weight.dtype):
-            if self.freeze:
-                raise UnsupportedOperationError(
-                    f"{key} differs from table {self.table.name!r} in row {ids[0]}, and a frozen module "
-                    "never writes. To overwrite the table, call requires_grad_() on the module first."
-                )
-            self.table.put(ids, rows)
-            mark_written_rows(weight, ids)
+        if (
+            entry is not None
+            and entry is not weight
+            and (view := self._make_entry()).check_source(key, entry)
+        ):
+            view.copy_(entry.detach())
 
 
 def _fetch_for_compiler(
@@ -160,10 +168,9 @@ def _fetch_for_compiler(
     prefetched = None
     if isinstance(inputs, PrefetchedInput):
         prefetched, inputs = inputs.handle, inputs.inputs
+    check_weights([module.weight for module in modules])
     handles = [module._handle for module in modules]
-    proxies = [
-        module._proxy if module._gradient_state.is_trainable else module._proxy.detach() for module in modules
-    ]
+    proxies = [module._proxy if module.weight.is_trainable else module._proxy.detach() for module in modules]
     table_rows = torch.ops.batchstore.lookup(handles, list(inputs), proxies, prefetched)
     embeddings = []
     for module, input, rows in zip(modules, inputs, table_rows, strict=True):
@@ -185,11 +192,12 @@ def fetch_embeddings(
     weights = [module.weight for module in modules]
     input = inputs if isinstance(inputs, PrefetchedInput) else PrefetchedInput(weights, inputs)
     embeddings = []
-    for module, lookup, rows in zip(modules, input.lookups, input.wait_for_rows(weights), strict=True):
+    results = input.wait_for_rows(weights)
+    for module, lookup, (indices, rows) in zip(modules, input.lookups, results, strict=True):
         if lookup.weight.requires_grad and torch.is_grad_enabled():
             rows = GatheredRows.apply(lookup.weight, lookup.ids, rows, module.padding_idx)
         matches = [] if module.padding_idx is None else torch.nonzero(lookup.ids == module.padding_idx)
-        embeddings.append(LocalEmbedding(lookup.indices, rows, int(matches[0]) if len(matches) else None))
+        embeddings.append(LocalEmbedding(indices, rows, int(matches[0]) if len(matches) else None))
     return embeddings
 
 
@@ -200,7 +208,8 @@ def _fetch_embedding(module: TableModule, input: Any) -> LocalEmbedding:
 class Embedding(TableModule):
     """Like torch.nn.Embedding.from_pretrained(rows, sparse=True) on the table's rows.
 
-    `save_rows` says whether state dicts hold the rows: True, False, or by default if they take at most 2 GiB.
+    The trainable modules of one table and client share their weight.
+    With `save_rows=False`, state dicts omit the rows. With True, they may take more than half of the memory.
     """
 
     def __init__(

@@ -1,5 +1,6 @@
 """torch.ops.batchstore.lookup, by which compiled graphs read rows."""
 
+import functools
 import itertools
 from typing import Any
 
@@ -20,8 +21,7 @@ def _look_up_rows(
     """Returns one row per element of each input. `modules` and `prefetched` are handles."""
     weights = [resolve_handle(module).weight for module in modules]
     input = PrefetchedInput(weights, inputs) if prefetched is None else resolve_handle(prefetched)
-    distinct_rows = input.wait_for_rows(weights)
-    return [rows[lookup.indices.flatten()] for rows, lookup in zip(distinct_rows, input.lookups, strict=True)]
+    return [rows[indices.flatten()] for indices, rows in input.wait_for_rows(weights)]
 
 
 def _make_fake_rows(
@@ -66,15 +66,14 @@ def _run_backward(ctx: Any, gradients: Tensors) -> tuple[Any, ...]:
 
 def _register_operators() -> None:
     schema = "(Tensor[] modules, Tensor[] inputs, Tensor[] proxies, Tensor? prefetched) -> Tensor[]"
-    lookup = torch.library.custom_op("batchstore::lookup", _look_up_rows, mutates_args=(), schema=schema)
+    # A replayed CUDA graph would not run the host's part.
+    tags = {"tags": torch.Tag.cudagraph_unsafe} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
+    define_operator = functools.partial(torch.library.custom_op, mutates_args=(), **tags)
+    lookup = define_operator("batchstore::lookup", _look_up_rows, schema=schema)
     lookup.register_fake(_make_fake_rows)
     lookup.register_autograd(_run_backward, setup_context=_save_arguments)
-    backward = torch.library.custom_op("batchstore::lookup_backward", _record_gradient, mutates_args=())
+    backward = define_operator("batchstore::lookup_backward", _record_gradient)
     backward.register_fake(_make_proxy_gradient)
-
-
-def is_compiling() -> bool:
-    return HAS_EXTENSION_API and bool(torch.compiler.is_compiling())
 
 
 if HAS_EXTENSION_API:

@@ -1,16 +1,29 @@
 """The optimizers of tables. TableOptimizer describes `model` and the keyword options."""
 
+from collections import defaultdict
+from dataclasses import replace
 from functools import cached_property
 from typing import Any, ClassVar
 
 import torch
 
 from batchstore._arguments import convert_nonnegative
-from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
+from batchstore.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
-from batchstore.torch._checkpoint import check_entry, find_changed_rows, is_reference, make_entry
-from batchstore.torch._table_optimizer import Group, TableOptimizer
+from batchstore.table_requests import Gradient
+from batchstore.torch._matrix import StateMatrix
+from batchstore.torch._table_optimizer import Group, TableOptimizer, list_weights
+from batchstore.torch._view import TableView
 from batchstore.torch._weight import TableWeight
+
+
+def _is_dropped(state: Table) -> bool:
+    try:
+        state.get(0)
+    except NotFoundError:
+        return True
+    return False
 
 
 class SparseSGD(TableOptimizer):
@@ -18,14 +31,45 @@ class SparseSGD(TableOptimizer):
 
     kind = "sgd"
 
-    def __init__(self, model: Any, lr: float = 1e-3, **options: bool) -> None:
+    def __init__(self, model: Any, lr: float = 1e-3, **options: Any) -> None:
         super().__init__(model, {"lr": lr}, **options)
 
 
 class _StatefulOptimizer(TableOptimizer):
-    """Its state per row is stored beside the table, and all trainers of that table share it."""
+    """Its state per row is stored beside the table, and all trainers of that table share it.
 
-    state_names: ClassVar[tuple[str, ...]]  # torch's names of the equal parts of a state row.
+    `state` has views of it under torch's names, so all code that saves or loads optimizers covers it.
+    """
+
+    state_names: ClassVar[tuple[str, ...]]  # Of the equal parts of a state row.
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Like a module, an optimizer is pickled without the rows."""
+        steps = defaultdict(dict, {weight: {"step": state["step"]} for weight, state in self.state.items()})
+        return dict(super().__getstate__(), state=steps)
+
+    def _get_state_width(self, weight: TableWeight) -> int:
+        return int(weight.shape[1])
+
+    def _make_views(self, group: Group, weight: TableWeight) -> dict[str, TableView]:
+        width, initial_value = self._get_state_width(weight), group.get("initial_accumulator_value", 0)
+        return {
+            name: TableView(
+                StateMatrix(weight, self.kind, index * width, width, initial_value), torch.device("cpu")
+            )
+            for index, name in enumerate(self.state_names)
+        }
+
+    def _initialize_state(self, group: Group, weight: TableWeight) -> None:
+        super()._initialize_state(group, weight)
+        state = self.state[weight]
+        if weight.save_rows is not False and (weight.requires_grad or state["step"]):
+            state.update(self._make_views(group, weight))
+
+    def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
+        if not self.state[weight]["step"]:  # The weight may have been frozen until now.
+            self._initialize_state(group, weight)
+        return super()._count_step(group, weight)
 
     @cached_property
     def _state_tables(self) -> dict[TableWeight, Table]:
@@ -36,64 +80,77 @@ class _StatefulOptimizer(TableOptimizer):
             self._state_tables[weight] = weight.table.open_optimizer_state(self.kind)
         return self._state_tables[weight]
 
+    def _send_writes(self, client: Any, writes: list[Any], is_queued: bool) -> None:
+        """A restore drops a state that is newer than its snapshot. The step then starts from a new one."""
+        try:
+            if is_queued:  # Its error would come too late.
+                client.get_many((write.optimizer_state, write.ids[-1:]) for write in writes)
+            super()._send_writes(client, writes, is_queued)
+        except NotFoundError as error:
+            self._state_tables.clear()
+            remaining_writes = self._reopen_states(writes, None if is_queued else error.versions)
+            if not remaining_writes:
+                raise
+            super()._send_writes(client, remaining_writes, is_queued)
+
+    def _reopen_states(self, writes: list[Any], versions: Any) -> list[Gradient]:
+        """Returns what remains to be written, or nothing unless dropped states explain all that failed."""
+        remaining_writes, end = [], 0
+        for write in writes:
+            state, end = write.table.open_optimizer_state(self.kind), end + len(write.ids)
+            if versions is None:
+                remaining_writes.append(replace(write, optimizer_state=state))
+            elif (is_missing := versions[end - len(write.ids) : end] == 0).any():
+                if not _is_dropped(write.optimizer_state):
+                    return []
+                ids, gradients = write.ids[is_missing], write.gradients[is_missing]
+                remaining_writes.append(Gradient(write.table, ids, gradients, write.step, state))
+        return remaining_writes
+
     def _validate_group(self, group: Group) -> None:
         super()._validate_group(group)
         for option in ("eps", "lr_decay", "initial_accumulator_value"):
             convert_nonnegative(option, group.get(option, 0))
 
-    def _match_weights(self, state_dict: dict[str, Any]) -> list[tuple[TableWeight, int, float]]:
-        """Returns each weight, its key in `state_dict`, and the initial value that torch's state includes."""
-        groups = state_dict["param_groups"]
+    def state_dict(self) -> dict[str, Any]:
+        for group, weight in list_weights(self):  # New views have no copy from an earlier checkpoint.
+            self._initialize_state(group, weight)
+        state_dict: dict[str, Any] = super().state_dict()
+        return state_dict
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        groups, states = state_dict["param_groups"], dict(state_dict["state"])
         if [len(group["params"]) for group in groups] != [
             len(group["params"]) for group in self.param_groups
         ]:
             raise InvalidArgumentError(
                 "the parameter groups of state_dict do not match those of the optimizer"
             )
-        return [
-            (parameter, key, saved_group.get("initial_accumulator_value", 0))
-            for group, saved_group in zip(self.param_groups, groups, strict=True)
-            for parameter, key in zip(group["params"], saved_group["params"], strict=True)
-            if isinstance(parameter, TableWeight)
-        ]
-
-    def state_dict(self) -> dict[str, Any]:
-        """Includes the state of each row under torch's names, subject to the module's `save_rows`."""
-        state_dict: dict[str, Any] = super().state_dict()
-        for weight, key, initial_value in self._match_weights(state_dict):
-            if weight.save_rows is False or not (weight.requires_grad or key in state_dict["state"]):
-                continue
-            entry, part_count = make_entry(weight, self._open_state(weight)), len(self.state_names)
-            parts = (
-                [entry] * part_count
-                if is_reference(entry)
-                else entry.add_(initial_value).chunk(part_count, 1)
-            )
-            saved_rows = {name: part.contiguous() for name, part in zip(self.state_names, parts, strict=True)}
-            state_dict["state"][key] = {"step": 0} | state_dict["state"].get(key, {}) | saved_rows
-        return state_dict
-
-    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        states, restored_rows = dict(state_dict["state"]), []
-        for weight, key, initial_value in self._match_weights(state_dict):
-            state = states.pop(key, {})
-            states[key] = {"step": int(state.get("step", 0))}
-            parts = [state[name] for name in self.state_names if name in state]
-            has_rows = bool(parts) and not is_reference(parts[0])
-            if not has_rows and (weight.save_rows is False or not weight.requires_grad):
-                continue
-            if not parts:
-                raise UnsupportedOperationError(
-                    f"state_dict has no {self.kind} state for table {weight.table.name!r}"
-                )
-            entry = torch.cat(parts, dim=1) - initial_value if has_rows else parts[0]
-            check_entry(f"state {key}", entry, weight, self._open_state(weight))
-            if has_rows:
-                restored_rows.append((self._open_state(weight), entry))
+        copies = []
+        for group, saved_group in zip(self.param_groups, groups, strict=True):
+            for weight, key in zip(group["params"], saved_group["params"], strict=True):
+                if isinstance(weight, TableWeight):
+                    state = states.get(key, {})
+                    states[key] = {"step": int(state.get("step", 0))}
+                    copies += self._list_copies(saved_group, weight, state)
         super().load_state_dict(state_dict | {"state": states})
-        for table, entry in restored_rows:
-            for ids, rows in find_changed_rows(table, entry, torch.float64):
-                table.put(ids, rows)
+        for view, entry in copies:
+            view.copy_(entry)
+
+    def _list_copies(
+        self, group: Group, weight: TableWeight, state: Group
+    ) -> list[tuple[TableView, torch.Tensor]]:
+        """Returns the destinations and sources that restore the saved `state`."""
+        copies = []
+        for name, view in self._make_views(group, weight).items():
+            if (entry := state.get(name)) is None:
+                if weight.save_rows is not False and weight.requires_grad:
+                    raise UnsupportedOperationError(
+                        f"state_dict has no {self.kind} state for table {weight.table.name!r}"
+                    )
+            elif view.check_source(name, entry):
+                copies.append((view, entry))
+        return copies
 
 
 class Adagrad(_StatefulOptimizer):
@@ -110,7 +167,7 @@ class Adagrad(_StatefulOptimizer):
         weight_decay: float = 0,
         initial_accumulator_value: float = 0,
         eps: float = 1e-10,
-        **options: bool,
+        **options: Any,
     ) -> None:
         defaults = {"lr": lr, "lr_decay": lr_decay, "weight_decay": weight_decay, "eps": eps}
         super().__init__(
@@ -130,9 +187,12 @@ class RowWiseAdagrad(Adagrad):
 
     kind = "row_wise_adagrad"
 
+    def _get_state_width(self, weight: TableWeight) -> int:
+        return 1
+
 
 class SparseAdam(_StatefulOptimizer):
-    """Like torch.optim.SparseAdam. The bias correction counts the steps of this optimizer object."""
+    """Like torch.optim.SparseAdam. Its bias correction also counts the other trainers' steps on each row."""
 
     kind = "adam"
     state_names = ("exp_avg", "exp_avg_sq")
@@ -143,9 +203,24 @@ class SparseAdam(_StatefulOptimizer):
         lr: float = 1e-3,
         betas: tuple[float, float] = (0.9, 0.999),
         eps: float = 1e-8,
-        **options: bool,
+        **options: Any,
     ) -> None:
         super().__init__(model, {"lr": lr, "betas": betas, "eps": eps}, **options)
+
+    def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
+        # torch's SparseAdam creates its state in the first step, so earlier state dicts do not follow it.
+        if not self.state[weight]["step"]:
+            self.state[weight] = dict(self.state[weight])
+        return super()._count_step(group, weight)
+
+    def _list_copies(
+        self, group: Group, weight: TableWeight, state: Group
+    ) -> list[tuple[TableView, torch.Tensor]]:
+        is_reset = not state.get("step") and self.state[weight]["step"]
+        return [
+            (view, torch.zeros(()) if is_reset and view.is_alias_of(entry) else entry)
+            for view, entry in super()._list_copies(group, weight, state)
+        ]
 
     def _validate_group(self, group: Group) -> None:
         super()._validate_group(group)

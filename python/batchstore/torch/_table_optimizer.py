@@ -4,16 +4,17 @@ import contextlib
 from collections.abc import Callable
 from typing import Any, ClassVar
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
 from batchstore.errors import InvalidArgumentError, NonFiniteError, UnsupportedOperationError
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
 from batchstore.table_requests import Gradient
-from batchstore.torch._distributed import synchronize_writes
-from batchstore.torch._lookup import mark_written_rows
-from batchstore.torch._version import HAS_EXTENSION_API, disable_compilation
+from batchstore.torch._distributed import agree_on_gradients, find_process_group, wait_for_all_writes
+from batchstore.torch._version import disable_compilation
 from batchstore.torch._weight import TableWeight
 
 Group = dict[str, Any]
@@ -37,25 +38,21 @@ def list_weights(optimizer: torch.optim.Optimizer) -> list[tuple[Group, TableWei
     ]
 
 
-def _get_gradient(weight: TableWeight) -> torch.Tensor | None:
-    gradient, state = weight.grad, weight.gradient_state
-    if gradient is None:
-        return state.skipped_gradient
-    if not gradient.is_sparse:
-        raise UnsupportedOperationError(
-            f"the gradient of table {weight.table.name!r} is dense; expected sparse"
-        )
-    if state.is_applied and gradient._nnz() != 0:
-        raise UnsupportedOperationError(
-            f"an earlier step has used the gradient of table {weight.table.name!r}; "
-            "call zero_grad between steps"
-        )
-    if weight.parallel_models and state.process_group is None and gradient._nnz() != 0:
-        raise UnsupportedOperationError(
-            f"DistributedDataParallel has not averaged the gradient of table {weight.table.name!r}; "
-            "run the last backward pass before a step through it, outside no_sync"
-        )
-    return gradient
+def _check_gradients(weights: list[TableWeight]) -> None:
+    weights_by_table: dict[tuple[object, int], TableWeight] = {}
+    for weight in weights:
+        if (gradient := weight.grad) is None:
+            continue
+        table = weight.table
+        if not gradient.is_sparse or gradient.sparse_dim() != 1:
+            raise UnsupportedOperationError(
+                f"the gradient of table {table.name!r} must be sparse in its rows only"
+            )
+        if weights_by_table.setdefault((table.client.cluster_file, table.creation_id), weight) is not weight:
+            raise UnsupportedOperationError(
+                f"two weights of table {table.name!r} have gradients, so a row would take two steps. Create "
+                "their modules with freeze=False on one client, or assign the weight of one to the other."
+            )
 
 
 class TableOptimizer(torch.optim.Optimizer):
@@ -64,9 +61,12 @@ class TableOptimizer(torch.optim.Optimizer):
     With `asynchronous`, step() returns once its writes are queued. Later lookups of the same client see
     them, and a later step() or flush() raises their error.
     With `stochastic_rounding`, 16-bit rows keep small updates.
+    All ranks of `process_group` call step(), which applies their mean gradient once. With False, each applies
+    its own. The default is the group of the DistributedDataParallel that holds the table, if any.
     """
 
     kind: ClassVar[str]
+    _process_group: Any = None
 
     def __init__(
         self,
@@ -76,7 +76,9 @@ class TableOptimizer(torch.optim.Optimizer):
         maximize: bool = False,
         stochastic_rounding: bool = False,
         asynchronous: bool = False,
+        process_group: Any = None,
     ) -> None:
+        self._process_group = process_group
         options = {
             "maximize": maximize,
             "stochastic_rounding": stochastic_rounding,
@@ -89,32 +91,29 @@ class TableOptimizer(torch.optim.Optimizer):
         super().__setstate__(state)
         for group, weight in list_weights(self):
             group.update(self.defaults | group)
-            weight.optimizers.add(self)
+            self._initialize_state(group, weight)
+
+    def _initialize_state(self, group: Group, weight: TableWeight) -> None:
+        weight.optimizers.add(self)
+        self.state[weight].setdefault("step", 0)
 
     def add_param_group(self, param_group: Group) -> None:
         parameters = _expand_module(param_group["params"])
         parameters = [parameters] if isinstance(parameters, torch.Tensor) else list(parameters)
+        self._validate_group(self.defaults | param_group)
         for entry in parameters:
             parameter = entry[1] if isinstance(entry, tuple) else entry  # From named_parameters().
-            if (
-                isinstance(parameter, torch.Tensor)
-                and not isinstance(parameter, TableWeight)
-                and parameter.numel()
-            ):
+            if isinstance(parameter, TableWeight):
+                parameter.optimizers.add(self)
+            elif isinstance(parameter, torch.Tensor) and parameter.numel():
                 raise InvalidArgumentError(
                     f"{type(self).__name__} trains only tables, but got a parameter of shape "
                     f"{tuple(parameter.shape)}. Pass the model, and train the rest with a torch optimizer."
                 )
-        self._validate_group(self.defaults | param_group)
         super().add_param_group(param_group | {"params": parameters})
-        for _, weight in list_weights(self):
-            weight.optimizers.add(self)
-
-    @disable_compilation
-    def zero_grad(self, set_to_none: bool = True) -> None:
-        super().zero_grad(set_to_none)
-        for _, weight in list_weights(self):
-            weight.gradient_state.skipped_gradient = None
+        for group, weight in list_weights(self):
+            if group is self.param_groups[-1]:
+                self._initialize_state(group, weight)
 
     def flush(self) -> None:
         """Waits for the asynchronous steps, and raises their error unless an earlier call has."""
@@ -129,13 +128,7 @@ class TableOptimizer(torch.optim.Optimizer):
         for group in self.param_groups:
             self._validate_group(group)
         with torch.no_grad(), torch._C.DisableTorchFunction():
-            self._write_gradients(
-                [
-                    (group, weight, gradient)
-                    for group, weight in list_weights(self)
-                    if (gradient := _get_gradient(weight)) is not None
-                ]
-            )
+            self._write_gradients(list_weights(self))
         return loss
 
     def _validate_group(self, group: Group) -> None:
@@ -153,117 +146,79 @@ class TableOptimizer(torch.optim.Optimizer):
     def _open_state(self, weight: TableWeight) -> Table | None:
         return None
 
-    def _make_write(
-        self, group: Group, weight: TableWeight, ids: torch.Tensor, values: torch.Tensor
-    ) -> Gradient:
-        options = self._get_step_options(group, int(self.state[weight].get("step", 0)) + 1)
+    def _find_process_groups(self, weights: list[TableWeight]) -> dict[TableWeight, Any]:
+        """Omits the weights that this rank trains independently."""
+        return {
+            weight: group
+            for weight in weights
+            if weight.requires_grad or weight.grad is not None
+            if (group := find_process_group(weight) if self._process_group is None else self._process_group)
+        }
+
+    def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
+        state = self.state[weight]
+        state["step"] = int(state["step"]) + 1
+        options = self._get_step_options(group, state["step"])
         if group["maximize"]:
             options["learning_rate"] *= -1
-        step = OptimizerStep(self.kind, stochastic_rounding=group["stochastic_rounding"], **options)
-        if (
-            process_group := weight.gradient_state.process_group
-        ) is not None:  # Each rank has the same gradient.
-            share = slice(process_group.rank(), None, process_group.size())
-            ids, values = ids[share], values[share]
-        return Gradient(weight.table, ids, values, step, self._open_state(weight))
+        return OptimizerStep(self.kind, stochastic_rounding=group["stochastic_rounding"], **options)
 
-    def _write_gradients(self, gradients: list[tuple[Group, TableWeight, torch.Tensor]]) -> None:
-        process_groups = {weight.gradient_state.process_group: weight.device for _, weight, _ in gradients}
-        process_groups.pop(None, None)
+    def _send_writes(self, client: Any, writes: list[Gradient], is_queued: bool) -> None:
+        (client.enqueue_writes if is_queued else client.write_many)(writes)
+
+    def _write_gradients(self, entries: list[tuple[Group, TableWeight]]) -> None:
+        weights = [weight for _, weight in entries]
+        _check_gradients(weights)
+        process_groups, devices = self._find_process_groups(weights), {}
+        for process_group in dict.fromkeys(process_groups.values()):
+            group_weights = [weight for weight, other in process_groups.items() if other is process_group]
+            agree_on_gradients(group_weights, process_group)
+            devices[process_group] = group_weights[0].device
+        gradients = _copy_gradients_to_host(weights)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
-        stack = contextlib.ExitStack()
-        for (group, weight, _), (ids, values) in zip(
-            gradients, _copy_to_host([entry[2] for entry in gradients]), strict=True
-        ):
-            # The sum in float64 is finite exactly if all elements of a narrower type are.
-            if not values.sum(dtype=torch.float64).isfinite():
-                raise NonFiniteError(
-                    f"the gradient of table {weight.table.name!r} is not finite; nothing was written"
+        with contextlib.ExitStack() as stack:
+            for process_group, device in devices.items():
+                stack.enter_context(wait_for_all_writes(process_group, device))
+            for group, weight in entries:
+                if weight not in gradients:
+                    continue
+                ids, values = gradients[weight]
+                stack.callback(weight.record_write, ids)
+                if weight.deferred_zero_grad:
+                    stack.callback(weight.deferred_zero_grad.end_step, weight)
+                if process_group := process_groups.get(weight):
+                    share = slice(process_group.rank(), None, process_group.size())
+                    ids, values = ids[share], values[share]
+                write = Gradient(
+                    weight.table, ids, values, self._count_step(group, weight), self._open_state(weight)
                 )
-            stack.callback(mark_written_rows, weight, ids)
-            is_queued = group["asynchronous"] and not process_groups
-            calls.setdefault((weight.table.client, is_queued), []).append(
-                self._make_write(group, weight, ids, values)
-            )
-        for (
-            _,
-            weight,
-            _,
-        ) in gradients:  # First, so that repeating a failed step never applies a gradient twice.
-            weight.gradient_state.is_applied, weight.gradient_state.skipped_gradient = True, None
-            self.state[weight]["step"] = int(self.state[weight].get("step", 0)) + 1
-        with stack:
-            for process_group, device in process_groups.items():
-                stack.enter_context(synchronize_writes(process_group, device))
+                calls.setdefault((weight.table.client, group["asynchronous"] and not devices), []).append(
+                    write
+                )
             for (client, is_queued), writes in calls.items():
-                (client.enqueue_writes if is_queued else client.write_many)(writes)
+                self._send_writes(client, writes, is_queued)
 
 
-def _copy_to_host(gradients: list[torch.Tensor]) -> list[list[torch.Tensor]]:
-    """Returns the ids and values of each gradient. Copies from a GPU are pinned, and share one wait."""
-    copies = [
-        [
-            part.to("cpu", non_blocking=gradient.is_cuda)
-            for part in (gradient._indices()[0], gradient._values())
-        ]
-        for gradient in gradients
-    ]
-    for device in {gradient.device for gradient in gradients if gradient.is_cuda}:
+def _copy_gradients_to_host(
+    weights: list[TableWeight],
+) -> dict[TableWeight, tuple[NDArray[np.int64], NDArray[Any]]]:
+    """Returns the ids and finite values of each gradient. Copies from a GPU share one wait.
+
+    Those on the CPU are copied too, because torch cannot resize a tensor that NumPy has seen.
+    """
+    copies = {}
+    for weight in weights:
+        if (gradient := weight.grad) is not None:
+            values = gradient._values().to(torch.promote_types(gradient.dtype, torch.float32))
+            copies[weight] = [
+                part.to("cpu", non_blocking=part.is_cuda, copy=True) for part in (gradient._indices(), values)
+            ]
+    for device in {weight.device for weight in copies if weight.is_cuda}:
         torch.cuda.current_stream(device).synchronize()
-    return copies
-
-
-def _hide_gradients(optimizer: torch.optim.Optimizer) -> None:
-    for _group, weight in list_weights(optimizer):
-        if (gradient := weight.grad) is None:
-            continue
-        if not weight.optimizers:
-            raise UnsupportedOperationError(
-                f"{type(optimizer).__name__} cannot update table {weight.table.name!r}; "
-                "give the model to an optimizer of batchstore.torch as well"
+    gradients = {weight: (ids.numpy()[0], values.numpy()) for weight, (ids, values) in copies.items()}
+    for weight, (_, value_array) in gradients.items():
+        if not np.isfinite(value_array).all():
+            raise NonFiniteError(
+                f"the gradient of table {weight.table.name!r} is not finite; nothing was written"
             )
-        weight.gradient_state.skipped_gradient = gradient
-        torch.Tensor.grad.__set__(weight, None)
-
-
-@disable_compilation
-def _prepare_dense_step(optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: Group) -> Any:
-    """Lets a torch optimizer of model.parameters() skip the tables that have their own optimizer."""
-    if isinstance(optimizer, TableOptimizer):
-        return None
-    closure = args[1] if len(args) == 2 else kwargs.get("closure")
-    if closure is None:
-        return _hide_gradients(optimizer)
-
-    def run_closure() -> Any:
-        loss = closure()
-        _hide_gradients(optimizer)
-        return loss
-
-    return args[:1], kwargs | {"closure": run_closure}
-
-
-@disable_compilation
-def _restore_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
-    for _group, weight in list_weights(optimizer):
-        state = weight.gradient_state
-        if state.skipped_gradient is not None:
-            weight.grad = state.skipped_gradient
-        if state.is_applied:
-            state.skipped_gradient = None
-
-
-def _limit_to_tables(hook: Callable[..., Any]) -> Callable[..., Any]:
-    """Spares the optimizers that hold no table a graph break."""
-
-    def run_hook(optimizer: torch.optim.Optimizer, *arguments: Any) -> Any:
-        return hook(optimizer, *arguments) if list_weights(optimizer) else None
-
-    return run_hook
-
-
-if HAS_EXTENSION_API:
-    from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
-
-    register_optimizer_step_pre_hook(_limit_to_tables(_prepare_dense_step))
-    register_optimizer_step_post_hook(_limit_to_tables(_restore_gradients))
+    return gradients

@@ -95,7 +95,9 @@ class EmbeddingBagCollection(EmbeddingBagCollectionInterface):
                 weights = feature.weights().to(embedding.rows.dtype) if self._is_weighted else None
                 pooled_rows.append(
                     bag.pool_rows(
-                        LocalEmbedding(indices, embedding.rows, None), feature.offsets(), weights
+                        LocalEmbedding(indices, embedding.rows, embedding.padding_idx),
+                        feature.offsets(),
+                        weights,
                     ).float()
                 )
         all_names = [name for names in self._feature_names for name in names]

@@ -1,5 +1,6 @@
-"""What the installed PyTorch offers."""
+"""What the installed PyTorch offers, and the parts of it that have no public name."""
 
+import inspect
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -8,9 +9,36 @@ import torch
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 HAS_EXTENSION_API: bool = torch.__version__ >= "2.4"
-"""Custom operators, and global hooks on modules and optimizers."""
+"""Custom operators, and hooks on optimizers and on accumulated gradients."""
 
 
 def disable_compilation(function: Function) -> Function:
     """Keeps torch.compile out of `function`. Unlike torch.compiler.disable, it imports Dynamo lazily."""
     return torch._disable_dynamo(function) if HAS_EXTENSION_API else function
+
+
+def is_compiling() -> bool:
+    return HAS_EXTENSION_API and bool(torch.compiler.is_compiling())
+
+
+def get_backward_id() -> int | None:
+    """Identifies the innermost backward pass that this thread is running."""
+    task_id: int = torch._C._current_graph_task_id()
+    return None if task_id == -1 else task_id
+
+
+def call_after_backward(callback: Callable[[], object]) -> None:
+    torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+def find_method_call(owner: type, name: str) -> dict[str, Any] | None:
+    """Returns the local variables of the innermost call of a method `name` on an instance of `owner`.
+
+    torch does not tell a parameter that an optimizer or DistributedDataParallel is adopting it. If a release
+    hides such a call from this function, the adopter reaches the weight's elements, which raises.
+    """
+    frame = inspect.currentframe() if HAS_EXTENSION_API else None
+    while frame := frame and frame.f_back:
+        if frame.f_code.co_name == name and isinstance(frame.f_locals.get("self"), owner):
+            return frame.f_locals
+    return None

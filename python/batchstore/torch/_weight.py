@@ -1,25 +1,36 @@
 """The parameter that stands for a table's rows in a model."""
 
+import contextlib
+import gc
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch.utils._pytree import tree_flatten
 
+from batchstore._arrays import get_torch_dtype
 from batchstore.errors import UnsupportedOperationError
 from batchstore.table import Table
-from batchstore.torch._gradient import GradientState, RowGradient, make_sparse_rows
+from batchstore.torch._dense_optimizer import DeferredZeroGrad, leave_dense_optimizer
+from batchstore.torch._gradient import RowGradient, make_sparse_rows
+from batchstore.torch._matrix import TableMatrix
 from batchstore.torch._version import disable_compilation
+from batchstore.torch._view import TableView
 
 _GRAD = torch.Tensor.grad
 _REQUIRES_GRAD = torch.Tensor.requires_grad
+
+_weights: "weakref.WeakValueDictionary[int, TableWeight]" = weakref.WeakValueDictionary()
 
 
 class TableWeight(torch.nn.Parameter):
     """Has the shape, dtype, device and sparse gradient of a local weight, but no elements.
 
-    Any operation on its elements raises UnsupportedOperationError. `table` reads and writes them.
-    The shape stays the same if the table grows.
+    Any operation on its elements raises UnsupportedOperationError. detach() reads them, and `table` reads
+    and writes them. The shape stays the same if the table grows.
     """
 
     def __new__(
@@ -39,26 +50,29 @@ class TableWeight(torch.nn.Parameter):
     def __init__(self, table: Table, save_rows: bool | None, *_: object) -> None:
         self.table = table
         self.save_rows = save_rows
-        self.gradient_state = GradientState(self.requires_grad)
+        self.is_trainable = self.requires_grad  # For compiled code, which cannot read requires_grad.
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+        self.deferred_zero_grad: DeferredZeroGrad | None = None  # Set if a torch optimizer was given it.
         self.prefetched_lookups: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-        self.parallel_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()  # With several ranks.
+        self.write_count = 0  # By this weight's modules and optimizers.
+        self.parallel_model: weakref.ref[Any] | None = None  # The newest DistributedDataParallel around it.
+        self.collective_count: int | None = None  # Of this process, at the lookup that began the gradient.
+        _weights[id(self)] = self
 
     def __repr__(self) -> str:
         return f"TableWeight({self.table!r}, device='{self.device}', requires_grad={self.requires_grad})"
 
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
-        return TableWeight, (
-            self.table,
-            self.save_rows,
-            self.shape,
-            self.dtype,
-            self.device,
-            self.requires_grad,
-        )
+        tensor_options = self.shape, self.dtype, self.device, self.requires_grad
+        return TableWeight, (self.table, self.save_rows, *tensor_options)
 
     def __deepcopy__(self, memo: object) -> None:
-        raise self._make_error("deepcopy")
+        raise self.make_error("deepcopy")
+
+    @property
+    def is_leaf(self) -> bool:
+        leave_dense_optimizer(self)  # Optimizer.add_param_group checks this property.
+        return True
 
     @property
     def requires_grad(self) -> bool:
@@ -68,20 +82,30 @@ class TableWeight(torch.nn.Parameter):
     @disable_compilation
     def requires_grad(self, requires_grad: bool) -> None:
         _REQUIRES_GRAD.__set__(self, requires_grad)
-        self.gradient_state.is_trainable = requires_grad
+        self.is_trainable = requires_grad
 
     def requires_grad_(self, requires_grad: bool = True) -> "TableWeight":
         self.requires_grad = requires_grad
         return self
 
+    @contextlib.contextmanager
+    def require_gradient(self) -> Iterator[None]:
+        """Lets graph nodes and hooks be attached to a frozen weight, which may be trained later."""
+        _REQUIRES_GRAD.__set__(self, True)
+        try:
+            yield
+        finally:
+            _REQUIRES_GRAD.__set__(self, self.is_trainable)
+
     @property
     @disable_compilation
     def grad(self) -> torch.Tensor | None:
+        """Autograd's own gradient, which this turns into a RowGradient if it is sparse."""
         gradient = _GRAD.__get__(self)
         with torch._C.DisableTorchFunction():
             is_sparse = gradient is not None and gradient.is_sparse
             if is_sparse and not (isinstance(gradient, RowGradient) and gradient.is_coalesced()):
-                gradient = RowGradient.wrap_tensor(gradient.coalesce(), self.gradient_state)
+                gradient = RowGradient.wrap_tensor(gradient.coalesce())
                 _GRAD.__set__(self, gradient)
         return gradient
 
@@ -89,19 +113,20 @@ class TableWeight(torch.nn.Parameter):
     @disable_compilation
     def grad(self, gradient: torch.Tensor | None) -> None:
         _GRAD.__set__(self, gradient)
-        if gradient is None:
-            self.gradient_state.is_applied = False
 
     @grad.deleter
     def grad(self) -> None:
         self.grad = None
 
+    def has_gradient_rows(self) -> bool:
+        gradient = _GRAD.__get__(self)
+        return gradient is not None and (not gradient.is_sparse or gradient._nnz() != 0)
+
     def convert_to(self, dtype: torch.dtype, device: torch.device) -> None:
         """Like Module.to on a local parameter, keeps this object, to which optimizers may refer."""
         if (dtype, device) == (self.dtype, self.device):
             return
-        gradient = self.grad
-        _GRAD.__set__(self, None)
+        gradient, self.grad = self.grad, None
         torch.Tensor.data.__set__(
             self, TableWeight(self.table, self.save_rows, self.shape, dtype, device, False)
         )
@@ -114,16 +139,23 @@ class TableWeight(torch.nn.Parameter):
 
     @data.setter
     def data(self, _: torch.Tensor) -> None:
-        raise self._make_error("assignment to .data")
+        raise self.make_error("assignment to .data")
 
     def make_gradient(self, ids: torch.Tensor, values: torch.Tensor) -> torch.Tensor:
         """Returns what a backward pass gives autograd for this weight, to accumulate in `grad`."""
-        state, previous = self.gradient_state, _GRAD.__get__(self)
-        state.is_applied = state.is_applied and previous is not None and previous._nnz() != 0
-        state.is_unscaled, state.process_group, state.skipped_gradient = False, None, None
-        return make_sparse_rows(ids.to(self.device), values.to(self.device, self.dtype), self.shape)
+        if self.deferred_zero_grad:
+            self.deferred_zero_grad.begin_backward(self)
+        ids = ids.to(self.device, non_blocking=self.is_cuda, copy=True)
+        return make_sparse_rows(ids, values.to(self.device, self.dtype), self.shape)
 
-    def _make_error(self, operation: str) -> UnsupportedOperationError:
+    def record_write(self, ids: NDArray[np.int64]) -> None:
+        """Makes the prefetched inputs of this table read the ascending `ids` again. Thread-safe."""
+        self.write_count += 1
+        for reference in self.prefetched_lookups.valuerefs():
+            if (lookup := reference()) and len(ids):
+                lookup.written_ids.append(ids)
+
+    def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(
             f"{operation} needs the elements of a weight whose rows are in table {self.table.name!r}. "
             "Read and write them through weight.table, train them with an optimizer of batchstore.torch, "
@@ -134,13 +166,34 @@ class TableWeight(torch.nn.Parameter):
     def __torch_dispatch__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         weight = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
         aten = torch.ops.aten
-        if func is aten.detach.default:
-            return cls(weight.table, weight.save_rows, weight.shape, weight.dtype, weight.device, False)
-        if (
-            func is aten.full_like.default
-        ):  # torch.optim.Adagrad allocates state even for what it never updates.
-            return torch.full((), args[1], dtype=weight.dtype, device=weight.device).expand(weight.shape)
-        raise weight._make_error(str(func))
+        # weight.view_as(weight) is how torch finds the node that accumulates the gradient.
+        if func is aten.detach.default or (func is aten.view.default and tuple(args[1]) == weight.shape):
+            return TableView(TableMatrix(weight, is_writable=False), weight.device)
+        if func is aten.zeros_like.default:  # The gradient of the step that initializes an optimizer's state.
+            values = torch.empty(0, weight.shape[1], dtype=weight.dtype, device=weight.device)
+            return make_sparse_rows(values[:, 0].long(), values, weight.shape)
+        raise weight.make_error(str(func))
+
+
+def _find_trainable_weight(table: Table) -> TableWeight | None:
+    shape = (table.row_count, table.dim)
+    for reference in _weights.valuerefs():
+        if (weight := reference()) is None or not weight.requires_grad or weight.shape != shape:
+            continue
+        if weight.table.client is table.client and weight.table.creation_id == table.creation_id:
+            return weight
+    return None
+
+
+def open_weight(table: Table, save_rows: bool | None, requires_grad: bool) -> TableWeight:
+    """A trainer, which is a client, has one trainable weight per table. Each frozen module has its own."""
+    if requires_grad and _find_trainable_weight(table) is not None:
+        gc.collect()  # An unreachable model must not pass on its gradient, hooks, dtype or device.
+        if (weight := _find_trainable_weight(table)) is not None:
+            weight.save_rows = weight.save_rows if save_rows is None else save_rows
+            return weight
+    shape, dtype = (table.row_count, table.dim), get_torch_dtype(table.dtype)
+    return TableWeight(table, save_rows, shape, dtype, torch.device("cpu"), requires_grad)
 
 
 def list_dense_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:

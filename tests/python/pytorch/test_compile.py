@@ -1,9 +1,20 @@
 """The lookup as an operator in compiled graphs."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import torch
+from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, EmbeddingBag
-from support.torch_models import ALL_IDS, IDS, Model, compare_with_local_model, requires_torch_2, run_steps
+from support.torch_models import (
+    ALL_IDS,
+    IDS,
+    Model,
+    compare_with_local_model,
+    make_local_model,
+    requires_torch_2,
+    run_steps,
+)
 from torch.testing import assert_close
 
 pytestmark = requires_torch_2
@@ -77,6 +88,32 @@ def test_compiled_training_step_matches_torch(table):
             function()
 
     compare_with_local_model(table, train_model, sparse=False)
+
+
+def test_backward_passes_of_several_threads_accumulate(table):
+    module = Embedding(table, freeze=False)
+    compiled = compile_graph(module)
+    compiled(ALL_IDS).sum().backward()
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(lambda _: compiled(ALL_IDS).sum().backward(), range(99)))
+    assert module.weight.grad.to_dense().eq(100).all()
+
+
+def test_compiled_call_refuses_another_weight(table):
+    module = Embedding(table)
+    compiled = torch.compile(
+        lambda weight: torch.func.functional_call(module, {"weight": weight}, IDS), backend="eager"
+    )
+    with pytest.raises(UnsupportedOperationError, match="replaced"):
+        compiled(torch.ones(100, 4))
+
+
+def test_compiled_autograd_trains_a_model_beside_a_frozen_table(table):
+    model, reference = Model(Embedding(table)), make_local_model(table)
+    with torch._dynamo.config.patch(compiled_autograd=True):
+        torch.compile(lambda: model(IDS).backward(), backend="aot_eager")()
+    reference(IDS).backward()
+    assert_close(model.head.weight.grad, reference.head.weight.grad)
 
 
 def test_table_calls_work_between_compiled_graphs(table):

@@ -1,8 +1,11 @@
 """Ids, outputs and models on a GPU."""
 
+import copy
+
 import pytest
 import torch
 from batchstore.torch import Embedding, EmbeddingBag, SparseSGD
+from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, IDS, compare_with_local_model, generate_ids, run_steps
 from torch.testing import assert_close
 
@@ -16,6 +19,49 @@ def test_table_reads_and_writes_cuda_tensors(create_table, dtype):
     out = torch.empty(3, 3, 4, dtype=dtype, device="cuda")
     assert table.get(IDS.cuda(), out=out) is out
     assert torch.equal(out, rows[IDS])
+
+
+def test_done_prefetch_has_filled_out_for_any_stream(table):
+    out, stream = torch.zeros(100, 4, device="cuda"), torch.cuda.Stream()
+    torch.cuda.synchronize()
+    with torch.cuda.stream(stream):
+        torch.cuda._sleep(10**9)
+        earlier_rows = out.clone()
+        future = table.prefetch(ALL_IDS, out=out)
+    wait_until(future.done, "the lookup is done")
+    assert_close(out.cpu(), table.get(ALL_IDS))
+    assert not earlier_rows.any()
+
+
+def test_input_prefetched_on_another_stream_outlives_its_use(table):
+    module, stream = Embedding(table).cuda(), torch.cuda.Stream()
+    for _ in range(
+        2
+    ):  # The first pass loads the kernels and fills the allocators, which may wait for the GPU.
+        with torch.cuda.stream(stream):
+            prefetched = module.prefetch(IDS.cuda())
+        torch.cuda._sleep(10**9)
+        output = module(prefetched)
+        del prefetched
+        with torch.cuda.stream(stream):  # These would reuse the memory of the prefetched input.
+            fillers = [torch.zeros_like(IDS, device="cuda") for _ in range(20)]
+        assert_close(output.cpu(), table.get(IDS))
+        del fillers
+
+
+def test_checkpoint_of_a_model_on_the_gpu_restores_it(table):
+    def train_model(model):
+        optimizer = model.cuda().make_optimizer("SparseAdam")
+        run_steps(lambda ids: model(ids.cuda()), optimizer)
+        saved = copy.deepcopy((model.state_dict(), optimizer.state_dict()))
+        host_rows = model.state_dict()["embedding.weight"].cpu()
+        run_steps(lambda ids: model(ids.cuda()), optimizer)
+        model.load_state_dict(saved[0])
+        optimizer.load_state_dict(saved[1])
+        model.state_dict()["embedding.weight"][3].mul_(2)
+        return host_rows, run_steps(lambda ids: model(ids.cuda()), optimizer)
+
+    compare_with_local_model(table, train_model)
 
 
 def test_lookups_complete_while_earlier_copies_are_queued(create_table):

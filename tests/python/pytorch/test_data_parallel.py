@@ -5,6 +5,7 @@ import pytest
 import torch
 from batchstore.torch import Embedding, SparseSGD
 from support.torch_models import (
+    ALL_IDS,
     IDS,
     Model,
     compare_with_local_model,
@@ -49,17 +50,79 @@ def train_without_dense_parameters(model):
     return scaler.get_scale(), dict(parallel_model.state_dict())
 
 
+def run_backward_within_forward(model):
+    """Lightning's manual optimization does this."""
+
+    class Trainer(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.model = model
+
+        def forward(self, ids):
+            model.zero_grad()
+            loss = model(ids)
+            parallel_model.reducer._rebuild_buckets()
+            parallel_model.reducer.prepare_for_backward([])
+            parallel_model.require_forward_param_sync = True
+            loss.backward()
+            norm = torch.nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+            optimizer.step()
+            return norm
+
+    parallel_model, optimizer = DistributedDataParallel(Trainer()), model.make_optimizer()
+    with parallel_model.no_sync():
+        return [parallel_model(generate_ids(2 * step + distributed.get_rank())) for step in range(3)]
+
+
+def reduce_gradients_manually(model):
+    optimizer = model.make_optimizer(
+        **({"process_group": distributed.group.WORLD} if model.has_table() else {})
+    )
+    for step in range(4):
+        model.zero_grad()
+        model(generate_ids(2 * step + distributed.get_rank())).backward()
+        if step % 2 or not model.has_table():
+            gradient = model.embedding.weight.grad / 2
+            distributed.all_reduce(gradient)
+            model.embedding.weight.grad = gradient
+        optimizer.step()
+
+
+def check_ranks_without_a_wrapper(table):
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+
+    model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    optimizer = SparseSGD(model, lr=1)
+    model[0](ALL_IDS).sum().backward()
+    optimizer.step()
+    distributed.barrier()
+    assert table.get(ALL_IDS).eq(-2).all()
+    distributed.all_reduce(model[0].weight.grad)
+    with pytest.raises(batchstore.UnsupportedOperationError, match="process_group="):
+        optimizer.step()
+    SparseSGD(model, lr=1, process_group=False).step()
+
+    model.zero_grad()
+    fully_shard(model, mesh=init_device_mesh("cpu", (2,)), ignored_params={model[0].weight})
+    model(ALL_IDS).sum().backward()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="process_group="):
+        optimizer.step()
+    assert table.get(ALL_IDS).eq(-6).all()
+
+
 def check_rank(rank, tables):
-    for table, program in zip(tables, (accumulate_and_clip, train_without_dense_parameters), strict=False):
+    programs = (accumulate_and_clip, train_without_dense_parameters, run_backward_within_forward)
+    for table, program in zip(tables[4:], (*programs, reduce_gradients_manually), strict=True):
         compare_with_local_model(table, program, sparse=False)
+    check_ranks_without_a_wrapper(tables[3])
 
     model = DistributedDataParallel(Model(Embedding(tables[2], freeze=False)))
     with model.no_sync():
-        model(IDS).backward()
+        model(IDS[rank]).backward()
     with pytest.raises(batchstore.UnsupportedOperationError, match="not averaged"):
         SparseSGD(model).step()
-    with pytest.raises(batchstore.UnsupportedOperationError, match="all_reduce"):
-        distributed.all_reduce(model.module.embedding.weight.grad.data)
+    model.zero_grad()
 
     # Row 1 is the share of rank 1, and only its update overflows.
     model = DistributedDataParallel(Model(Embedding(tables[2], freeze=False)))
@@ -73,6 +136,7 @@ def check_rank(rank, tables):
 
 
 def test_ranks_average_gradients_and_share_errors(create_table, tmp_path):
-    tables = [create_table(unwritten_rows="random", initial_scale=1) for _ in range(3)]
+    tables = [create_table() for _ in range(4)]
+    tables += [create_table(unwritten_rows="random", initial_scale=1) for _ in range(4)]
     tables[2].put(1, [1e15] * 4)
     run_ranks(tmp_path, check_rank, tables)

@@ -1,6 +1,7 @@
 """What works on nn.Embedding(sparse=True) gives the same result on a table, or raises before any write."""
 
 import copy
+import importlib
 import io
 import pickle
 
@@ -10,7 +11,15 @@ import torch
 import torch.utils.checkpoint
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, EmbeddingBag, SparseSGD, list_dense_parameters
-from support.torch_models import ALL_IDS, IDS, Model, compare_with_local_model, requires_torch_2, run_steps
+from support.torch_models import (
+    ALL_IDS,
+    IDS,
+    Model,
+    compare_with_local_model,
+    make_local_model,
+    requires_torch_2,
+    run_steps,
+)
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
@@ -185,12 +194,55 @@ def test_torch_optimizer_skips_a_table_that_has_its_own(table, dense_type, order
     compare_with_local_model(table, train_model)
 
 
-def test_modules_share_a_weight(table):
+@requires_torch_2
+def test_zero_grad_of_a_torch_optimizer_covers_the_table(table):
     def train_model(model):
-        bag = EmbeddingBag(table) if model.has_table() else torch.nn.EmbeddingBag(100, 4, sparse=True)
-        bag.weight = model.embedding.weight
+        optimizer = model.make_optimizer()
+        dense_optimizer = torch.optim.Adam((model if model.has_table() else model.head).parameters())
+        for is_discarded in (False, True, False, False):
+            (dense_optimizer if model.has_table() else model).zero_grad()
+            model(IDS).backward()
+            dense_optimizer.step()
+            if not is_discarded:
+                optimizer.step()
+        (dense_optimizer if model.has_table() else model).zero_grad()
+        optimizer.step()
+
+    compare_with_local_model(table, train_model)
+
+
+@requires_torch_2
+def test_torch_optimizer_loads_the_state_of_one_that_held_the_weight(table):
+    local_model, model = make_local_model(table, sparse=False), Model(Embedding(table, freeze=False))
+    source, target = (torch.optim.Adam(each.parameters()) for each in (local_model, model))
+    run_steps(local_model, source)
+    target.load_state_dict(source.state_dict())
+    assert_close(target.state[model.head.bias], source.state[local_model.head.bias])
+    assert len(target.state) == 2
+
+
+@requires_torch_2
+def test_optimizer_runs_in_the_backward_pass(table):
+    from torch.distributed.optim import _apply_optimizer_in_backward
+
+    def train_model(model):
+        _apply_optimizer_in_backward(
+            type(model.make_optimizer("Adagrad")), [model.embedding.weight], {"lr": 0.1}
+        )
+        return run_steps(model)
+
+    compare_with_local_model(table, train_model)
+
+
+def test_modules_of_one_table_share_a_weight(table):
+    def train_model(model):
+        if model.has_table():
+            bag = EmbeddingBag(table.client.open_table(table.name), freeze=False)
+        else:
+            bag = torch.nn.EmbeddingBag(100, 4, sparse=True)
+            bag.weight = model.embedding.weight
         (model(IDS) + bag(IDS).square().sum()).backward()
-        model.make_optimizer().step()
+        model.make_optimizer("Adagrad").step()
 
     compare_with_local_model(table, train_model)
 
@@ -206,6 +258,8 @@ def test_modules_share_a_weight(table):
         lambda model, weight: torch.nn.functional.linear(torch.ones(4), weight),
         lambda model, weight: sum(parameter.square().sum() for parameter in model.parameters()),
         lambda model, weight: weight[IDS],
+        lambda model, weight: weight.view_as(weight).sum(),
+        lambda model, weight: setattr(model.embedding, "max_norm", 1.0),
         lambda model, weight: copy.deepcopy(weight),
         lambda model, weight: torch.jit.trace(model, IDS),
         lambda model, weight: torch.jit.trace(lambda ids: weight.table.get(ids), IDS),
@@ -244,34 +298,34 @@ def test_filling_a_saved_tensor_fails_the_backward_pass(table, method):
         loss.backward()
 
 
-def test_frozen_module_never_writes_a_state_dict(table):
-    module = Embedding(table)
-    state_dict = module.state_dict()
-    module.load_state_dict(state_dict)
-    module.load_state_dict({})
-    state_dict["weight"][7] += 1
-    with pytest.raises(UnsupportedOperationError, match="row 7"):
-        module.load_state_dict(state_dict)
-    module.requires_grad_()
-    for invalid_dict, message in (({}, "Missing key"), ({"weight": torch.ones(99, 4)}, "size mismatch")):
-        with pytest.raises(RuntimeError, match=message):
-            module.load_state_dict(invalid_dict)
+def test_frozen_module_of_a_trained_table_stays_frozen(table):
+    trained, frozen = Embedding(table, freeze=False), Embedding(table).double()
+    assert trained(IDS).dtype == torch.float32
+    assert (trained(IDS).requires_grad, frozen(IDS).requires_grad) == (True, False)
+    modules = torch.nn.ModuleList([trained, frozen]).requires_grad_()
+    (trained(IDS) + frozen(IDS)).sum().backward()
+    with pytest.raises(UnsupportedOperationError, match="two weights"):
+        SparseSGD(modules).step()
     assert not table.get_versioned(ALL_IDS).written.any()
-    module.load_state_dict(state_dict)
-    assert table.get_versioned(ALL_IDS).written.nonzero()[0].tolist() == [7]
 
 
-@pytest.mark.parametrize("options", [{"rows": 2**36, "dim": 1024}, {"unwritten_rows": "error"}])
-def test_state_dict_without_rows_never_claims_to_restore_them(create_table, options):
-    table = create_table(**options)
-    with pytest.warns(UserWarning, match="reference instead of rows"):
-        frozen_dict, trained_dict = (Embedding(table, freeze=freeze).state_dict() for freeze in (True, False))
-    Embedding(table).load_state_dict(frozen_dict)
-    for target, state_dict in ((table, trained_dict), (create_table(**options), frozen_dict)):
-        with pytest.raises(UnsupportedOperationError, match="saved without its rows"):
-            Embedding(target).load_state_dict(state_dict)
-    with pytest.raises(UnsupportedOperationError, match=table.name):
-        copy.deepcopy(Embedding(table))
-    module = Embedding(table, freeze=False, save_rows=False)
-    assert not module.state_dict()
-    module.load_state_dict(trained_dict)
+def test_unreachable_module_passes_no_gradient_to_a_new_one(table):
+    module = Embedding(table, freeze=False)
+    module.cycle = [module]
+    module(IDS).sum().backward()
+    del module
+    assert Embedding(table, freeze=False).weight.grad is None
+
+
+@requires_torch_2
+def test_no_global_hook_is_registered(table):
+    model = Model(Embedding(table, freeze=False))
+    run_steps(model, torch.optim.Adam(model.parameters()), model.make_optimizer())
+    hooks = [
+        hook
+        for module in map(importlib.import_module, ("torch.optim.optimizer", "torch.nn.modules.module"))
+        for name, registry in vars(module).items()
+        if name.startswith("_global_") and name.endswith("_hooks")
+        for hook in registry.values()
+    ]
+    assert not [hook for hook in hooks if "batchstore" in hook.__module__]

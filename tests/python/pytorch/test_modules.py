@@ -65,21 +65,6 @@ def test_half_precision_tables_train(create_table, dtype):
     assert_close(module(torch.tensor([1, 2]))[:, 0], torch.tensor([-1, -0.5], dtype=getattr(torch, dtype)))
 
 
-def test_gradients_are_applied_once_or_discarded(create_table):
-    table = create_table()
-    module = Embedding(table, freeze=False)
-    optimizer = SparseSGD(module, lr=1)
-    module(torch.tensor([1])).sum().backward()
-    optimizer.zero_grad()
-    module(torch.tensor([2])).sum().backward()
-    optimizer.step()
-    for _ in range(2):
-        with pytest.raises(batchstore.UnsupportedOperationError, match="zero_grad"):
-            optimizer.step()
-        module(torch.tensor([2])).sum().backward()
-    assert table.get([1, 2])[:, 0].tolist() == [0, -1]
-
-
 def test_frozen_module_pickles_and_has_no_gradient(table):
     module = pickle.loads(pickle.dumps(Embedding(table)))
     assert_close(module(IDS), table.get(IDS))

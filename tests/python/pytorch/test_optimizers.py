@@ -65,6 +65,17 @@ def test_state_dict_from_before_the_first_step_resets_the_state(table):
     assert not table.open_optimizer_state("adam").get(ALL_IDS).any()
 
 
+def test_adam_counts_the_steps_of_all_trainers(local_cluster, create_table):
+    """With a constant gradient, each step with the right bias correction moves a row by lr."""
+    name = create_table().name
+    modules = [Embedding(local_cluster.connect(timeout=120).open_table(name), freeze=False) for _ in range(4)]
+    for module, optimizer in [(module, SparseAdam(module, lr=0.01)) for module in modules] * 10:
+        optimizer.zero_grad()
+        module(ALL_IDS[:1]).sum().backward()
+        optimizer.step()
+    assert modules[0].table.get(0).tolist() == pytest.approx([-0.4] * 4, abs=1e-5)
+
+
 def test_parameter_groups_have_their_own_options(create_table):
     modules = [Embedding(create_table(), freeze=False) for _ in range(3)]
     optimizer = SparseSGD([{"params": modules[0]}, {"params": modules[1].parameters(), "lr": 2}], lr=1)

@@ -1,5 +1,6 @@
 """EmbeddingBagCollection against TorchRec's, alone and in TorchRec's DLRM."""
 
+import copy
 import re
 import runpy
 
@@ -114,6 +115,30 @@ def check_rank(rank, tables):
 
 def test_distributed_model_parallel_matches_torchrec(tables, tmp_path):
     run_ranks(tmp_path, check_rank, tables)
+
+
+def test_keyed_optimizer_saves_and_restores_the_state(tables):
+    def train_collection(collection, optimizer_type):
+        parameters = dict(collection.named_parameters())
+        optimizer = torchrec.optim.KeyedOptimizerWrapper(
+            parameters, lambda weights: optimizer_type(weights, lr=0.1)
+        )
+        optimizer.init_state()
+        for step in range(5):
+            if step == 1:
+                saved = copy.deepcopy((collection.state_dict(), optimizer.state_dict()))
+            elif step == 4:
+                collection.load_state_dict(saved[0])
+                optimizer.load_state_dict(saved[1])
+            optimizer.zero_grad()
+            collection(generate_features(step)).values().sin().sum().backward()
+            optimizer.step()
+        states = optimizer.state_dict()["state"]
+        return collection.state_dict(), {name: state["sum"] for name, state in states.items()}
+
+    assert_close(
+        *map(train_collection, make_collections(tables), (batchstore.torch.Adagrad, torch.optim.Adagrad))
+    )
 
 
 def test_configuration_must_match_its_table(client, table):

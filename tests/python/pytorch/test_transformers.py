@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseSGD
 from support.torch_models import ALL_IDS, IDS
 from torch.testing import assert_close
@@ -24,3 +25,11 @@ def test_saved_model_loads_without_batchstore(table, tmp_path, model_name, is_ti
     loaded_model = model_type.from_pretrained(tmp_path)
     assert torch.equal(loaded_model.get_input_embeddings().weight, table.get(ALL_IDS))
     assert_close(loaded_model(IDS)[0], model(IDS)[0])
+
+
+@pytest.mark.parametrize("freeze", [False, True])
+def test_saving_a_table_that_exceeds_the_memory_fails(create_table, tmp_path, freeze):
+    model = transformers.GPT2Model(transformers.GPT2Config(vocab_size=100, n_embd=1024, n_layer=0, n_head=1))
+    model.set_input_embeddings(Embedding(create_table(2**36, 1024), freeze=freeze))
+    with pytest.raises(UnsupportedOperationError, match="save_rows=False"):
+        model.save_pretrained(tmp_path)

@@ -1,0 +1,129 @@
+"""A table, or a part of its optimizer state, as the matrix that a local model would hold."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+import torch
+
+from batchstore._arrays import get_torch_dtype
+from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
+from batchstore.table import Table
+
+if TYPE_CHECKING:
+    from batchstore.torch._weight import TableWeight
+
+_CHUNK_ELEMENT_COUNT = 2**20  # Keeps each call far below the client's timeout.
+
+
+def find_changed_rows(old_rows: torch.Tensor, new_rows: torch.Tensor) -> torch.Tensor:
+    """Returns a mask."""
+    return ~torch.isclose(old_rows, new_rows, rtol=0, atol=0, equal_nan=True).all(dim=1)
+
+
+def _split_rows(ids: torch.Tensor, rows: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+    chunk_size = min(16384, max(1, _CHUNK_ELEMENT_COUNT // rows.shape[1]))
+    return zip(ids.split(chunk_size), rows.split(chunk_size), strict=True)
+
+
+class TableMatrix:
+    """The rows of a weight, in the weight's dtype. All tensors here are on the CPU."""
+
+    def __init__(self, weight: "TableWeight", is_writable: bool) -> None:
+        self.weight, self.is_writable = weight, is_writable
+        self.shape: tuple[int, ...] = tuple(weight.shape)
+        self.dtype: torch.dtype = weight.dtype
+        self.part_name = "rows"
+
+    def __deepcopy__(self, memo: object) -> "TableMatrix":
+        """torch.distributed.checkpoint copies the attributes of each tensor that it stages."""
+        return self
+
+    def open_table(self) -> Table:
+        return self.weight.table
+
+    def get_identity(self) -> tuple[object, ...]:
+        return self.weight.table.client.cluster_file, self.weight.table.creation_id, self.part_name
+
+    def make_reference(self) -> list[int]:
+        """Returns what a file holds in place of the rows of a frozen table that cannot be copied."""
+        return [self.open_table().creation_id >> 1, 0]
+
+    def read_rows(self, first_id: int, row_count: int) -> torch.Tensor:
+        """Raises UnsupportedOperationError if the rows cannot all be read, or would not fit in memory."""
+        byte_count = row_count * self.shape[1] * torch.finfo(self.dtype).bits // 8
+        memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        if not self.weight.save_rows and byte_count > memory_bytes // 2:
+            raise self._make_copy_error(f"it takes {byte_count / 2**30:,.1f} GiB, over half of the memory")
+        rows = torch.empty(row_count, self.shape[1], dtype=self.dtype, device="cpu")
+        try:
+            for ids, chunk in _split_rows(torch.arange(first_id, first_id + row_count, device="cpu"), rows):
+                chunk.copy_(self._get_chunk(ids))
+        except UnwrittenRowError as error:
+            raise self._make_copy_error(str(error)) from error
+        return rows
+
+    def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
+        """Stores those of `rows` that differ from what read_rows returns. `ids` are ascending."""
+        for chunk_ids, chunk in _split_rows(ids, rows) if len(ids) else ():
+            self._put_chunk(chunk_ids, chunk.cpu())
+
+    def _make_copy_error(self, cause: str) -> UnsupportedOperationError:
+        return UnsupportedOperationError(
+            f"table {self.weight.table.name!r} cannot be copied: {cause}. "
+            "To checkpoint it, create its module with save_rows=False and take a snapshot."
+        )
+
+    def _get_chunk(self, ids: torch.Tensor) -> torch.Tensor:
+        return self.weight.table.get(ids).to(self.dtype)
+
+    def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
+        table = self.weight.table
+        with contextlib.suppress(UnwrittenRowError):
+            rounded_rows = rows.to(get_torch_dtype(table.dtype)).to(self.dtype)
+            is_changed = find_changed_rows(self._get_chunk(ids), rounded_rows)
+            ids, rows = ids[is_changed], rows[is_changed]
+        if not len(ids):
+            return
+        if not self.weight.requires_grad:
+            raise UnsupportedOperationError(
+                f"the new values differ from table {table.name!r} in row {ids[0]}, and a frozen module "
+                "never writes. To overwrite the table, call requires_grad_() on the module first."
+            )
+        try:
+            table.put(ids, rows)
+        finally:
+            self.weight.record_write(ids.numpy())
+
+
+class StateMatrix(TableMatrix):
+    """One part of the optimizer state `kind`: `width` columns from `first_column`, plus `initial_value`."""
+
+    def __init__(
+        self, weight: "TableWeight", kind: str, first_column: int, width: int, initial_value: float
+    ) -> None:
+        super().__init__(weight, is_writable=True)
+        self.shape = (weight.shape[0], width)
+        self.dtype = torch.promote_types(get_torch_dtype(weight.table.dtype), torch.float32)
+        self.part_name = f"{kind} state from column {first_column}"
+        self._kind, self._initial_value = kind, initial_value
+        self._columns = slice(first_column, first_column + width)
+
+    def open_table(self) -> Table:
+        return self.weight.table.open_optimizer_state(self._kind)
+
+    def _get_chunk(self, ids: torch.Tensor) -> torch.Tensor:
+        return self.open_table().get(ids)[:, self._columns] + self._initial_value
+
+    def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
+        table, rows = self.open_table(), rows.to(self.dtype)
+        stored_rows = table.get(ids)
+        step_counts = stored_rows[:, 2 * self.weight.shape[1] :]  # Only Adam's state has this column.
+        is_changed = find_changed_rows(stored_rows[:, self._columns] + self._initial_value, rows)
+        is_changed |= step_counts.any(dim=1)
+        stored_rows[:, self._columns] = rows - self._initial_value
+        step_counts.zero_()  # The optimizer's own count, which was saved with the rows, applies.
+        if is_changed.any():
+            table.put(ids[is_changed], stored_rows[is_changed])
+            self.weight.write_count += 1

@@ -1,0 +1,207 @@
+"""Tensors that alias a table, as the entries of a state dict alias local parameters."""
+
+import math
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_flatten, tree_map
+
+from batchstore.errors import UnsupportedOperationError
+from batchstore.torch._matrix import StateMatrix, TableMatrix, find_changed_rows
+
+
+def _list_written_views(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> list["TableView"]:
+    parameters = func._schema.arguments
+    arguments = dict(zip((parameter.name for parameter in parameters), args, strict=False)) | kwargs
+    written = [
+        arguments.get(each.name) for each in parameters if each.alias_info and each.alias_info.is_write
+    ]
+    return [value for value in tree_flatten(written)[0] if isinstance(value, TableView)]
+
+
+def _is_view_operator(func: Any) -> bool:
+    parameters = func._schema.arguments
+    return bool(parameters and parameters[0].alias_info and not parameters[0].alias_info.is_write)
+
+
+class TableView(torch.Tensor):
+    """A strided view of a TableMatrix. It holds no elements: each operation reads the rows that it spans.
+
+    An in-place operation stores the rows that it changes. Copies, pickled ones included, are plain tensors.
+    """
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    def __new__(cls, matrix: TableMatrix, device: torch.device, layout: torch.Tensor | None = None) -> Any:
+        """`layout` has the shape, strides and offset within `matrix`. The default is all of it."""
+        layout = torch.empty(matrix.shape, device="meta") if layout is None else layout
+        with torch.inference_mode(False):
+            return torch.Tensor._make_wrapper_subclass(
+                cls, layout.shape, layout.stride(), layout.storage_offset(), dtype=matrix.dtype, device=device
+            )
+
+    def __init__(self, matrix: TableMatrix, *_: object) -> None:
+        self._matrix = matrix
+        self._buffer: tuple[int, torch.Tensor] | None = None  # The weight's write_count, and the elements.
+
+    def __repr__(self) -> str:
+        matrix = self._matrix
+        return f"TableView({matrix.part_name} of {matrix.weight.table!r}, shape={tuple(self.shape)})"
+
+    def __deepcopy__(self, memo: object) -> torch.Tensor:
+        return self.clone()
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        weight = self._matrix.weight
+        try:
+            elements = self._read_elements()
+        except UnsupportedOperationError:
+            if weight.requires_grad or weight.save_rows or not self._is_whole():
+                raise
+            elements = torch.tensor(self._matrix.make_reference(), device="cpu")
+        return elements.__reduce_ex__(protocol)
+
+    def to(self, *arguments: Any, **options: Any) -> torch.Tensor:
+        """Optimizer state stays a view when it is moved, and is copied when another optimizer casts it."""
+        if not isinstance(self._matrix, StateMatrix):
+            return super().to(*arguments, **options)
+        is_copy = options.pop("copy", False)
+        device, dtype, *_ = torch._C._nn._parse_to(*arguments, **options)
+        if is_copy or dtype is not None:
+            return self._read_elements().to(device or self.device, dtype)
+        return self if device is None else TableView(self._matrix, device, self._make_layout())
+
+    # These bypass __torch_dispatch__. Serializers such as safetensors call them.
+
+    def data_ptr(self) -> int:
+        return int(self._get_buffer().data_ptr())
+
+    def untyped_storage(self) -> Any:
+        return self._get_buffer().untyped_storage()
+
+    def storage(self) -> Any:
+        return self._get_buffer().storage()
+
+    def tolist(self) -> Any:
+        return self._read_elements().tolist()
+
+    def numpy(self, *, force: bool = False) -> Any:
+        array = self._read_elements().numpy()
+        array.flags.writeable = False  # A write would not reach the table.
+        return array
+
+    def __dlpack__(self, *arguments: Any, **options: Any) -> Any:
+        return self.clone().__dlpack__(*arguments, **options)
+
+    def is_alias_of(self, other: torch.Tensor) -> bool:
+        return (
+            isinstance(other, TableView)
+            and self._matrix.get_identity() == other._matrix.get_identity()
+            and (self.shape, self.stride(), self.storage_offset())
+            == (other.shape, other.stride(), other.storage_offset())
+        )
+
+    def check_source(self, key: str, entry: torch.Tensor) -> bool:
+        """Raises unless the state dict's `entry` can restore this view. Returns whether it has rows."""
+        weight = self._matrix.weight
+        if entry.dtype == torch.int64 and entry.shape == (2,):
+            if weight.save_rows is not False and entry.tolist() != self._matrix.make_reference():
+                raise UnsupportedOperationError(
+                    f"{key} was saved without its rows, so it cannot restore table {weight.table.name!r}. "
+                    "Restore a snapshot of the table, and create its module with save_rows=False."
+                )
+            return False
+        if entry.shape != self.shape:
+            raise UnsupportedOperationError(
+                f"size mismatch for {key}: it has shape {tuple(entry.shape)}; "
+                f"the module of table {weight.table.name!r} has {tuple(self.shape)}"
+            )
+        return True
+
+    def _is_whole(self) -> bool:
+        return bool(self.shape == self._matrix.shape and self.is_contiguous())
+
+    def _make_layout(self) -> torch.Tensor:
+        whole = torch.empty(math.prod(self._matrix.shape), dtype=self.dtype, device="meta")
+        return whole.as_strided(self.shape, self.stride(), self.storage_offset())
+
+    def _get_first_id(self) -> int:
+        return int(self.storage_offset()) // self._matrix.shape[1]
+
+    def _read_rows(self) -> torch.Tensor:
+        """Returns the rows from that of the first element to that of the last."""
+        if self.requires_grad:
+            raise self._matrix.weight.make_error("a differentiable operation")
+        extent = sum((size - 1) * stride for size, stride in zip(self.shape, self.stride(), strict=True))
+        last_id = (self.storage_offset() + extent) // self._matrix.shape[1]
+        first_id = self._get_first_id()
+        return self._matrix.read_rows(first_id, last_id + 1 - first_id if self.numel() else 0)
+
+    def _select_elements(self, rows: torch.Tensor) -> torch.Tensor:
+        return rows.as_strided(self.shape, self.stride(), self.storage_offset() % self._matrix.shape[1])
+
+    def _read_elements(self) -> torch.Tensor:
+        return self._select_elements(self._read_rows())
+
+    def _get_buffer(self) -> torch.Tensor:
+        """Returns a copy whose address is valid for the life of this view."""
+        write_count = self._matrix.weight.write_count
+        if self._buffer is None:
+            self._buffer = write_count, self._read_elements().to(self.device)
+        elif self._buffer[0] != write_count:
+            self._buffer = write_count, self._buffer[1].copy_(self._read_elements())
+        return self._buffer[1]
+
+    @classmethod
+    def __torch_dispatch__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
+        kwargs, name, first = kwargs or {}, func.overloadpacket.__name__, args[0]
+        if (result := func.decompose(*args, **kwargs)) is not NotImplemented:
+            return result
+        if func.namespace != "aten":  # Collectives do not declare what they write.
+            view = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
+            raise view._matrix.weight.make_error(str(func))
+        if isinstance(first, cls):
+            if func is torch.ops.aten.view.dtype and args[1] != first.dtype:
+                return func(first._get_buffer(), args[1])
+            if _is_view_operator(func):
+                layouts = func(first._make_layout(), *args[1:], **kwargs)
+                return tree_map(lambda layout: cls(first._matrix, first.device, layout), layouts)
+            if name.startswith("new_") or name.endswith("_like"):
+                return func(
+                    torch.empty((), dtype=first.dtype, device=first.device).expand(first.shape),
+                    *args[1:],
+                    **kwargs,
+                )
+            if name == "_to_copy":
+                return first._read_elements().to(kwargs.get("device") or first.device, kwargs.get("dtype"))
+        written_views = _list_written_views(func, args, kwargs)
+        for view in written_views:
+            if not view._matrix.is_writable or torch.Tag.inplace_view in func.tags:
+                raise view._matrix.weight.make_error(str(func))
+        if name == "copy_" and written_views and first._is_whole():
+            return first._overwrite_rows(args[1])
+        return cls._run_on_copies(func, args, kwargs, written_views)
+
+    def _overwrite_rows(self, source: torch.Tensor) -> torch.Tensor:
+        """Unlike other operations, needs neither a copy of the table nor rows that can be read."""
+        if not self.is_alias_of(source):
+            rows = source._read_elements() if isinstance(source, TableView) else source.detach()
+            self._matrix.write_rows(torch.arange(len(self), device="cpu"), rows.expand(self.shape))
+        return self
+
+    @classmethod
+    def _run_on_copies(
+        cls, func: Any, args: tuple[Any, ...], kwargs: dict[str, Any], written_views: list["TableView"]
+    ) -> Any:
+        views = {id(value): value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls)}
+        rows = {key: view._read_rows().to(view.device) for key, view in views.items()}
+        old_rows = {id(view): rows[id(view)].to("cpu", copy=True) for view in written_views}
+        copies = {key: view._select_elements(rows[key]) for key, view in views.items()}
+        args, kwargs = tree_map(lambda value: copies.get(id(value), value), (args, kwargs))
+        result = func(*args, **kwargs)
+        for key, old_view_rows in old_rows.items():
+            new_rows = rows[key].cpu()
+            indices = find_changed_rows(old_view_rows, new_rows).nonzero()[:, 0]
+            views[key]._matrix.write_rows(indices + views[key]._get_first_id(), new_rows[indices])
+        originals = {id(copies[key]): views[key] for key in old_rows}
+        return tree_map(lambda value: originals.get(id(value), value), result)

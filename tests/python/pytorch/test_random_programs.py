@@ -1,0 +1,203 @@
+"""Seeded random sequences of training idioms, each run on a local weight and on a table.
+
+BATCHSTORE_PROGRAM_COUNT sets the number of programs.
+"""
+
+import copy
+import io
+import os
+import random
+import uuid
+
+import batchstore.torch
+import pytest
+import torch
+from support.torch_models import TORCH_OPTIMIZERS, requires_torch_2
+from torch.testing import assert_close
+from torch.utils.checkpoint import checkpoint
+
+pytestmark = [requires_torch_2, pytest.mark.filterwarnings("ignore::UserWarning")]
+
+ROW_COUNT, DIM, OPERATION_COUNT = 12, 3, 60
+ALL_IDS = torch.arange(ROW_COUNT)
+OPTIMIZER_OPTIONS = {
+    "SparseSGD": {},
+    "Adagrad": {"lr_decay": 0.1, "initial_accumulator_value": 0.25},
+    "SparseAdam": {"eps": 1e-4},
+}
+
+
+class Program:
+    """Two modules on one table, a dense layer and their optimizers. Each `run_` method is an operation."""
+
+    def __init__(self, seed, table, is_local):
+        self.random, self.table, self.is_local = random.Random(seed), table, is_local
+        torch.manual_seed(seed)
+        options = {"freeze": False, "padding_idx": self.random.choice([None, 2])}
+        if is_local:
+            item = torch.nn.Embedding.from_pretrained(table.get(ALL_IDS), sparse=True, **options)
+            history = torch.nn.EmbeddingBag.from_pretrained(item.weight, sparse=True, **options)
+            history.weight = item.weight
+        else:
+            item = batchstore.torch.Embedding(table, **options)
+            history = batchstore.torch.EmbeddingBag(table.client.open_table(table.name), **options)
+        head = torch.nn.Linear(DIM, 1, dtype=torch.float64)
+        self.model, self.weight = (
+            torch.nn.ModuleDict({"item": item, "history": history, "head": head}),
+            item.weight,
+        )
+
+        name, is_asynchronous = self.random.choice(list(OPTIMIZER_OPTIONS)), self.random.random() < 0.3
+        optimizer_type = TORCH_OPTIMIZERS[name] if is_local else getattr(batchstore.torch, name)
+        options = OPTIMIZER_OPTIONS[name] | ({} if is_local else {"asynchronous": is_asynchronous})
+        self.sparse_optimizer = optimizer_type([self.weight], lr=0.02, **options)
+        dense_module = head if self.random.random() < 0.5 or is_local else self.model
+        is_fused = self.random.random() < 0.5
+        self.dense_optimizer = torch.optim.AdamW(dense_module.parameters(), eps=1e-4, fused=is_fused)
+        self.scaler = torch.amp.GradScaler("cpu", init_scale=2**10)
+        self.restore_checkpoint, self.prefetched_input, self.snapshot_name = None, None, None
+
+    def choose_ids(self):
+        return torch.tensor([self.random.choices(range(ROW_COUNT), k=3) for _ in range(2)])
+
+    def list_optimizers(self):
+        return self.random.sample([self.sparse_optimizer, self.dense_optimizer], 2)
+
+    def compute_loss(self):
+        loss = self.model.head.bias.square().sum()
+        for _ in range(self.random.randint(1, 2)):
+            module, ids = self.model[self.random.choice(["item", "history"])], self.choose_ids()
+            if self.random.random() < 0.3 and not self.is_local:
+                module = torch.compile(module, backend="aot_eager", fullgraph=True, dynamic=False)
+            scale = torch.ones((), dtype=torch.float64, requires_grad=True)
+
+            def look_up_rows(scale, module=module, ids=ids):
+                return module(ids) * scale
+
+            if self.random.random() < 0.3:
+                rows = checkpoint(look_up_rows, scale, use_reentrant=self.random.random() < 0.5)
+            else:
+                rows = look_up_rows(scale)
+            loss = loss + self.model.head(rows).sin().mean()
+        return loss
+
+    def run_backward(self):
+        (loss := self.compute_loss()).backward()
+        return loss.detach()
+
+    def run_training_step(self):
+        self.model.zero_grad()
+        loss = self.run_backward()
+        for optimizer in self.list_optimizers():
+            optimizer.step()
+            optimizer.zero_grad()
+        return loss
+
+    def run_scaled_step(self):
+        self.model.requires_grad_().zero_grad()
+        factor = self.random.choice([1, 1, float("inf")])
+        self.scaler.scale(self.compute_loss() * factor).backward()
+        for optimizer in self.list_optimizers()[: self.random.randint(0, 2)]:
+            self.scaler.unscale_(optimizer)
+        for optimizer in self.list_optimizers():
+            self.scaler.step(optimizer)
+        self.scaler.update()
+        self.model.zero_grad()
+        return self.scaler.get_scale()
+
+    def run_one_optimizer(self):
+        self.list_optimizers()[0].step(self.random.choice([None, self.run_backward]))
+
+    def run_zero_grad(self):
+        owner = self.random.choice([self.model, self.model.history, self.sparse_optimizer])
+        owner.zero_grad(set_to_none=self.random.random() < 0.5)
+
+    def run_selected_gradient(self):
+        inputs = [self.model.head.weight, self.weight][: 1 + self.weight.requires_grad]
+        loss = self.model.head(self.model.item(self.choose_ids())).sum()
+        return torch.autograd.grad(loss, self.random.choice(inputs))[0].to_dense()
+
+    def run_gradient_edit(self):
+        if self.weight.grad is not None:
+            if self.random.random() < 0.5:
+                self.weight.grad.mul_(0.5)
+            else:
+                self.weight.grad = self.weight.grad / 3
+
+    def run_freezing(self):
+        self.model[self.random.choice(["item", "history"])].requires_grad_(self.random.random() < 0.7)
+
+    def run_schedule(self):
+        self.sparse_optimizer.param_groups[0]["lr"] = self.random.uniform(0, 0.05)
+
+    def run_prefetch(self):
+        output = None if self.prefetched_input is None else self.model.item(self.prefetched_input).detach()
+        ids = self.choose_ids()
+        self.prefetched_input = ids if self.is_local else self.model.item.prefetch(ids)
+        return output
+
+    def run_copy(self):
+        return copy.deepcopy(self.model).history(self.choose_ids()).detach()
+
+    def run_state_dict_edit(self):
+        self.model.requires_grad_()
+        entry, index = self.model.state_dict()["history.weight"], self.random.randrange(ROW_COUNT)
+        self.random.choice([entry, entry[index], entry[index:, 1], entry.t()[:2]]).mul_(0.9).add_(0.01)
+        entry[[index, 0]] = 0.5
+
+    def run_state_dict_round_trip(self):
+        for owner in (self.model, *self.list_optimizers()):
+            owner.load_state_dict(owner.state_dict())
+
+    def run_save(self):
+        self.model.requires_grad_()
+        owners, file = (self.model, self.sparse_optimizer, self.dense_optimizer), io.BytesIO()
+        torch.save([owner.state_dict() for owner in owners], file)
+        uses_snapshot = self.random.random() < 0.5 and not self.is_local
+        if uses_snapshot:
+            self.sparse_optimizer.flush()
+            self.table.create_snapshot(snapshot_name := uuid.uuid4().hex)
+            if self.snapshot_name:
+                self.table.client.drop_table(self.snapshot_name)
+            self.snapshot_name = snapshot_name
+
+        def restore_checkpoint():
+            if uses_snapshot:
+                self.sparse_optimizer.flush()
+                self.table.restore_snapshot(snapshot_name)
+            for owner, state_dict in zip(owners, torch.load(io.BytesIO(file.getvalue())), strict=True):
+                owner.load_state_dict(state_dict)
+
+        self.restore_checkpoint = restore_checkpoint
+
+    def run_restore(self):
+        self.model.requires_grad_()
+        self.prefetched_input = None
+        if self.restore_checkpoint:
+            self.restore_checkpoint()
+
+    def get_observation(self):
+        gradient = self.weight.grad
+        return {
+            "gradient": None if gradient is None else gradient.to_dense(),
+            "rows": self.weight.detach().clone() if self.is_local else self.table.get(ALL_IDS),
+            "head": copy.deepcopy(dict(self.model.head.state_dict())),
+        }
+
+
+OPERATIONS = [name for name in vars(Program) if name.startswith("run_")]
+OPERATIONS += ["run_backward", "run_training_step", "run_one_optimizer"] * 2
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("BATCHSTORE_PROGRAM_COUNT", "12"))))
+def test_random_program_matches_torch(create_table, seed):
+    table = create_table(ROW_COUNT, DIM, dtype="float64", unwritten_rows="random", initial_scale=1)
+    programs = [Program(seed, table, is_local) for is_local in (True, False)]
+    operations = random.Random(seed).choices(OPERATIONS, k=OPERATION_COUNT)
+    with torch._dynamo.config.patch(recompile_limit=64):
+        for index, operation in enumerate(operations, 1):
+            expected, actual = (
+                {"result": getattr(program, operation)(), **program.get_observation()} for program in programs
+            )
+            assert_close(actual, expected, msg=lambda text, end=index: f"after {operations[:end]}: {text}")
+    assert table.get_versioned(ALL_IDS).written.any() or "run_restore" in operations
