@@ -64,7 +64,7 @@ struct ClientCore::State {
 
   client::ClientContext context;
   client::GroupClients groups;
-  client::WriteWindow write_window;
+  client::RestoreGenerations restore_generations;
   client::ServerRouter router{context, groups};
   client::ServerPool servers{context, router};
   client::ReadSender read_sender{context, servers};
@@ -90,7 +90,7 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
                               Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, *entry, state_->write_window, entry,
+      Role::kWriter, deadline, *entry, state_->restore_generations, entry,
       client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
 }
 
@@ -99,7 +99,7 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
                                StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, *entry, state_->write_window, entry,
+      Role::kWriter, deadline, *entry, state_->restore_generations, entry,
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update}, std::move(on_complete));
 }
 

@@ -18,10 +18,8 @@ GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& serv
       writer_(context, leader_, servers_) {}
 
 bool GroupClient::handle_frame(ServerId server, Bytes frame) {
-  return dispatch_message<WriteReply>(
-             frame, [&](const WriteReply& reply) { writer_.handle_reply(server, reply); }) ||
-         dispatch_message<RetryNotification>(
-             frame, [&](const RetryNotification& message) { writer_.handle_retry_notification(message); });
+  return dispatch_message<WriteReply>(frame,
+                                      [&](const WriteReply& reply) { writer_.handle_reply(server, reply); });
 }
 
 void GroupClient::on_server_failure(const PeerLink& server) {

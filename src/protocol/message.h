@@ -26,7 +26,6 @@ enum class MessageType : uint8_t {
   kProtocolError,
   kImportPartRequest,
   kImportPartReply,
-  kRetryNotification,
   kLeaderAnnouncement,
   kPlanConfirmation,
   // Accepted only from Role::kNode.

@@ -41,8 +41,10 @@ struct RowWrite {
 struct WriteRequest {
   static constexpr MessageType kType = MessageType::kWriteRequest;
   WriteOperation operation;
+  // Until the call times out. A write that has not started by then is answered with kBusy.
+  Duration remaining_time = Duration::max();
   std::vector<RowWrite> writes;
-  BATCHSTORE_FIELDS(operation, writes)
+  BATCHSTORE_FIELDS(operation, remaining_time, writes)
 };
 
 // An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk and
@@ -62,16 +64,9 @@ struct WriteResult {
 struct WriteReply {
   static constexpr MessageType kType = MessageType::kWriteReply;
   CommitIndex commit_index = 0;
+  Duration retry_delay{};  // For the results with kBusy.
   std::vector<WriteResult> results;
-  BATCHSTORE_FIELDS(commit_index, results)
-};
-
-// The primary has room for writes that it answered with kBusy, so the client may end their backoff. It
-// says nothing about any attempt.
-struct RetryNotification {
-  static constexpr MessageType kType = MessageType::kRetryNotification;
-  std::vector<uint64_t> request_ids;
-  BATCHSTORE_FIELDS(request_ids)
+  BATCHSTORE_FIELDS(commit_index, retry_delay, results)
 };
 
 // Symbols for a table in TableState::kImporting. Each part of the import has one connection per server.

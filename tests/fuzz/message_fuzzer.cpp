@@ -47,7 +47,6 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(SymbolReply)
     BATCHSTORE_MESSAGE_CASE(WriteRequest)
     BATCHSTORE_MESSAGE_CASE(WriteReply)
-    BATCHSTORE_MESSAGE_CASE(RetryNotification)
     BATCHSTORE_MESSAGE_CASE(ViewRequest)
     BATCHSTORE_MESSAGE_CASE(ViewReply)
     BATCHSTORE_MESSAGE_CASE(Topology)

@@ -39,6 +39,7 @@ class LeaderLink final : private PeerLink::Observer {
 
   void refresh_view();
   // Until the first ViewReply, the roster of the configuration with every member in sync.
+  GroupId get_group() const { return group_; }
   const GroupView& get_view() const { return view_; }
   // Returns when the request for the current view was sent.
   Duration get_view_time() const { return view_time_; }

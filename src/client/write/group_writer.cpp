@@ -28,14 +28,35 @@ GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool&
       next_request_id_(context.runtime.generate_random()),
       timer_(context.runtime.create_timer([this] { process_due_writes(); })) {}
 
-void GroupWriter::add_write(WriteSource& source, uint32_t index, const RowLocation& location) {
-  const auto entry = writes_.try_emplace(writes_.end(), next_request_id_++,
-                                         Write{.source = &source, .location = location, .index = index});
-  set_due_time(entry->second, Duration{});
+void GroupWriter::add_source(WriteSource& source) {
+  window_.add_source(source);
+  if (window_.can_start_rows()) set_timer({});
 }
 
-void GroupWriter::remove_writes(const WriteSource& source) {
-  absl::erase_if(writes_, [&](const auto& entry) { return entry.second.source == &source; });
+bool GroupWriter::start_next_row(WriteSource& source) {
+  const std::optional<WriteSource::Row> row = source.take_next_row(leader_.get_group());
+  if (row)
+    writes_.try_emplace(writes_.end(), next_request_id_++,
+                        Write{.source = &source, .location = row->location, .index = row->index});
+  return row.has_value();
+}
+
+void GroupWriter::release_window(const Write& write) {
+  if (write.is_suspended) window_.resume_row(*write.source);
+  window_.remove_row(*write.source);
+  if (window_.can_start_rows()) set_timer({});
+}
+
+void GroupWriter::remove_source(const WriteSource& source, bool has_open_rows) {
+  window_.remove_source(source);
+  if (!has_open_rows) return;
+  const bool has_timed_out = context_.runtime.get_time() >= source.get_call().get_deadline();
+  absl::erase_if(writes_, [&](const auto& entry) {
+    if (entry.second.source != &source) return false;
+    if (has_timed_out && !entry.second.is_suspended) window_.record_overload(source);
+    release_window(entry.second);
+    return true;
+  });
 }
 
 bool GroupWriter::has_write_in_doubt(const WriteSource& source) const {
@@ -74,13 +95,19 @@ std::optional<ServerId> GroupWriter::find_primary_server(const Write& write) con
 
 void GroupWriter::set_due_time(Write& write, Duration time) {
   write.due_time = time;
+  set_timer(time);
+}
+
+void GroupWriter::set_timer(Duration time) {
   if (timer_deadline_ <= time) return;
   timer_deadline_ = time;
   timer_->set_deadline(time);
 }
 
 void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
-  if (code != ReplyCode::kBusy) leader_.refresh_view();
+  leader_.refresh_view();
+  if (!std::exchange(write.is_suspended, true)) window_.suspend_row(*write.source);
+  if (window_.can_start_rows()) set_timer({});
   write.server.reset();
   write.last_code = code;
   const auto [entry, is_new] = retry_times_.try_emplace(write.retry_count++);
@@ -90,10 +117,19 @@ void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
   set_due_time(write, entry->second);
 }
 
+void GroupWriter::retry_after_busy(Write& write, Duration retry_time) {
+  ++context_.statistics.busy_replies;
+  window_.record_overload(*write.source);
+  write.server.reset();
+  write.last_code = ReplyCode::kBusy;
+  set_due_time(write, retry_time);
+}
+
 void GroupWriter::process_due_writes() {
   const Duration now = context_.runtime.get_time();
   timer_deadline_ = Duration::max();
   absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  window_.start_rows(now, [this](WriteSource& source) { return start_next_row(source); });
   absl::btree_set<ServerId> silent_servers;
   std::vector<uint64_t> abandoned_ids;
   for (auto& [request_id, write] : writes_) {
@@ -134,7 +170,9 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   attempt.since = write.since;
   if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
     send_attempts(*primary, attempts);
-  if (std::exchange(write.was_sent, true)) ++context_.statistics.write_retries;
+  if (write.attempt_count++ != 0) ++context_.statistics.write_retries;
+  if (std::exchange(write.is_suspended, false)) window_.resume_row(*write.source);
+  write.send_time = now;
   ++write.doubt_count;
   write.server = primary;
   set_due_time(write, now + kSilenceCheckInterval);
@@ -143,7 +181,9 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
 void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts) {
   if (attempts.empty()) return;
   servers_.get_server_link(server).send(
-      WriteRequest{.operation = unsent_source_->get_operation(), .writes = std::exchange(attempts, {})});
+      WriteRequest{.operation = unsent_source_->get_operation(),
+                   .remaining_time = unsent_source_->get_call().get_deadline() - context_.runtime.get_time(),
+                   .writes = std::exchange(attempts, {})});
   contact_epochs_[server] = leader_.get_view().epoch;
 }
 
@@ -163,27 +203,34 @@ void GroupWriter::probe_silent_server(ServerId server) {
 void GroupWriter::complete_write(Writes::iterator entry, Status status, Version version) {
   const Write write = entry->second;
   writes_.erase(entry);
+  release_window(write);
   write.source->complete_row(write.index, std::move(status), version);
 }
 
 void GroupWriter::handle_reply(ServerId server, const WriteReply& reply) {
   leader_.record_commit_index(reply.commit_index);
-  for (const WriteResult& result : reply.results) handle_result(server, result);
+  const Duration now = context_.runtime.get_time();
+  const Duration retry_time = now + std::min<Duration>(reply.retry_delay, kMaxCommitIndexAge);
+  for (const WriteResult& result : reply.results) handle_result(server, result, now, retry_time);
 }
 
-void GroupWriter::handle_result(ServerId server, const WriteResult& result) {
+void GroupWriter::handle_result(ServerId server, const WriteResult& result, Duration now,
+                                Duration retry_time) {
   const auto entry = writes_.find(result.request_id);
   if (entry == writes_.end()) return;
   Write& write = entry->second;
-  if (result.code == ReplyCode::kOk) return complete_write(entry, {}, result.version);
+  if (result.code == ReplyCode::kOk) {
+    if (write.attempt_count == 1) window_.record_completion(*write.source, now, now - write.send_time);
+    return complete_write(entry, {}, result.version);
+  }
   if (!result.is_in_doubt && write.doubt_count > 0) --write.doubt_count;
   if (result.code == ReplyCode::kOutdatedTable) write.source->handle_restore(result.version);
   Status status = write.source->describe_rejection(write.index, result);
   // Versions never repeat, so a delayed attempt fails too.
   if (result.code == ReplyCode::kVersionMismatch) return complete_write(entry, std::move(status), 0);
   if (write.server != server) return;  // The answer to an earlier attempt.
+  if (result.code == ReplyCode::kBusy) return retry_after_busy(write, retry_time);
   if (status.ok() || (result.code == ReplyCode::kHistoryTooShort && write.doubt_count == 0)) {
-    if (result.code == ReplyCode::kBusy) ++context_.statistics.busy_replies;
     return schedule_retry(write, result.code);
   }
   if (write.doubt_count > 0) {
@@ -191,13 +238,6 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result) {
     status = {ErrorCode::kOutcomeUnknown, "an earlier attempt may have been applied: " + status.message};
   }
   complete_write(entry, std::move(status), 0);
-}
-
-void GroupWriter::handle_retry_notification(const RetryNotification& notification) {
-  for (const uint64_t request_id : notification.request_ids) {
-    const auto entry = writes_.find(request_id);
-    if (entry != writes_.end() && !entry->second.server) set_due_time(entry->second, Duration{});
-  }
 }
 
 void GroupWriter::on_server_failure(ServerId server) {
@@ -217,7 +257,7 @@ void GroupWriter::on_view_change() {
       if (find_primary_server(write) == write.server) continue;
       BATCHSTORE_PROBE("client.write_moved_to_new_primary");
       write.server.reset();
-    } else if (write.retry_count > 0 && !has_changed) {
+    } else if (write.last_code != ReplyCode::kOk && !has_changed) {
       continue;
     }
     set_due_time(write, Duration{});

@@ -4,39 +4,22 @@
 
 #include "client/links/leader_link.h"
 #include "client/links/server_pool.h"
+#include "client/write/write_window.h"
 
 namespace batchstore::client {
-
-// The rows of one call, identified by their indexes in it.
-class WriteSource {
- public:
-  virtual ~WriteSource() = default;
-  virtual const WriteOperation& get_operation() const = 0;
-  // Leaves request_id and since unset.
-  virtual RowWrite make_row_write(uint32_t index) const = 0;
-  // Returns the error for a result that no retry can change, or OK for any other result.
-  virtual Status describe_rejection(uint32_t index, const WriteResult& result) const = 0;
-  // A primary knows of a later restore than get_operation() names.
-  virtual void handle_restore(uint64_t restore_generation) = 0;
-  // After a row has failed, only the attempts that are in doubt are settled.
-  virtual bool has_failed() const = 0;
-  // `version` is 0 unless the row was written. May call add_write and remove_writes.
-  virtual void complete_row(uint32_t index, Status status, Version version) = 0;
-};
 
 class GroupWriter {
  public:
   GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool& servers);
 
-  // Writes the row at `index` of `source`, and reports to its complete_row, never inside this call.
-  void add_write(WriteSource& source, uint32_t index, const RowLocation& location);
-  void remove_writes(const WriteSource& source);
+  // Writes the rows that `source` has in this group, and reports to its complete_row, never inside this call.
+  void add_source(WriteSource& source);
+  void remove_source(const WriteSource& source, bool has_open_rows);
   bool has_write_in_doubt(const WriteSource& source) const;
   // Explains why the writes of `source` are incomplete, or returns nullopt if it has none here.
   std::optional<Status> describe_delay(const WriteSource& source) const;
 
   void handle_reply(ServerId server, const WriteReply& reply);
-  void handle_retry_notification(const RetryNotification& notification);
   void on_server_failure(ServerId server);
   void on_view_change();
 
@@ -48,22 +31,28 @@ class GroupWriter {
     uint32_t index = 0;
     uint32_t doubt_count = 0;  // Attempts that may have been applied.
     uint32_t retry_count = 0;
-    bool was_sent = false;
+    uint32_t attempt_count = 0;
+    bool is_suspended = false;  // See WriteWindow::suspend_row.
     ReplyCode last_code = ReplyCode::kOk;
     std::optional<ServerId> server;  // That has yet to answer the last attempt.
+    Duration send_time{};            // Of the last attempt.
     Duration due_time{};             // Of the next attempt, or of the next check for a silent server.
   };
   using Writes = absl::btree_map<uint64_t, Write>;  // By request id.
 
   std::optional<ServerId> find_primary_server(const Write& write) const;
+  bool start_next_row(WriteSource& source);
+  void release_window(const Write& write);
+  void set_timer(Duration time);
   void set_due_time(Write& write, Duration time);
   void schedule_retry(Write& write, ReplyCode code);
+  void retry_after_busy(Write& write, Duration retry_time);
   void process_due_writes();
   void add_attempt(uint64_t request_id, Write& write, Duration now);
   void send_attempts(ServerId server, std::vector<RowWrite>& attempts);
   void send_all_attempts();
   void probe_silent_server(ServerId server);
-  void handle_result(ServerId server, const WriteResult& result);
+  void handle_result(ServerId server, const WriteResult& result, Duration now, Duration retry_time);
   void complete_write(Writes::iterator entry, Status status, Version version);
 
   ClientContext& context_;
@@ -72,6 +61,7 @@ class GroupWriter {
   PositionSet primary_candidates_;
   PositionSet lagging_;
   uint64_t next_request_id_;
+  WriteWindow window_;
   Writes writes_;
   // During process_due_writes: the attempts of unsent_source_ that are not yet in a request.
   const WriteSource* unsent_source_ = nullptr;

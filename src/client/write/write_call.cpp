@@ -8,20 +8,16 @@ namespace batchstore::client {
 namespace {
 
 constexpr size_t kRowOverheadBytes = 256;
-constexpr size_t kCallWindowBytes = size_t{6} << 20U;
-constexpr size_t kClientWindowBytes = 2 * kCallWindowBytes;
-// Rows are admitted only when a window has this much room, so that the requests stay large.
-constexpr size_t kMinRefillBytes = kCallWindowBytes / 2;
 
 }  // namespace
 
-WriteCall::WriteCall(ClientContext& context, const GroupClients& groups, WriteWindow& window,
-                     std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
-                     StatusCallback on_complete)
+WriteCall::WriteCall(ClientContext& context, const GroupClients& groups,
+                     RestoreGenerations& restore_generations, std::shared_ptr<const TableContext> table,
+                     const WriteArguments& arguments, StatusCallback on_complete)
     : Call(std::move(on_complete)),
       context_(context),
       groups_(groups),
-      window_(window),
+      restore_generations_(restore_generations),
       table_(std::move(table)),
       arguments_(arguments),
       operation_{.table = table_->spec.id,
@@ -52,11 +48,11 @@ void WriteCall::start() {
   if (Status status = validate_arguments(); !status.ok()) return finish(std::move(status));
   if (arguments_.ids.empty()) return finish({});
   if (arguments_.kind == WriteKind::kPut) repeats_ = RepeatIndex(arguments_.ids);
-  if (const auto known = window_.restore_generations.find(operation_.creation_id);
-      known != window_.restore_generations.end())
+  if (const auto known = restore_generations_.find(operation_.creation_id);
+      known != restore_generations_.end())
     operation_.restore_generation = std::max(operation_.restore_generation, known->second);
-  window_.waiting_calls.emplace(get_id(), this);
-  admit_waiting_calls();
+  next_indexes_.resize(groups_.size());
+  for (const auto& group : groups_) group->get_writer().add_source(*this);
 }
 
 // A call that waits for a primary asks for views.
@@ -70,33 +66,23 @@ void WriteCall::on_group_change() {
 
 // Unless something shows that the call preceded the restore, only its handle did, and it continues.
 void WriteCall::handle_restore(uint64_t restore_generation) {
-  if (window_.restore_generations.size() > kMaxTableCount) window_.restore_generations.clear();
-  window_.restore_generations[operation_.creation_id] = restore_generation;
+  if (restore_generations_.size() > kMaxTableCount) restore_generations_.clear();
+  restore_generations_[operation_.creation_id] = restore_generation;
   if (completed_count_ == 0 && restore_generation <= observed_generation_)
     operation_.restore_generation = std::max(operation_.restore_generation, restore_generation);
 }
 
 size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
 
-// Returns with the call still in waiting_calls only if the client's window is full.
-void WriteCall::admit_rows() {
-  for (; next_index_ < arguments_.ids.size() && !has_failed(); ++next_index_) {
-    if (repeats_.is_repeat(next_index_)) continue;
-    if (open_count_ * get_row_cost() >= kCallWindowBytes) break;
-    if (window_.used_bytes >= kClientWindowBytes) return;
-    const RowLocation location =
-        table_->placement.locate_row(static_cast<uint64_t>(arguments_.ids[next_index_]));
-    groups_[location.group]->get_writer().add_write(*this, static_cast<uint32_t>(next_index_), location);
+std::optional<WriteSource::Row> WriteCall::take_next_row(GroupId group) {
+  for (size_t& index = next_indexes_[group]; index < arguments_.ids.size() && !has_failed(); ++index) {
+    if (repeats_.is_repeat(index)) continue;
+    const RowLocation location = table_->placement.locate_row(static_cast<uint64_t>(arguments_.ids[index]));
+    if (location.group != group) continue;
     ++open_count_;
-    window_.used_bytes += get_row_cost();
+    return Row{static_cast<uint32_t>(index++), location};
   }
-  window_.waiting_calls.erase(get_id());
-}
-
-void WriteCall::admit_waiting_calls() {
-  while (!window_.waiting_calls.empty() && window_.used_bytes < kClientWindowBytes) {
-    window_.waiting_calls.begin()->second->admit_rows();
-  }
+  return std::nullopt;
 }
 
 RowWrite WriteCall::make_row_write(uint32_t index) const {
@@ -108,6 +94,7 @@ RowWrite WriteCall::make_row_write(uint32_t index) const {
 }
 
 Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) const {
+  if (result.code == ReplyCode::kBusy) return {};
   const std::string row = fmt::format("row {} of table '{}'", arguments_.ids[index], table_->spec.name);
   switch (result.code) {
     case ReplyCode::kVersionMismatch:
@@ -139,7 +126,6 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
 
 void WriteCall::complete_row(uint32_t index, Status status, Version version) {
   --open_count_;
-  window_.used_bytes -= get_row_cost();
   last_completion_time_ = context_.runtime.get_time();
   if (!has_failed() || status.code == ErrorCode::kOutcomeUnknown) result_ = std::move(status);
   do {
@@ -147,21 +133,11 @@ void WriteCall::complete_row(uint32_t index, Status status, Version version) {
     ++completed_count_;
     index = repeats_.get_next(index);
   } while (index != RepeatIndex::kEnd);
-  const bool has_more_rows = !has_failed() && next_index_ < arguments_.ids.size();
-  if (open_count_ == 0 && !has_more_rows) return finish(result_);
-  if (has_more_rows && open_count_ * get_row_cost() + kMinRefillBytes <= kCallWindowBytes) {
-    window_.waiting_calls.emplace(get_id(), this);
-  }
-  if (window_.used_bytes + kMinRefillBytes <= kClientWindowBytes) admit_waiting_calls();
+  if (open_count_ == 0 && (has_failed() || completed_count_ == arguments_.ids.size())) finish(result_);
 }
 
 void WriteCall::stop() {
-  window_.waiting_calls.erase(get_id());
-  if (open_count_ != 0) {
-    for (const auto& group : groups_) group->get_writer().remove_writes(*this);
-    window_.used_bytes -= open_count_ * get_row_cost();
-  }
-  admit_waiting_calls();
+  for (const auto& group : groups_) group->get_writer().remove_source(*this, open_count_ != 0);
 }
 
 Status WriteCall::describe_timeout() const {

@@ -1,4 +1,4 @@
-// Writes rows through a bounded window, and reports exactly which of them were written.
+// Writes rows through the windows of their groups, and reports exactly which of them were written.
 #pragma once
 
 #include "client/group_client.h"
@@ -15,23 +15,20 @@ struct WriteArguments {
   RowUpdate update;
 };
 
-class WriteCall;
-
-// What all write calls of a client share.
-struct WriteWindow {
-  size_t used_bytes = 0;
-  absl::btree_map<CallId, WriteCall*> waiting_calls;
-  absl::btree_map<uint64_t, uint64_t> restore_generations;  // That primaries have named, by creation id.
-};
+// The latest restore generations that primaries have named to a client, by the tables' creation ids.
+using RestoreGenerations = absl::btree_map<uint64_t, uint64_t>;
 
 class WriteCall final : public Call, private WriteSource {
  public:
-  WriteCall(ClientContext& context, const GroupClients& groups, WriteWindow& window,
+  WriteCall(ClientContext& context, const GroupClients& groups, RestoreGenerations& restore_generations,
             std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
             StatusCallback on_complete);
 
  private:
   const WriteOperation& get_operation() const override { return operation_; }
+  const Call& get_call() const override { return *this; }
+  size_t get_row_cost() const override;
+  std::optional<Row> take_next_row(GroupId group) override;
   RowWrite make_row_write(uint32_t index) const override;
   Status describe_rejection(uint32_t index, const WriteResult& result) const override;
   void handle_restore(uint64_t restore_generation) override;
@@ -45,19 +42,16 @@ class WriteCall final : public Call, private WriteSource {
   Status get_abort_status(Status cause) const override;
 
   Status validate_arguments() const;
-  size_t get_row_cost() const;
-  void admit_rows();
-  void admit_waiting_calls();
 
   ClientContext& context_;
   const GroupClients& groups_;
-  WriteWindow& window_;
+  RestoreGenerations& restore_generations_;
   std::shared_ptr<const TableContext> table_;
   WriteArguments arguments_;
   WriteOperation operation_;
   size_t input_bytes_;
   RepeatIndex repeats_;
-  size_t next_index_ = 0;
+  std::vector<size_t> next_indexes_;  // By group: where the search for its next row continues.
   size_t open_count_ = 0;
   size_t completed_count_ = 0;  // Includes repeated ids.
   Duration last_completion_time_ = Duration::min();

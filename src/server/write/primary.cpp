@@ -44,7 +44,7 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
                               {.request_id = write.request_id, .code = code, .version = restore_generation});
   }
   uint64_t turn_offset = 0;
-  for (QueuedWrite& write : intake_.admit_writes(connection, request.operation, valid_writes)) {
+  for (QueuedWrite& write : intake_.admit_writes(connection, request, valid_writes)) {
     queue_write(std::move(write), turn_offset++);
   }
 }
@@ -159,7 +159,23 @@ void Primary::make_loaded(RowId id, Row& row) {
   loaded_rows_.push_back(id);
 }
 
+void Primary::drop_expired_writes(Row& row) {
+  const Duration now = context_.get_time();
+  const auto expired = std::ranges::remove_if(row.writes, [&](QueuedWrite& write) {
+    if (write.request->deadline > now) return false;
+    BATCHSTORE_PROBE("primary.expired_write_dropped");
+    finish_write(write, ReplyCode::kBusy);
+    return true;
+  });
+  if (!expired.empty()) row.writes.erase(expired.begin(), expired.end());
+}
+
 bool Primary::prepare_row(RowId id, Row& row) {
+  drop_expired_writes(row);
+  if (row.writes.empty()) {
+    retire_row(id);
+    return false;
+  }
   const TableId state_table = row.writes.front().request->operation.get_state_table();
   const RowKey state_key{row.key.stripe, state_table, row.key.slot};
   ReplyCode code = check_row(context_, row.key);

@@ -65,6 +65,8 @@ class Primary {
   void schedule_progress(Duration time);
   void advance_rows();
   bool has_capacity() const;
+  // Requires that the row has no batch in flight.
+  void drop_expired_writes(Row& row);
   // Returns whether the row's next batch can start. Otherwise starts a load, or blocks or erases the row.
   bool prepare_row(RowId id, Row& row);
   void finish_load(const RowLoader::Load& load, Buffer record);

@@ -15,6 +15,7 @@ struct QueuedRequest {
   WriteOperation operation;
   Buffer inputs;
   Duration arrival_time{};
+  Duration deadline{};  // The client has given up by then.
   size_t unanswered_count = 0;
   uint64_t queue_cost = 0;
 };

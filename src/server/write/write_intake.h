@@ -2,7 +2,6 @@
 #pragma once
 
 #include "server/server_context.h"
-#include "server/write/refused_writes.h"
 #include "server/write/row_editor.h"
 
 namespace batchstore {
@@ -11,9 +10,10 @@ class WriteIntake {
  public:
   WriteIntake(const ServerContext& context, ServerStatus& status) : context_(context), status_(status) {}
 
-  // Copies and returns the first of `writes`, as many as fit, and answers the others with kBusy. Each
-  // returned write must be passed to finish_write. All inputs must have the same size.
-  std::vector<QueuedWrite> admit_writes(ConnectionId connection, const WriteOperation& operation,
+  // Copies and returns the first of `writes`, which are from `request`, as many as fit, and answers the
+  // others with kBusy. Each returned write must be passed to finish_write. All inputs must have the same
+  // size.
+  std::vector<QueuedWrite> admit_writes(ConnectionId connection, const WriteRequest& request,
                                         std::span<const RowWrite> writes);
   // Sends write.result.
   void finish_write(const QueuedWrite& write);
@@ -21,15 +21,15 @@ class WriteIntake {
   void send_result(ConnectionId connection, const WriteResult& result);
 
  private:
-  uint64_t get_free_bytes(uint64_t reserved_bytes = 0) const;
   void refuse_writes(ConnectionId connection, std::span<const RowWrite> writes);
-  void notify_refused_writes(uint64_t freed_bytes);
   void send_replies();
 
   const ServerContext& context_;
   ServerStatus& status_;
   uint64_t queued_bytes_ = 0;
-  RefusedWrites refused_writes_;
+  Duration last_latency_{};        // Of the last request that left the queue.
+  Duration last_progress_time_{};  // When that happened, or the queue stopped being empty.
+  Duration last_retry_time_{};     // That a refusal has named.
   absl::btree_map<ConnectionId, WriteReply> unsent_replies_;
   std::unique_ptr<Timer> reply_timer_ = context_.environment.runtime.create_timer([this] { send_replies(); });
 };

@@ -96,7 +96,6 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(SymbolReply);
   TRACE_TYPE(WriteRequest);
   TRACE_TYPE(WriteReply);
-  TRACE_TYPE(RetryNotification);
   TRACE_TYPE(ViewReply);
   TRACE_TYPE(CatalogRequest);
   TRACE_TYPE(CatalogReply);

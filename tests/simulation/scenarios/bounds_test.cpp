@@ -107,7 +107,7 @@ TEST_F(UnboundedState, PlansFitShortReadQueues) {
   for (const PendingCall& read : reads) EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
 }
 
-TEST_F(UnboundedState, RefusedWritesEnterTheQueueInOrderOnceItHasRoom) {
+TEST_F(UnboundedState, RefusedWritesRetryAtTheRateOfTheQueue) {
   // The held reply also delays heartbeats, which must not move the row to another primary.
   start_cluster({.timing = {.lag_timeout = 500ms}, .limits = {.queued_write_bytes = 1}});
   intercept_frames(MessageType::kCommitReply, FrameAction::kHold);
@@ -117,12 +117,25 @@ TEST_F(UnboundedState, RefusedWritesEnterTheQueueInOrderOnceItHasRoom) {
     run_for(20ms);
   }
   ASSERT_EQ(get_probe_count("client.write_moved_to_new_primary"), 0);
-  // The oldest writes now have the longest backoff.
+  EXPECT_LT(get_probe_count("primary.queue_full"), 2 * puts.size());
   cluster_->set_frame_hook(nullptr);
-  for (const PendingCall& put : puts) {
-    EXPECT_FALSE(put->has_value()) << "it overtook an earlier write";
-    EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
-  }
+  run_for(2 * cluster_->config.timing.get_blocking_timeout());
+  for (const PendingCall& put : puts) EXPECT_TRUE(put->has_value() && put->value().ok());
+}
+
+TEST_F(UnboundedState, AWriteThatExpiresInTheQueueIsNotApplied) {
+  start_cluster({.timing = {.lag_timeout = 500ms}});
+  intercept_frames(MessageType::kCommitReply, FrameAction::kHold);
+  const PendingCall first = start_write(WriteKind::kPut, {kRow});
+  wait_for_interception();
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, {kRow}, 0, /*timeout=*/50ms)),
+            ErrorCode::kOutcomeUnknown);
+  run_for(10ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(first), ErrorCode::kOk);
+  run_for(100ms);
+  EXPECT_EQ(get_probe_count("primary.expired_write_dropped"), 1);
+  EXPECT_EQ(cluster_->servers[get_plain_server(kRow)].get_status().writes_committed, 1);
 }
 
 TEST_F(UnboundedState, RetainedDeltasPauseWritesForOneRetention) {

@@ -47,10 +47,10 @@ PendingCall Scenario::start_read(std::vector<int64_t> ids, size_t client, Durati
   return call;
 }
 
-PendingCall Scenario::start_write(WriteKind kind, std::vector<int64_t> ids, size_t client) {
+PendingCall Scenario::start_write(WriteKind kind, std::vector<int64_t> ids, size_t client, Duration timeout) {
   auto call = std::make_shared<std::optional<Status>>();
   run_for(1ns);
-  cluster_->clients[client].start_write(*table_, kind, std::move(ids), kCallTimeout,
+  cluster_->clients[client].start_write(*table_, kind, std::move(ids), timeout,
                                         [call](const Status& status) { *call = status; });
   return call;
 }

@@ -28,7 +28,8 @@ class Scenario : public ::testing::Test {
   void TearDown() override;
 
   PendingCall start_read(std::vector<int64_t> ids, size_t client = 0, Duration timeout = kCallTimeout);
-  PendingCall start_write(WriteKind kind, std::vector<int64_t> ids, size_t client = 0);
+  PendingCall start_write(WriteKind kind, std::vector<int64_t> ids, size_t client = 0,
+                          Duration timeout = kCallTimeout);
   ErrorCode wait_for_call(const PendingCall& call);
   // These expect success.
   history::RowValue read_row(int64_t id, size_t client = 0);

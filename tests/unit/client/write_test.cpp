@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "client/write/write_window.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace batchstore::client {
@@ -13,8 +14,9 @@ class RowWrite : public ScriptedCluster {
  protected:
   void SetUp() override { start_client(); }
 
-  void answer_write(const Sent<WriteRequest>& request, ReplyCode code, Version version = 0) {
-    WriteReply reply{.commit_index = ++commit_index_};
+  void answer_write(const Sent<WriteRequest>& request, ReplyCode code, Version version = 0,
+                    Duration retry_delay = 4ms) {
+    WriteReply reply{.commit_index = ++commit_index_, .retry_delay = retry_delay};
     for (const auto& write : request.message.writes) {
       reply.results.push_back({.request_id = write.request_id, .code = code, .version = version});
     }
@@ -25,6 +27,20 @@ class RowWrite : public ScriptedCluster {
     size_t count = 0;
     for (const auto& request : network_.take_messages<WriteRequest>()) count += request.message.writes.size();
     return count;
+  }
+  // Answers the requests that have been sent, after `latency`. Returns their number of writes.
+  size_t complete_round_trip(Duration latency) {
+    const auto requests = network_.take_messages<WriteRequest>();
+    run_for(latency);
+    size_t count = 0;
+    for (const auto& request : requests) {
+      count += request.message.writes.size();
+      answer_write(request, ReplyCode::kOk, 1);
+    }
+    return count;
+  }
+  static constexpr double count_window_rows(size_t window_bytes) {
+    return static_cast<double>(window_bytes) / (kRowBytes + 256.0);
   }
   static std::vector<int64_t> list_first_ids(size_t count) {
     std::vector<int64_t> ids(count);
@@ -137,7 +153,7 @@ TEST_F(RowWrite, FailureWaitsUntilTheOtherRowsAreSettled) {
 
 TEST_F(RowWrite, WindowIsBoundedAndPassesToWaitingCalls) {
   const std::vector<int64_t> ids = list_first_ids(30'000);
-  const double window_row_count = (6 << 20) / (kRowBytes + 256.0);
+  const double window_row_count = count_window_rows(WriteWindow::kInitialBytes);
   const PendingCall& first = start_write(WriteKind::kPut, ids);
   EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
   for (int count = 0; count < 4; ++count) start_write(WriteKind::kPut, ids);
@@ -146,6 +162,56 @@ TEST_F(RowWrite, WindowIsBoundedAndPassesToWaitingCalls) {
   expect_failure(first, ErrorCode::kOutcomeUnknown, "cancelled");
   run_for(1ms);
   EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
+}
+
+TEST_F(RowWrite, WindowGrowsWhileWritesAreFastAndShrinksWhileTheyQueue) {
+  const std::vector<int64_t> ids = list_first_ids(30'000);
+  for (int count = 0; count < 30; ++count) start_write(WriteKind::kPut, ids, 60s);
+  for (int count = 0; count < 4; ++count) complete_round_trip(1ms);
+  const auto fast_count = static_cast<double>(complete_round_trip(1ms));
+  EXPECT_GE(fast_count, count_window_rows(WriteWindow::kMaxBytes));
+  EXPECT_LE(fast_count, count_window_rows(2 * WriteWindow::kMaxBytes) + 1);
+  for (int count = 0; count < 10; ++count) complete_round_trip(4 * kTargetQueueDelay);
+  const auto slow_count = static_cast<double>(complete_round_trip(1ms));
+  EXPECT_GT(slow_count, 0);
+  EXPECT_LT(slow_count, fast_count / 20);
+}
+
+TEST_F(RowWrite, BusyIsRetriedAtTheNamedTimeWithTheRemainingTimeout) {
+  start_write(WriteKind::kPut, {kRow}, 500ms);
+  const auto first = take_message<WriteRequest>();
+  answer_write(first, ReplyCode::kBusy, 0, 200ms);
+  run_for(195ms);
+  EXPECT_EQ(count_sent_writes(), 0);
+  const Duration remaining_time = take_message<WriteRequest>(10ms).message.remaining_time;
+  EXPECT_GT(first.message.remaining_time, 495ms);
+  EXPECT_GT(remaining_time, 290ms);
+  EXPECT_LT(remaining_time, 300ms);
+}
+
+TEST_F(RowWrite, RowsOfAnUnreachablePrimaryLeaveTheWindowToOthers) {
+  view_.members[get_plain_position(kRow)].state = MemberState::kUnreachable;
+  const std::vector<int64_t> ids(static_cast<size_t>(count_window_rows(WriteWindow::kInitialBytes)), kRow);
+  for (int count = 0; count < 3; ++count) start_write(WriteKind::kAdd, ids);
+  start_write(WriteKind::kPut, {kRow + 1});
+  EXPECT_EQ(take_message<WriteRequest>().message.writes.at(0).row, kRow + 1);
+}
+
+TEST_F(RowWrite, ACallThatWaitedForHalfItsTimeoutStartsLast) {
+  const std::vector<int64_t> ids = list_first_ids(30'000);
+  const PendingCall& first = start_write(WriteKind::kPut, ids);
+  const PendingCall& second = start_write(WriteKind::kPut, ids);
+  start_write(WriteKind::kPut, {1}, 100ms);
+  run_for(60ms);
+  start_write(WriteKind::kPut, {2}, 100ms);
+  count_sent_writes();
+  core_->cancel_call(first.id);
+  core_->cancel_call(second.id);
+  run_for(1ms);
+  std::map<uint64_t, uint64_t> request_ids;  // By row.
+  for (const auto& request : network_.take_messages<WriteRequest>())
+    request_ids[request.message.writes.at(0).row] = request.message.writes.at(0).request_id;
+  EXPECT_EQ(request_ids.at(1), request_ids.at(2) + 1);
 }
 
 }  // namespace

@@ -1,0 +1,38 @@
+// The rows of one write call, identified by their indexes in it.
+#pragma once
+
+#include <optional>
+
+#include "client/call.h"
+#include "placement/placement.h"
+#include "protocol/write_messages.h"
+
+namespace batchstore::client {
+
+class WriteSource {
+ public:
+  struct Row {
+    uint32_t index = 0;
+    RowLocation location;
+  };
+
+  virtual ~WriteSource() = default;
+  virtual const Call& get_call() const = 0;
+  virtual const WriteOperation& get_operation() const = 0;
+  // Returns what each row counts against a window.
+  virtual size_t get_row_cost() const = 0;
+  // Returns the next row of `group`, which must be passed to complete_row, or nullopt if none is left.
+  virtual std::optional<Row> take_next_row(GroupId group) = 0;
+  // Leaves request_id and since unset.
+  virtual RowWrite make_row_write(uint32_t index) const = 0;
+  // Returns the error for a result that no retry can change, or OK for any other result.
+  virtual Status describe_rejection(uint32_t index, const WriteResult& result) const = 0;
+  // A primary knows of a later restore than get_operation() names.
+  virtual void handle_restore(uint64_t restore_generation) = 0;
+  // After a row has failed, only the attempts that are in doubt are settled.
+  virtual bool has_failed() const = 0;
+  // `version` is 0 unless the row was written. May call GroupWriter::remove_source.
+  virtual void complete_row(uint32_t index, Status status, Version version) = 0;
+};
+
+}  // namespace batchstore::client

@@ -1,0 +1,86 @@
+#include "client/write/write_window.h"
+
+namespace batchstore::client {
+
+void WriteWindow::add_source(WriteSource& source) {
+  make_ready(entries_[source.get_call().get_id()] = {.source = &source});
+}
+
+void WriteWindow::remove_source(const WriteSource& source) {
+  auto entry = entries_.extract(source.get_call().get_id());
+  if (!entry.empty()) leave_queue(entry.mapped());
+}
+
+void WriteWindow::make_ready(Entry& entry) {
+  entry.turn = ++last_turn_;
+  ready_calls_[entry.turn] = entry.source->get_call().get_id();
+}
+
+void WriteWindow::leave_queue(Entry& entry) {
+  ready_calls_.erase(entry.turn);
+  overdue_calls_.erase(std::exchange(entry.turn, 0));
+}
+
+bool WriteWindow::has_room(size_t byte_count) const {
+  const size_t open_bytes = window_.get_open_cost() + byte_count;
+  return open_bytes <= 2 * get_size() && open_bytes + suspended_bytes_ <= 2 * kMaxBytes;
+}
+
+bool WriteWindow::can_start_rows() const {
+  return (!ready_calls_.empty() || !overdue_calls_.empty()) && has_room(get_size() / 2);
+}
+
+// An overdue call goes last. Otherwise a standing queue would start every call just before its deadline.
+void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
+  if (!can_start_rows()) return;
+  while (!ready_calls_.empty() && has_room(1)) {
+    Entry& entry = entries_.at(ready_calls_.begin()->second);
+    const Call& call = entry.source->get_call();
+    if (!entry.has_started && now - call.get_start_time() > call.get_deadline() - now) {
+      overdue_calls_.insert(ready_calls_.extract(ready_calls_.begin()));
+    } else {
+      fill_window(entry, start_next_row);
+    }
+  }
+  while (!overdue_calls_.empty() && has_room(1))
+    fill_window(entries_.at(overdue_calls_.rbegin()->second), start_next_row);
+}
+
+void WriteWindow::fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
+  entry.has_started = true;
+  leave_queue(entry);
+  while (entry.open_bytes < get_size()) {
+    if (!has_room(1)) return make_ready(entry);
+    if (!start_next_row(*entry.source)) return remove_source(*entry.source);
+    entry.open_bytes += entry.source->get_row_cost();
+    window_.add_open_cost(entry.source->get_row_cost());
+  }
+}
+
+void WriteWindow::suspend_row(const WriteSource& source) {
+  window_.remove_open_cost(source.get_row_cost());
+  suspended_bytes_ += source.get_row_cost();
+}
+
+void WriteWindow::resume_row(const WriteSource& source) {
+  window_.add_open_cost(source.get_row_cost());
+  suspended_bytes_ -= source.get_row_cost();
+}
+
+void WriteWindow::remove_row(const WriteSource& source) {
+  window_.remove_open_cost(source.get_row_cost());
+  const auto found = entries_.find(source.get_call().get_id());
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  entry.open_bytes -= source.get_row_cost();
+  if (entry.turn == 0 && entry.open_bytes <= get_size() / 2) make_ready(entry);
+}
+
+void WriteWindow::record_completion(const WriteSource& source, Duration now, Duration latency) {
+  base_latency_.add_sample(now, latency);
+  const Duration base = base_latency_.get_value();
+  window_.record_completion(source.get_row_cost(),
+                            compute_window_factor(latency - base, kTargetQueueDelay, base));
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,63 @@
+// Decides when the rows of a client's writes to one group start, so that overload waits here and not in the
+// cluster. Pure. See journal/write-flow-control.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "client/flow/congestion_window.h"
+#include "client/write/write_source.h"
+
+namespace batchstore::client {
+
+// One call may fill the window, and all calls together twice the window, so a large call holds up no other.
+// Calls take turns, and each refills only half a window or more, so that requests stay large.
+class WriteWindow {
+ public:
+  static constexpr size_t kInitialBytes = size_t{2} << 20U;
+  static constexpr size_t kMaxBytes = size_t{6} << 20U;
+
+  void add_source(WriteSource& source);
+  // Starts no further row of `source`. Its open rows must still be passed to remove_row.
+  void remove_source(const WriteSource& source);
+  bool can_start_rows() const;
+  // `start_next_row` returns false if its source has no row left.
+  void start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row);
+
+  // A row that waits for a failed server says nothing about load, and counts only against 2 * kMaxBytes.
+  void suspend_row(const WriteSource& source);
+  void resume_row(const WriteSource& source);
+  // The row must not be suspended.
+  void remove_row(const WriteSource& source);
+
+  // `latency` is that of a row's only attempt.
+  void record_completion(const WriteSource& source, Duration now, Duration latency);
+  // A row was answered with BUSY, or timed out.
+  void record_overload(const WriteSource& source) { window_.record_overload(source.get_row_cost()); }
+  size_t get_size() const { return std::min(window_.get_size(), kMaxBytes); }
+
+ private:
+  static constexpr size_t kMinBytes = 4096;
+
+  struct Entry {
+    WriteSource* source = nullptr;
+    size_t open_bytes = 0;
+    uint64_t turn = 0;  // Its key in ready_calls_ or overdue_calls_, or 0 while it waits for its own rows.
+    bool has_started = false;
+  };
+
+  bool has_room(size_t byte_count) const;
+  void make_ready(Entry& entry);
+  void leave_queue(Entry& entry);
+  void fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row);
+
+  CongestionWindow window_{kMinBytes, kInitialBytes};
+  BaseLatency base_latency_;
+  size_t suspended_bytes_ = 0;
+  absl::btree_map<CallId, Entry> entries_;  // Of the calls that may have rows left to start.
+  absl::btree_map<uint64_t, CallId> ready_calls_;
+  absl::btree_map<uint64_t, CallId> overdue_calls_;  // They have waited for half their timeout.
+  uint64_t last_turn_ = 0;
+};
+
+}  // namespace batchstore::client
