@@ -11,8 +11,8 @@
 #include "config/config_file.h"
 #include "io/tcp_network.h"
 #include "placement/placement.h"
-#include "protocol/metadata_messages.h"
-#include "protocol/read_messages.h"
+#include "protocol/catalog_messages.h"
+#include "protocol/plan_messages.h"
 
 namespace batchstore {
 namespace {
@@ -64,7 +64,10 @@ class PlanLoad : private NetworkHandler {
  private:
   void on_frame(ConnectionId connection, Role /*peer_role*/, Bytes frame) override {
     if (decode_message(frame, reply_)) {
-      ++(reply_.code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
+      if (reply_.is_not_leader)
+        on_disconnect(0, absl::FailedPreconditionError("--coordinator no longer leads"));
+      if (reply_.plans.empty()) return;
+      ++(reply_.plans[0].code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
     } else {
       adopt_catalog(frame);
     }
@@ -75,7 +78,10 @@ class PlanLoad : private NetworkHandler {
       request_.items.push_back(
           {row.stripe, row.pattern, layout_->get_plain_position(row.pattern, row.slot), row.slot});
     }
-    send_message(*network_, connection, request_);
+    send_message(*network_, connection,
+                 PlanRequestBatch{.group = config_.coordinators[options_.coordinator].group,
+                                  .first_request_id = ++request_.request_id,
+                                  .requests = {encode_plan_request(request_, encoded_request_)}});
   }
 
   void adopt_catalog(Bytes frame) {
@@ -103,7 +109,8 @@ class PlanLoad : private NetworkHandler {
   std::optional<Placement> placement_;
   uint64_t row_count_ = 0;
   PlanRequest request_;
-  PlanReply reply_;
+  Buffer encoded_request_;
+  PlanBatch reply_;
 };
 
 int run_benchmark(int argc, char** argv) {

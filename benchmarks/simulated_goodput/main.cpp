@@ -83,11 +83,13 @@ void print_trial(double load_fraction, const TrialReport& trial) {
   fmt::print(stderr,
              "load={:.3f} {} rows={:.0f} p50={:.1f} p99={:.1f} max={:.0f} late_rounds={:.0f} "
              "sustained={} tokens={:.1f} maintenance={:.1f} "
-             "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f}\n",
+             "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f} "
+             "leader_messages={:.2f} term_probes={:.2f}\n",
              load_fraction, trial.has_passed ? "passed" : "failed", trial.row_rate, trial.p50_latency,
              trial.p99_latency, trial.max_latency, trial.late_rounds, trial.is_sustained, trial.token_rate,
              trial.maintenance_rate, trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate,
-             trial.lent_round_rate, trial.busy_rate, trial.plan_rate);
+             trial.lent_round_rate, trial.busy_rate, trial.plan_rate, trial.leader_message_rate,
+             trial.term_probe_rate);
 }
 
 // Returns the result as text.
@@ -132,6 +134,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--cache-bytes", arguments.bench.client.cache_bytes, "Limit of each cache");
   app.add_option("--hot-copy-bytes", arguments.cluster.limits.hot_copy_bytes,
                  "Per server; 0 turns copies off");
+  app.add_option("--gateways", arguments.cluster.gateway_count, "With 0, clients ask the leaders");
   app.add_flag("--cold", arguments.is_cold, "Include the warm-up in the measurement");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
   for (CLI::Option* option :

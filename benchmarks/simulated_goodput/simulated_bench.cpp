@@ -175,6 +175,9 @@ void SimulatedBench::add_counters(double factor, TrialReport& report) const {
     add_count(report.lent_round_rate, status.lent_rounds);
     add_count(report.busy_rate, status.busy_replies);
     add_count(report.plan_rate, status.plan_requests / cluster_.config.group_count);
+    add_count(report.leader_message_rate,
+              (status.plan_request_batches + status.plan_batches) / cluster_.config.group_count);
+    add_count(report.term_probe_rate, status.term_probes / cluster_.config.group_count);
   }
 }
 

@@ -33,7 +33,10 @@ struct TrialReport {
   double copy_load_rate = 0;
   double lent_round_rate = 0;
   double busy_rate = 0;
-  double plan_rate = 0;  // Per leader.
+  // Per leader.
+  double plan_rate = 0;
+  double leader_message_rate = 0;  // From and to clients and gateways.
+  double term_probe_rate = 0;
 };
 
 // Reports wrong rows, stale rows and a failed start to the cluster's monitor.

@@ -1,4 +1,4 @@
-// `server`, `coordinator` and `etcd`: one node in the foreground.
+// `server`, `coordinator`, `gateway` and `etcd`: one node in the foreground.
 #include <fmt/format.h>
 #include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -19,6 +19,7 @@
 #include "coordinator/coordinator.h"
 #include "etcd/etcd_maintenance.h"
 #include "etcd/etcd_store.h"
+#include "gateway/gateway.h"
 #include "io/tcp_network.h"
 #include "metrics/metrics_endpoint.h"
 #include "server/server.h"
@@ -41,7 +42,7 @@ uint32_t count_usable_cores() {
 
 std::atomic<EventLoop*> signalled_loop = nullptr;
 
-// What a server and a coordinator have in common. SIGINT and SIGTERM stop its loop.
+// What servers, coordinators and gateways have in common. SIGINT and SIGTERM stop its loop.
 struct NodeProcess {
   ~NodeProcess() { signalled_loop = nullptr; }
 
@@ -93,8 +94,9 @@ struct NodeProcess {
       BATCHSTORE_ASSIGN_OR_RETURN(metrics, MetricsEndpoint::start(fmt::to_string(fmt::join(addresses, ",")),
                                                                   *loop, std::move(collect_metrics)));
     }
-    spdlog::info("batchstore {} {} of group {} listens on {}", BATCHSTORE_VERSION, get_role_name(node.role),
-                 node.config->group, fmt::join(bind_addresses, " and "));
+    spdlog::info("batchstore {} {}{} listens on {}", BATCHSTORE_VERSION, get_role_name(node.role),
+                 has_group(node.role) ? fmt::format(" of group {}", node.config->group) : "",
+                 fmt::join(bind_addresses, " and "));
     loop->run();
     spdlog::info("stopping");
     return absl::OkStatus();
@@ -165,6 +167,15 @@ absl::Status run_coordinator(const NodeOptions& options) {
   return absl::OkStatus();
 }
 
+absl::Status run_gateway(const NodeOptions& options) {
+  NodeProcess process;
+  BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kGateway));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto gateway,
+      Gateway::start({process.config, process.layout, process.node.index, *process.loop, *process.network}));
+  return process.run_loop([] { return MetricFamilies(); });
+}
+
 absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
@@ -202,6 +213,7 @@ void add_node_command(CLI::App& app, NodeRole role, const char* description,
 void add_node_commands(CLI::App& app) {
   add_node_command(app, NodeRole::kServer, "Run one storage server", run_server);
   add_node_command(app, NodeRole::kCoordinator, "Run one coordinator", run_coordinator);
+  add_node_command(app, NodeRole::kGateway, "Run one gateway", run_gateway);
   add_node_command(app, NodeRole::kEtcd, "Run one of the etcd members in cluster.toml", run_etcd);
 }
 

@@ -11,6 +11,7 @@
 namespace batchstore::client {
 
 class ClusterFinder;
+class GatewayLink;
 
 struct ClientContext {
   TopologyTracker topology;
@@ -21,6 +22,8 @@ struct ClientContext {
   const std::shared_ptr<const Layout>& layout =
       topology.get_layout();        // Null while the client has no groups.
   ClusterFinder* finder = nullptr;  // Set if the client started without a layout.
+  GatewayLink* gateways = nullptr;  // Null in a node, which asks the leaders.
+  bool is_gateway = false;  // It follows the leaders without any call, and passes on their topologies.
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config, layout};

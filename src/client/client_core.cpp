@@ -20,12 +20,14 @@ struct ClientCore::State {
       : context{{config, std::move(layout), [this] { on_topology_change(); }}, runtime, network, options} {
     if (!cache_memory.empty())
       context.cache = std::make_unique<cache::HostCache>(cache_memory, runtime.generate_random());
+    if (network.get_role() != Role::kNode) context.gateways = &gateways.emplace(context);
     if (!context.layout) context.finder = &finder.emplace(context);
     on_topology_change();
   }
 
   void on_topology_change() {
     servers.on_topology_change();
+    if (gateways) gateways->on_topology_change();
     for (const auto& group : groups) {
       group->get_leader().on_topology_change();
     }
@@ -63,6 +65,7 @@ struct ClientCore::State {
   }
 
   client::ClientContext context;
+  std::optional<client::GatewayLink> gateways;
   client::GroupClients groups;
   client::RestoreGenerations restore_generations;
   client::ServerRouter router{context, groups};

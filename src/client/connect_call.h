@@ -1,5 +1,5 @@
-// Opens the connections to every group's leader and to all servers ahead of their first use. It waits only
-// for the leaders, so that a dead or slow server delays no start.
+// Opens the connections to a gateway or every group's leader, and to all servers, ahead of their first use.
+// It does not wait for the servers, so that a dead or slow one delays no start.
 #pragma once
 
 #include "client/group_client.h"
@@ -15,9 +15,9 @@ class ConnectCall final : public Call {
 
   void on_group_change() override {
     if (groups_.empty()) return context_.finder->start_search();
-    bool has_all_leaders = true;
-    for (const auto& group : groups_) has_all_leaders &= group->get_leader().require_leader();
-    if (!has_all_leaders) return;
+    bool has_all_routes = true;
+    for (const auto& group : groups_) has_all_routes &= group->get_leader().require_plan_route();
+    if (!has_all_routes) return;
     for (ServerId server = 0; servers_.contains(server); ++server) servers_.get_server_link(server).open();
     finish({});
   }

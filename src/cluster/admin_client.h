@@ -14,8 +14,8 @@
 namespace batchstore {
 
 // std::monostate is the reply of an etcd member that served a linearizable read.
-using NodeReply = absl::StatusOr<
-    std::variant<std::monostate, ServerStatus, CoordinatorStatus, DrainReply, MetadataReply, CatalogReply>>;
+using NodeReply = absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, GatewayStatus,
+                                              DrainReply, MetadataReply, CatalogReply>>;
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds(2);
 

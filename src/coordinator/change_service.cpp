@@ -6,15 +6,11 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kChangeSlotCount = 65536;
-constexpr size_t kSentCursorCount = 16384;
 
 }  // namespace
 
 ChangeService::ChangeService(const CommitLog& commits)
-    : commits_(commits),
-      last_changes_(kChangeSlotCount),
-      planned_reads_(kChangeSlotCount),
-      sent_cursors_(kSentCursorCount) {}
+    : commits_(commits), last_changes_(kChangeSlotCount), planned_reads_(kChangeSlotCount) {}
 
 bool ChangeService::is_continued(const PlanRequest& request) const {
   const CommitLog::Predecessor& predecessor = commits_.get_predecessor();
@@ -23,15 +19,15 @@ bool ChangeService::is_continued(const PlanRequest& request) const {
 }
 
 std::optional<uint64_t> ChangeService::find_cursor(const PlanRequest& request) const {
-  if (request.change_log_id == commits_.get_change_log_id()) return request.cache_cursor;
+  if (request.change_log_id == log_.get_id()) return request.cache_cursor;
   return is_continued(request) ? std::optional<uint64_t>(0) : std::nullopt;
 }
 
 void ChangeService::index_new_changes() {
-  if (last_indexed_cursor_ == commits_.get_change_cursor()) return;
+  if (last_indexed_cursor_ == log_.get_cursor()) return;
   new_changes_.clear();
-  last_indexed_cursor_ = std::max(last_indexed_cursor_, commits_.get_first_change_cursor());
-  commits_.list_changes(last_indexed_cursor_, new_changes_);
+  last_indexed_cursor_ = std::max(last_indexed_cursor_, log_.get_first_cursor());
+  log_.list_changes(last_indexed_cursor_, new_changes_);
   for (const RowKey& row : new_changes_)
     last_changes_[hash_row_key(row) % kChangeSlotCount] = ++last_indexed_cursor_;
 }
@@ -42,8 +38,7 @@ void ChangeService::validate_cached_items(PlanRequest& request, std::vector<Chan
   index_new_changes();
   const std::optional<uint64_t> cursor = find_cursor(request);
   if (cursor == last_indexed_cursor_) return;
-  const bool knows_changes =
-      cursor && *cursor >= commits_.get_first_change_cursor() && *cursor < last_indexed_cursor_;
+  const bool knows_changes = cursor && *cursor >= log_.get_first_cursor() && *cursor < last_indexed_cursor_;
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
     const PlanItem& item = request.cached_items[index];
     ChangedItem changed{.item = index};
@@ -57,21 +52,6 @@ void ChangeService::validate_cached_items(PlanRequest& request, std::vector<Chan
     BATCHSTORE_PROBE("leader.cached_item_changed");
     changed_items.push_back(changed);
     if (!changed.is_shared) request.items.push_back(item);
-  }
-}
-
-// A client with several requests in flight repeats an old cursor in each, but needs each change only once.
-void ChangeService::list_changes(ConnectionId connection, const PlanRequest& request, PlanReply& reply) {
-  reply.change_log_id = commits_.get_change_log_id();
-  reply.continues_change_log = is_continued(request);
-  reply.cache_cursor = commits_.get_change_cursor();
-  reply.changes.clear();
-  const std::optional<uint64_t> cursor = find_cursor(request);
-  if (!cursor) return;
-  SentCursor& sent = sent_cursors_[connection % kSentCursorCount];
-  if (commits_.list_changes(std::max(*cursor, sent.connection == connection ? sent.cursor : 0),
-                            reply.changes)) {
-    sent = {connection, reply.cache_cursor};
   }
 }
 

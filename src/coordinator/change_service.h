@@ -1,5 +1,4 @@
-// The leader's side of cache coherence: validates the hits of plan requests, and lists the changed rows.
-// Pure.
+// The leader's side of cache coherence: validates the hits of plan requests. Pure.
 #pragma once
 
 #include <optional>
@@ -15,28 +14,21 @@ class ChangeService {
   // Replaces `changed_items` with the cached items of `request` that may have changed since its cursor, and
   // appends those that its client must read to request.items. The others are current as of this call.
   void validate_cached_items(PlanRequest& request, std::vector<ChangedItem>& changed_items);
-  // Sets the fields of `reply` from change_log_id to changes.
-  void list_changes(ConnectionId connection, const PlanRequest& request, PlanReply& reply);
-
- private:
-  // The cache_cursor of the last reply that listed changes on a connection.
-  struct SentCursor {
-    ConnectionId connection = 0;
-    uint64_t cursor = 0;
-  };
-
+  // Returns whether this leader's log continues the one that the request's cache has followed.
   bool is_continued(const PlanRequest& request) const;
   // Returns the position in this leader's log up to which the request's cache knows all changes.
   std::optional<uint64_t> find_cursor(const PlanRequest& request) const;
+
+ private:
   void index_new_changes();
 
   const CommitLog& commits_;
+  const ChangeLog& log_ = commits_.get_changes();
   uint64_t last_indexed_cursor_ = 0;
   std::vector<RowKey> new_changes_;
-  // All three are direct-mapped. A collision costs a read, or a longer list of changes.
+  // Both are direct-mapped. A collision costs a read.
   std::vector<uint64_t> last_changes_;   // By row: the cursor just after its last change.
   std::vector<uint64_t> planned_reads_;  // Hashes of (cache, row, cursor of the change).
-  std::vector<SentCursor> sent_cursors_;
 };
 
 }  // namespace batchstore

@@ -46,13 +46,6 @@ CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& hold
   return commit_index_;
 }
 
-void CommitLog::append_change(const RowKey& row) {
-  changes_.push_back(row);
-  if (changes_.size() <= remembered_changes_) return;
-  changes_.pop_front();
-  ++first_change_cursor_;
-}
-
 void CommitLog::advance_stable_index(CommitIndex index) {
   stable_index_ = std::max(stable_index_, index);
   for (; !entries_.empty() && entries_.front().commit.index <= index; entries_.pop_front()) {
@@ -96,13 +89,6 @@ void CommitLog::list_pins(TableId table, std::span<const PlanItem> items, std::v
     if (stripe == pins_.end()) continue;
     for (const RowPin& pin : stripe->second) pins.push_back({item, pin.slot, pin.version});
   }
-}
-
-bool CommitLog::list_changes(uint64_t cursor, std::vector<RowKey>& rows) const {
-  if (cursor < first_change_cursor_ || cursor > get_change_cursor()) return false;
-  rows.insert(rows.end(), changes_.begin() + static_cast<ptrdiff_t>(cursor - first_change_cursor_),
-              changes_.end());
-  return true;
 }
 
 }  // namespace batchstore

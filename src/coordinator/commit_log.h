@@ -8,6 +8,7 @@
 #include <deque>
 #include <functional>
 
+#include "node/change_log.h"
 #include "node/table_directory.h"
 #include "protocol/replication_messages.h"
 
@@ -29,7 +30,7 @@ class CommitLog {
 
   // `change_log_id` is not 0, and no other list of changes has it.
   CommitLog(size_t remembered_changes, uint64_t change_log_id)
-      : remembered_changes_(remembered_changes), change_log_id_(change_log_id) {}
+      : changes_(remembered_changes, change_log_id) {}
 
   // Moves on to the first index of the view's epoch. Appends the blocked commits again if one of their
   // holders has become active.
@@ -53,19 +54,11 @@ class CommitLog {
   void list_pins(TableId table, std::span<const PlanItem> items, std::vector<Pin>& pins) const;
 
   // Invalidates `row` in the caches without a commit.
-  void append_change(const RowKey& row);
-  // Invalidates every row in the caches.
-  void discard_changes() {
-    first_change_cursor_ = get_change_cursor() + 1;
-    changes_.clear();
-  }
-  uint64_t get_change_log_id() const { return change_log_id_; }
+  void append_change(const RowKey& row) { changes_.append_change(row); }
+  void discard_changes() { changes_.discard_changes(); }
+  const ChangeLog& get_changes() const { return changes_; }
   void set_predecessor(const Predecessor& predecessor) { predecessor_ = predecessor; }
   const Predecessor& get_predecessor() const { return predecessor_; }
-  uint64_t get_first_change_cursor() const { return first_change_cursor_; }
-  uint64_t get_change_cursor() const { return first_change_cursor_ + changes_.size(); }
-  // Appends the rows changed since `cursor`. Returns false if they are no longer all known.
-  bool list_changes(uint64_t cursor, std::vector<RowKey>& rows) const;
 
  private:
   struct RowPin {
@@ -75,8 +68,7 @@ class CommitLog {
   };
   using PinKey = std::pair<TableId, StripeId>;
 
-  size_t remembered_changes_;
-  uint64_t change_log_id_;
+  ChangeLog changes_;
   Predecessor predecessor_;
   CommitIndex commit_index_ = 0;
   CommitIndex stable_index_ = 0;
@@ -85,8 +77,6 @@ class CommitLog {
   std::deque<Entry> entries_;
   std::vector<Entry> blocked_entries_;  // Their rows take no writes, which bounds them.
   absl::flat_hash_map<PinKey, absl::InlinedVector<RowPin, 1>> pins_;
-  std::deque<RowKey> changes_;
-  uint64_t first_change_cursor_ = 0;
 };
 
 }  // namespace batchstore

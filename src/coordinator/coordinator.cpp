@@ -72,6 +72,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     const std::optional<ServerId> server = links_.find_server(connection);
     announcer_.remove_connection(connection);
     if (!server && operations_) operations_->handle_disconnect(connection);
+    if (!server && leader_) leader_->handle_client_disconnect(connection);
     if (!server) return;
     const bool had_replied = links_.get_link(*server).has_replied;
     if (had_replied) {
@@ -124,7 +125,11 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     }
     if (is_leader()) return leader_->handle_client_frame(connection, frame);
     return dispatch_message<GroupLoad>(frame, [](const GroupLoad&) {}) ||
-           redirect_request<PlanRequest, PlanReply>(connection, frame) ||
+           dispatch_message<PlanRequestBatch>(
+               frame,
+               [&](const PlanRequestBatch& batch) {
+                 context_.send(connection, PlanBatch{.group = batch.group, .is_not_leader = true});
+               }) ||
            redirect_request<ViewRequest, ViewReply>(connection, frame) ||
            redirect_request<CatalogRequest, CatalogReply>(connection, frame) ||
            dispatch_message<DrainRequest>(

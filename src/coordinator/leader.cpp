@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/frame_guard.h"
-
 namespace batchstore {
 namespace {
 
@@ -40,8 +38,8 @@ void Leader::step_down() {
   spdlog::info("term {} is over", group_.view.term);
   group_.phase = LeaderPhase::kDeposed;
   slice_timer_->cancel();
+  dispatcher_.end_sessions();
   confirmer_.release_requests();
-  plans_.refuse_waiting_requests(ReplyCode::kNotLeader);
   on_deposed_.set_deadline({});
 }
 
@@ -328,27 +326,6 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
   confirmer_.release_requests();
 }
 
-void Leader::handle_plan_request(ConnectionId connection, Bytes frame) {
-  if (auto plan = is_leading() ? plans_.try_plan_early(connection, frame) : nullptr) {
-    return confirmer_.confirm_term(0, [this, connection, plan = std::move(plan)](bool is_confirmed) {
-      const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;
-      plan->confirmation = is_confirmed ? ReplyCode::kOk : refusal;
-      if (plan->was_sent_unconfirmed)
-        context_.send(connection, PlanConfirmation{plan->request_id, *plan->confirmation});
-    });
-  }
-  confirmer_.confirm_term(
-      frame.size(), [this, connection, copy = Buffer(frame.begin(), frame.end())](bool is_confirmed) {
-        const ReplyCode refusal = is_deposed() ? ReplyCode::kNotLeader : ReplyCode::kRetry;
-        dispatch_guarded(context_.environment.network, connection, Role::kReader, copy, [&] {
-          if (is_confirmed) return plans_.handle_frame(connection, copy);
-          return dispatch_message<PlanRequest>(copy, [&](const PlanRequest& request) {
-            context_.send(connection, PlanReply{.request_id = request.request_id, .code = refusal});
-          });
-        });
-      });
-}
-
 void Leader::handle_catalog_request(ConnectionId connection, const CatalogRequest& request) {
   const auto send_reply = [&context = context_, connection](const CatalogReply& reply) {
     context.send(connection, reply);
@@ -364,7 +341,6 @@ void Leader::handle_catalog_request(ConnectionId connection, const CatalogReques
 }
 
 void Leader::handle_view_request(ConnectionId connection, const ViewRequest& request) {
-  context_.catalog.refresh_if_idle();  // A writer asks when its primary does not know the table yet.
   const auto send_view = [this, connection, request](bool is_current) {
     context_.send(connection, ViewReply{.request_id = request.request_id,
                                         .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
@@ -377,9 +353,8 @@ void Leader::handle_view_request(ConnectionId connection, const ViewRequest& req
 
 bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
   switch (get_message_type(frame)) {
-    case MessageType::kPlanRequest:
-      handle_plan_request(connection, frame);
-      return true;
+    case MessageType::kPlanRequestBatch:
+      return dispatcher_.handle_frame(connection, frame);
     case MessageType::kGroupLoad:
       return plans_.get_copy_service() == nullptr || plans_.get_copy_service()->handle_leader_frame(frame);
     case MessageType::kViewRequest:

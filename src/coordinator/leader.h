@@ -3,7 +3,7 @@
 
 #include "coordinator/commit_service.h"
 #include "coordinator/member_monitor.h"
-#include "coordinator/plan_service.h"
+#include "coordinator/plan_dispatcher.h"
 #include "coordinator/view_writer.h"
 
 namespace batchstore {
@@ -19,6 +19,7 @@ class Leader {
   bool handle_client_frame(ConnectionId connection, Bytes frame);
   void handle_probe_reply(const LeaderProbeReply& reply);
   void handle_server_disconnect(ServerId server);
+  void handle_client_disconnect(ConnectionId connection) { dispatcher_.remove_connection(connection); }
 
   bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
   // Not a confirmation: a leader whose clock has stopped can be wrong.
@@ -49,7 +50,6 @@ class Leader {
   void send_heartbeats(const PositionSet& positions);
   void send_heartbeat(Position position);
   void handle_heartbeat_reply(Position position, const HeartbeatReply& reply);
-  void handle_plan_request(ConnectionId connection, Bytes frame);
   void handle_catalog_request(ConnectionId connection, const CatalogRequest& request);
   void handle_view_request(ConnectionId connection, const ViewRequest& request);
 
@@ -64,6 +64,7 @@ class Leader {
   TermConfirmer confirmer_{context_, group_};
   CommitService commits_{context_, confirmer_};
   PlanService plans_{context_, group_};
+  PlanDispatcher dispatcher_{context_, group_, confirmer_, plans_};
   absl::flat_hash_map<ServerId, Position> positions_;
   size_t slice_count_;
   uint64_t slice_index_ = 0;

@@ -19,7 +19,8 @@ class LeaderAnnouncer {
     ViewRequest request;
     if (!decode_message(frame, request)) return;
     subscribers_.insert(connection);
-    if (request.topology_hash != topology_.get_hash()) topology_.send_to(network_, connection);
+    if (request.topology_hash != topology_.get_hash() || request.group != topology_.get_sender_group())
+      topology_.send_to(network_, connection);
   }
   void remove_connection(ConnectionId connection) { subscribers_.erase(connection); }
 

@@ -5,7 +5,6 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxWaitingRequests = 8192;
 constexpr uint32_t kMaxIdleRounds = 1024;
 
 }  // namespace
@@ -15,54 +14,16 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
       scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{},
-                                              .seed = context.environment.runtime.generate_random()}),
-      timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {
+                                              .seed = context.environment.runtime.generate_random()}) {
   if (round_duration_ == Duration{} || context.environment.config.limits.hot_copy_bytes == 0) return;
   copies_ =
       std::make_unique<CopyService>(context.environment, context.links, group, scheduler_, context.status);
 }
 
-std::optional<ReplyCode> PlanService::prepare_request(ConnectionId connection, Bytes frame) {
-  if (requests_.size() == waiting_count_) requests_.emplace_back();
-  Request& request = requests_[waiting_count_];
-  if (!decode_message(frame, request.message)) return std::nullopt;
-  request.connection = connection;
-  request.early_plan.reset();
-  changes_.validate_cached_items(request.message, request.changed_items);
-  if (!build_job(request)) return ReplyCode::kInvalidArgument;
-  if (waiting_count_ == kMaxWaitingRequests && !request.message.items.empty()) return ReplyCode::kRetry;
-  return check_table(request.message.table, request.message.creation_id);
-}
-
-void PlanService::enqueue_request() {
-  if (++waiting_count_ == 1) {
-    timer_->set_deadline(round_duration_ * static_cast<int64_t>(get_round(context_.get_time()) + 1));
-  }
-}
-
-bool PlanService::handle_frame(ConnectionId connection, Bytes frame) {
-  const std::optional<ReplyCode> code = prepare_request(connection, frame);
-  if (!code) return false;
-  ++context_.status.plan_requests;
-  Request& request = requests_[waiting_count_];
-  if (code != ReplyCode::kOk) {
-    send_refusal(request, *code);
-  } else if (request.message.items.empty()) {
-    send_plan(request, get_round(context_.get_time()));
-  } else {
-    enqueue_request();
-  }
-  return true;
-}
-
-std::shared_ptr<EarlyPlan> PlanService::try_plan_early(ConnectionId connection, Bytes frame) {
-  if (prepare_request(connection, frame) != ReplyCode::kOk) return nullptr;
-  Request& request = requests_[waiting_count_];
-  if (request.message.items.empty() || request.message.is_background) return nullptr;
-  ++context_.status.plan_requests;
-  request.early_plan = std::make_shared<EarlyPlan>(EarlyPlan{request.message.request_id});
-  enqueue_request();
-  return request.early_plan;
+void PlanService::prepare_task(PlanTask& task) {
+  changes_.validate_cached_items(task.request, task.changed_items);
+  task.code = build_job(task) ? check_table(task.request.table, task.request.creation_id)
+                              : ReplyCode::kInvalidArgument;
 }
 
 ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
@@ -75,10 +36,10 @@ ReplyCode PlanService::check_table(TableId table, uint64_t creation_id) {
   return code;
 }
 
-bool PlanService::build_job(Request& request) const {
+bool PlanService::build_job(PlanTask& task) const {
   const LayoutParameters& parameters = context_.get_parameters();
-  const PlanRequest& message = request.message;
-  PlanJob& job = request.job;
+  const PlanRequest& message = task.request;
+  PlanJob& job = task.job;
   if (message.items.size() > (round_duration_ == Duration{} ? kMaxPlanItems : kMaxBudgetedPlanItems))
     return false;
   if (message.excluded_servers.size() > kMaxExcludedServers) return false;
@@ -100,12 +61,6 @@ bool PlanService::build_job(Request& request) const {
     job.requests.push_back({item.pattern, item.position});
   }
   return true;
-}
-
-void PlanService::refuse_waiting_requests(ReplyCode code) {
-  for (const Request& request : std::span(requests_).first(std::exchange(waiting_count_, 0))) {
-    send_refusal(request, code);
-  }
 }
 
 void PlanService::observe_group() {
@@ -145,32 +100,31 @@ MaintenanceRounds PlanService::grant_maintenance_rounds(Position position, Durat
   return rounds;
 }
 
-void PlanService::plan_waiting_requests() {
+Round PlanService::plan_tasks(std::span<PlanTask* const> tasks) {
   const Duration start_time = context_.get_time();
-  const std::span<Request> waiting = std::span(requests_).first(std::exchange(waiting_count_, 0));
   jobs_.clear();
-  for (Request& request : waiting) jobs_.push_back(&request.job);
+  for (PlanTask* task : tasks) jobs_.push_back(&task->job);
   if (copies_) {
-    for (Request& request : waiting) copies_->add_rows(request.message, request.job);
+    for (PlanTask* task : tasks) copies_->add_rows(task->request, task->job);
     copies_->count_requests(get_round(start_time), jobs_);
   }
   scheduler_.plan_round(get_round(start_time), jobs_);
   if (copies_) copies_->send_loads(jobs_);
   context_.status.planning_time.add_sample(context_.get_time() - start_time);
-  for (Request& request : waiting) {
-    if (group_.recovery.has_closed_rows()) remove_closed_rows(request);
-    send_plan(request, get_round(start_time));
+  if (group_.recovery.has_closed_rows()) {
+    for (PlanTask* task : tasks) remove_closed_rows(*task);
   }
+  return get_round(start_time);
 }
 
-void PlanService::remove_closed_rows(Request& request) const {
-  PlanJob& job = request.job;
+void PlanService::remove_closed_rows(PlanTask& task) const {
+  PlanJob& job = task.job;
   auto grant = job.grants.begin();
   for (size_t index = 0; index < job.set_sizes.size(); ++index) {
-    const PlanItem& item = request.message.items[index];
+    const PlanItem& item = task.request.items[index];
     const RowClass row_class = item.pattern * context_.get_parameters().slot_count + item.slot;
     if (item.slot != kNoSlot &&
-        group_.recovery.is_closed({item.stripe, request.message.table, item.slot}, row_class)) {
+        group_.recovery.is_closed({item.stripe, task.request.table, item.slot}, row_class)) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
       std::erase_if(job.copy_reads, [&](const CopyRead& read) { return read.request == index; });
@@ -179,35 +133,29 @@ void PlanService::remove_closed_rows(Request& request) const {
   }
 }
 
-void PlanService::send_plan(Request& request, Round round) {
-  const PlanRequest& message = request.message;
-  PlanJob& job = request.job;
-  const CommitLog& commits = group_.commits;
+void PlanService::fill_context(Round round, PlanReply& reply) const {
+  reply.term = group_.view.term;
+  reply.roster_epoch = group_.view.roster_epoch;
+  reply.snapshot = group_.commits.get_commit_index();
+  reply.round = round;
+  reply.readable = group_.readable - group_.slow;
+}
+
+EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& reply) {
+  const PlanRequest& request = task.request;
+  if (task.code != ReplyCode::kOk) return {request.request_id, task.code};
+  PlanJob& job = task.job;
   const bool is_busy = job.retry_after_rounds != 0;
-  EarlyPlan* const early = request.early_plan.get();
-  if (early != nullptr && early->confirmation.value_or(ReplyCode::kOk) != ReplyCode::kOk) {
-    return send_refusal(request, *early->confirmation);
-  }
-  reply_.is_unconfirmed = early != nullptr && !early->confirmation;
-  if (reply_.is_unconfirmed && !is_busy) early->was_sent_unconfirmed = true;
-  reply_.request_id = message.request_id;
-  reply_.code = is_busy ? ReplyCode::kBusy : ReplyCode::kOk;
-  reply_.retry_after_rounds = job.retry_after_rounds;
-  reply_.term = group_.view.term;
-  reply_.roster_epoch = group_.view.roster_epoch;
-  reply_.snapshot = commits.get_commit_index();
-  changes_.list_changes(request.connection, message, reply_);
-  reply_.changed_items.swap(request.changed_items);
-  reply_.round = round;
-  reply_.readable = group_.readable - group_.slow;
-  reply_.set_sizes.swap(job.set_sizes);
-  reply_.grants.swap(job.grants);
-  reply_.copy_grants.clear();
-  if (copies_) copies_->list_grants(job, reply_.copy_grants);
-  reply_.pins.clear();
-  if (!is_busy) commits.list_pins(message.table, message.items, reply_.pins);
-  context_.send(request.connection, reply_);
-  if (round_duration_ != Duration{}) lags_.record_grants(round, reply_.grants);
+  reply.retry_after_rounds = job.retry_after_rounds;
+  reply.continues_change_log = changes_.is_continued(request);
+  reply.changed_items.swap(task.changed_items);
+  reply.set_sizes.swap(job.set_sizes);
+  reply.grants.swap(job.grants);
+  reply.copy_grants.clear();
+  if (copies_) copies_->list_grants(job, reply.copy_grants);
+  reply.pins.clear();
+  if (!is_busy) group_.commits.list_pins(request.table, request.items, reply.pins);
+  if (round_duration_ != Duration{}) lags_.record_grants(round, reply.grants);
   for (const CopyRead& read : job.copy_reads) {
     const Grant grant{static_cast<Position>(read.host), static_cast<uint16_t>(read.round_offset)};
     if (is_member_host(read.host)) lags_.record_grants(round, {&grant, 1});
@@ -215,16 +163,15 @@ void PlanService::send_plan(Request& request, Round round) {
 
   CoordinatorStatus& status = context_.status;
   status.busy_replies += is_busy ? 1 : 0;
-  status.granted_tokens += reply_.grants.size() + reply_.copy_grants.size();
-  status.copy_reads += reply_.copy_grants.size();
-  for (const uint16_t size : reply_.set_sizes) {
+  status.granted_tokens += reply.grants.size() + reply.copy_grants.size();
+  status.copy_reads += reply.copy_grants.size();
+  for (const uint16_t size : reply.set_sizes) {
     status.direct_reads += size == 1 ? 1 : 0;
     status.coded_reads += size > 1 ? 1 : 0;
   }
-}
-
-void PlanService::send_refusal(const Request& request, ReplyCode code) const {
-  context_.send(request.connection, PlanReply{request.message.request_id, code});
+  return {.request_id = request.request_id,
+          .code = is_busy ? ReplyCode::kBusy : ReplyCode::kOk,
+          .request_cursor = changes_.find_cursor(request).value_or(kNoCursor)};
 }
 
 }  // namespace batchstore

@@ -1,5 +1,4 @@
-// Answers PlanRequests: collects those of one round, has them scheduled together, and adds the snapshot,
-// its pins and the cache invalidations.
+// Plans the requests of one round together, and adds the snapshot, its pins and the changed cache hits.
 #pragma once
 
 #include "coordinator/change_service.h"
@@ -9,24 +8,29 @@
 
 namespace batchstore {
 
-// A request that is planned while its term is being confirmed. Either may finish first.
-struct EarlyPlan {
-  uint64_t request_id = 0;
-  std::optional<ReplyCode> confirmation;
-  bool was_sent_unconfirmed = false;
+// One request on its way through the PlanService. It can be reused, and then keeps its memory.
+struct PlanTask {
+  bool needs_planning() const { return code == ReplyCode::kOk && !request.items.empty(); }
+
+  PlanRequest request;
+  ReplyCode code = ReplyCode::kOk;  // Any other is a refusal.
+  std::vector<ChangedItem> changed_items;
+  PlanJob job;
 };
 
 class PlanService {
  public:
   PlanService(const CoordinatorContext& context, const GroupState& group);
 
-  // The term must have been confirmed since the frame arrived. Returns false if the frame is malformed.
-  bool handle_frame(ConnectionId connection, Bytes frame);
-  // Like handle_frame before the confirmation, for a lookup with rows to read. For any other frame it returns
-  // null, and handle_frame must follow.
-  std::shared_ptr<EarlyPlan> try_plan_early(ConnectionId connection, Bytes frame);
-  // Answers the requests that are still waiting for their round with `code`.
-  void refuse_waiting_requests(ReplyCode code);
+  // Validates task.request and its cache hits, and sets the other fields. Requires an open term.
+  void prepare_task(PlanTask& task);
+  // Each task needs planning. Returns the current round.
+  Round plan_tasks(std::span<PlanTask* const> tasks);
+  // Sets the body fields of `reply`, and returns the others. Call it in the turn of plan_tasks, if the task
+  // needed planning, and with its result.
+  EncodedPlan fill_reply(PlanTask& task, Round round, PlanReply& reply);
+  // Sets the fields of tie_plan_context.
+  void fill_context(Round round, PlanReply& reply) const;
 
   // Withholds the rounds that the sender of `reply` needs to catch up with its grants.
   void compensate_lag(Position position, const HeartbeatReply& reply);
@@ -43,23 +47,9 @@ class PlanService {
   }
 
  private:
-  struct Request {
-    ConnectionId connection = 0;
-    std::shared_ptr<EarlyPlan> early_plan;  // Null if the term was confirmed first.
-    PlanRequest message;
-    std::vector<ChangedItem> changed_items;
-    PlanJob job;
-  };
-
-  // Fills requests_[waiting_count_]. Returns nullopt if the frame is malformed.
-  std::optional<ReplyCode> prepare_request(ConnectionId connection, Bytes frame);
-  void enqueue_request();
   ReplyCode check_table(TableId table, uint64_t creation_id);
-  bool build_job(Request& request) const;
-  void plan_waiting_requests();
-  void remove_closed_rows(Request& request) const;
-  void send_plan(Request& request, Round round);
-  void send_refusal(const Request& request, ReplyCode code) const;
+  bool build_job(PlanTask& task) const;
+  void remove_closed_rows(PlanTask& task) const;
 
   const CoordinatorContext& context_;
   const GroupState& group_;
@@ -67,11 +57,7 @@ class PlanService {
   RoundScheduler scheduler_;
   std::unique_ptr<CopyService> copies_;
   LagTracker lags_{context_.get_parameters().position_count};
-  std::unique_ptr<Timer> timer_;
-  std::vector<Request> requests_;  // The first waiting_count_ wait; all keep their memory.
-  size_t waiting_count_ = 0;
   std::vector<PlanJob*> jobs_;
-  PlanReply reply_;
   ChangeService changes_{group_.commits};
 };
 

@@ -17,8 +17,10 @@ TermConfirmer::TermConfirmer(const CoordinatorContext& context, const GroupState
       group_(group),
       timer_(context.environment.runtime.create_timer([this] { send_probe(); })) {}
 
-void TermConfirmer::confirm_term(size_t byte_count, ResultCallback on_result) {
+void TermConfirmer::confirm_term(size_t byte_count, ResultCallback on_result, Duration probe_interval) {
   if (waiting_bytes_ >= kMaxWaitingBytes) return on_result(false);
+  const bool is_probe_pending = !requests_.empty() && requests_.back().sequence > last_probe_.sequence;
+  probe_interval_ = is_probe_pending ? std::min(probe_interval_, probe_interval) : probe_interval;
   requests_.push_back({.sequence = sent_sequence_ + 1,
                        .deadline = context_.get_time() + context_.get_timing().lease_duration,
                        .byte_count = byte_count + kRequestOverheadBytes,
@@ -27,24 +29,46 @@ void TermConfirmer::confirm_term(size_t byte_count, ResultCallback on_result) {
   schedule_probe();
 }
 
+Duration TermConfirmer::get_late_time() const {
+  return open_probes_.empty() ? Duration::max() : open_probes_.front().send_time + 2 * round_trip_;
+}
+
 void TermConfirmer::schedule_probe() {
-  if (requests_.empty() || requests_.back().sequence <= probed_sequence_) return;
-  const bool is_answered = group_.quorum.get_confirmed_sequence() >= probed_sequence_;
-  timer_->set_deadline(is_answered ? Duration{} : next_probe_time_);
+  Duration time = last_probe_.has_spare_targets ? Duration::max() : get_late_time();
+  if (!requests_.empty() && requests_.back().sequence > last_probe_.sequence)
+    time = std::min(time, last_probe_.send_time + probe_interval_);
+  if (time == Duration::max()) return timer_->cancel();
+  timer_->set_deadline(open_probes_.empty() ? time : std::max(time, next_probe_time_));
 }
 
 void TermConfirmer::send_probe() {
   if (group_.phase != LeaderPhase::kOpen) return;
   const Duration now = context_.get_time();
-  const PositionSet targets = group_.quorum.choose_probe_targets(group_.responsive, now);
-  probed_sequence_ = take_sequence();
-  const Duration longest_wait = requests_.empty()
-                                    ? Duration{}
-                                    : now + context_.get_timing().lease_duration - requests_.front().deadline;
+  const PositionSet all_targets = group_.quorum.choose_probe_targets(group_.responsive, now);
+  PositionSet targets = all_targets;
+  if (round_trip_ != Duration{} && now < get_late_time())
+    targets = group_.quorum.remove_spare_targets(all_targets, group_.responsive);
+  last_probe_ = {take_sequence(), now, targets == all_targets};
+  open_probes_.push_back(last_probe_);
+  const Duration longest_wait = now + context_.get_timing().lease_duration - requests_.front().deadline;
   next_probe_time_ =
       now + std::max<Duration>(kProbeIntervalPerTarget * targets.size(), longest_wait / kProbesPerRoundTrip);
   for (const Position position : targets& group_.responsive) {
-    context_.send(group_.sessions[position].connection, TermProbe{group_.view.term, probed_sequence_});
+    context_.send(group_.sessions[position].connection, TermProbe{group_.view.term, last_probe_.sequence});
+    ++context_.status.term_probes;
+  }
+  schedule_probe();
+}
+
+void TermConfirmer::close_probes(uint64_t confirmed_sequence) {
+  for (; !open_probes_.empty(); open_probes_.pop_front()) {
+    const Probe& probe = open_probes_.front();
+    if (!requests_.empty() && probe.sequence >= requests_.front().sequence) return;
+    if (probe.sequence != confirmed_sequence) continue;
+    const Duration sample = context_.get_time() - probe.send_time;
+    // One stall must not delay the detection of late witnesses for long.
+    round_trip_ =
+        round_trip_ == Duration{} ? sample : (7 * round_trip_ + std::min(sample, 4 * round_trip_)) / 8;
   }
 }
 
@@ -60,6 +84,7 @@ void TermConfirmer::release_requests() {
     if (request.sequence > confirmed) BATCHSTORE_PROBE("leader.request_not_confirmed");
     request.on_result(request.sequence <= confirmed);
   }
+  close_probes(confirmed);
   schedule_probe();
 }
 

@@ -7,6 +7,7 @@
 
 namespace batchstore {
 
+// A probe goes to a bare majority of the witnesses, and to all of them while an earlier probe is late.
 class TermConfirmer {
  public:
   using ResultCallback = absl::AnyInvocable<void(bool is_confirmed)>;
@@ -14,12 +15,14 @@ class TermConfirmer {
   TermConfirmer(const CoordinatorContext& context, const GroupState& group);
 
   // Yields false at once if too much is waiting, counting `byte_count` for this request, and after
-  // `lease_duration` at the latest.
-  void confirm_term(size_t byte_count, ResultCallback on_result);
+  // `lease_duration` at the latest. Its probe may wait until `probe_interval` after the previous one.
+  void confirm_term(size_t byte_count, ResultCallback on_result, Duration probe_interval = {});
   // Returns the sequence for a probe or heartbeat that is sent now.
   uint64_t take_sequence() { return ++sent_sequence_; }
   // Call when the confirmed sequence or the leader's phase may have changed, and once per heartbeat interval.
   void release_requests();
+  // Returns the smoothed time from a probe to its confirmation.
+  Duration get_round_trip() const { return round_trip_; }
 
  private:
   struct Request {
@@ -28,9 +31,17 @@ class TermConfirmer {
     size_t byte_count = 0;
     ResultCallback on_result;
   };
+  struct Probe {
+    uint64_t sequence = 0;
+    Duration send_time{};
+    bool has_spare_targets = false;
+  };
 
+  // Returns when the oldest open probe counts as late.
+  Duration get_late_time() const;
   void schedule_probe();
   void send_probe();
+  void close_probes(uint64_t confirmed_sequence);
 
   const CoordinatorContext& context_;
   const GroupState& group_;
@@ -38,8 +49,11 @@ class TermConfirmer {
   std::deque<Request> requests_;
   size_t waiting_bytes_ = 0;
   uint64_t sent_sequence_ = 0;
-  uint64_t probed_sequence_ = 0;  // Of the last probe, as opposed to a heartbeat.
-  Duration next_probe_time_{};    // Applies while that probe is unanswered.
+  Probe last_probe_;               // As opposed to a heartbeat.
+  std::deque<Probe> open_probes_;  // Those that a request waits for.
+  Duration next_probe_time_{};     // Applies while a probe is open.
+  Duration probe_interval_{};      // The shortest among the requests since the last probe.
+  Duration round_trip_{};
 };
 
 }  // namespace batchstore

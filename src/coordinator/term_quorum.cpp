@@ -86,4 +86,17 @@ PositionSet TermQuorum::choose_probe_targets(const PositionSet& responsive, Dura
   return voters_;
 }
 
+PositionSet TermQuorum::remove_spare_targets(const PositionSet& targets,
+                                             const PositionSet& responsive) const {
+  if (targets != (witnesses_ | proposed_witnesses_)) return targets;
+  PositionSet chosen;
+  for (PositionSet left = targets & responsive & voters_; !has_witness_majorities(chosen); left -= chosen) {
+    if (left.empty()) return targets;
+    Position latest = *left.begin();
+    for (const Position witness : left) latest = sequences_[witness] > sequences_[latest] ? witness : latest;
+    chosen.insert(latest);
+  }
+  return chosen;
+}
+
 }  // namespace batchstore

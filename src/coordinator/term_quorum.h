@@ -26,6 +26,8 @@ class TermQuorum {
   uint64_t get_confirmed_sequence() const { return confirmed_sequence_; }
   // Returns the witnesses if those in `responsive` can confirm a probe, and otherwise all positions.
   PositionSet choose_probe_targets(const PositionSet& responsive, Duration now) const;
+  // Reduces `targets` from the witnesses to a bare majority: the responsive ones that answered last.
+  PositionSet remove_spare_targets(const PositionSet& targets, const PositionSet& responsive) const;
 
  private:
   bool has_witness_majorities(const PositionSet& positions) const;

@@ -63,6 +63,8 @@ class Network {
   virtual ~Network() = default;
   // The role that this process proves on its outgoing connections.
   virtual Role get_role() const { return Role::kNode; }
+  // Returns whether `address` is known to be on this host. Never blocks, so it resolves no name.
+  virtual bool is_local_address(const std::string& /*address*/) const { return false; }
   // `address` is "host:port". An accepted connection is first seen in on_frame.
   virtual absl::Status listen(const std::string& address, NetworkHandler& handler) = 0;
   // Returns at once. Frames may be sent right away; a failure is reported through on_disconnect.

@@ -7,10 +7,12 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <system_error>
 
@@ -148,6 +150,17 @@ absl::StatusOr<IpAddress> find_source_address(IpAddress destination) {
   }
   const int error_number = errno;
   return make_socket_error("no route to " + format_ip_address(destination), error_number);
+}
+
+bool is_local_host(const std::string& host) {
+  if (const std::optional<IpAddress> address = parse_ip_address(host)) {
+    const absl::StatusOr<IpAddress> source = find_source_address(*address);
+    return is_loopback(*address) || (source.ok() && is_same_host(*source, *address));
+  }
+  const auto remove_domain = [](std::string_view name) { return name.substr(0, name.find('.')); };
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  return host == "localhost" || (gethostname(name.data(), name.size() - 1) == 0 &&
+                                 remove_domain(name.data()) == remove_domain(host));
 }
 
 absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t port,

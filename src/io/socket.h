@@ -45,6 +45,9 @@ absl::StatusOr<IpAddress> resolve_host(const std::string& host);
 // Returns the local address of the route to `destination`. Sends nothing.
 absl::StatusOr<IpAddress> find_source_address(IpAddress destination);
 
+// Returns whether `host` is an address of this machine, "localhost", or its name up to the first dot.
+bool is_local_host(const std::string& host);
+
 // Accepted sockets inherit the options of the listening socket.
 absl::StatusOr<FileDescriptor> open_listening_socket(IpAddress address, uint16_t port,
                                                      Duration dead_peer_timeout);

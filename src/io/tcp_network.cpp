@@ -43,6 +43,11 @@ class TcpNetwork final : public Network {
 
   Role get_role() const override { return shared_.keys.get_role(); }
 
+  bool is_local_address(const std::string& address) const override {
+    const absl::StatusOr<HostAndPort> parsed = parse_address(address);
+    return parsed.ok() && is_local_host(parsed->host);
+  }
+
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override {
     start_io_threads().IgnoreError();  // The loop's thread serves the connection if no I/O thread starts.
     // A node's heartbeats must not queue behind the requests of its clients.

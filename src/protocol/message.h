@@ -8,8 +8,8 @@ namespace batchstore {
 
 enum class MessageType : uint8_t {
   // Accepted from the clients that required_role.h names.
-  kPlanRequest = 1,
-  kPlanReply,
+  kPlanRequestBatch = 1,
+  kPlanBatch,
   kReadRequest,
   kSymbolReply,
   kWriteRequest,
@@ -27,7 +27,9 @@ enum class MessageType : uint8_t {
   kImportPartRequest,
   kImportPartReply,
   kLeaderAnnouncement,
-  kPlanConfirmation,
+  kGatewayProbe,
+  kGatewayHealth,
+  kGatewayStatus,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

@@ -25,7 +25,8 @@ BATCHSTORE_DECLARE_PROTOBUF(ReplyHeader);
 struct ViewRequest {
   static constexpr MessageType kType = MessageType::kViewRequest;
   uint64_t request_id = 0;
-  uint64_t topology_hash = 0;  // Of the last Topology from this coordinator.
+  uint64_t topology_hash = 0;  // Of the last Topology that the sender has for the group.
+  GroupId group = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 
@@ -42,6 +43,7 @@ struct ViewReply {
   GroupView view;
   CommitIndex commit_index = 0;
   CatalogProgress catalog_progress;
+  GroupId group = 0;  // Set by a gateway.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewReply);
 

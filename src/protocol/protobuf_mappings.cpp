@@ -31,11 +31,11 @@ BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_ch
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash)
+BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress)
+BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog)
 
@@ -44,7 +44,7 @@ BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 BATCHSTORE_DEFINE_PROTOBUF(TopologyNode, name, address, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
-                           servers, coordinators, queued_reads, datagram_bytes)
+                           servers, coordinators, queued_reads, datagram_bytes, gateways)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
 
@@ -60,10 +60,14 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
-                           unstable_commits, backlog_rounds, plan_requests, direct_reads, coded_reads,
-                           granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
-                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
-                           awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds)
+                           unstable_commits, backlog_rounds, plan_requests, plan_request_batches,
+                           plan_batches, term_probes, direct_reads, coded_reads, granted_tokens, busy_replies,
+                           commits, view_changes, evictions, metadata_errors, planning_time, metadata_error,
+                           etcd, has_closed_rows, topology_hash, full_disks, awaits_silent_holders,
+                           hot_copies, copy_reads, copy_loads, lent_rounds)
+
+BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
+                           plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPartRequest, request_id, table, part, process_id, timeout_nanoseconds,
                            is_registered, started_membership, row_count, progress_count, is_sent, source_id,

@@ -24,8 +24,8 @@ struct PlanItem {
   Slot slot = kNoSlot;
 };
 
+// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h.
 struct PlanRequest {
-  static constexpr MessageType kType = MessageType::kPlanRequest;
   uint64_t request_id = 0;
   TableId table = 0;
   uint64_t creation_id =
@@ -44,9 +44,8 @@ struct PlanRequest {
   bool allows_copies = false;  // The reply may have copy_grants.
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
-  BATCHSTORE_FIELDS(request_id, table, creation_id, is_background, refusal_count, remaining_rounds, cache_id,
-                    change_log_id, cache_cursor, cache_snapshot, cached_items, items, excluded, allows_copies,
-                    excluded_servers)
+  BATCHSTORE_FIELDS(table, creation_id, is_background, refusal_count, cache_id, change_log_id, cache_cursor,
+                    cache_snapshot, cached_items, items, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {
@@ -100,17 +99,16 @@ struct ChangedItem {
   BATCHSTORE_FIELDS(item, is_shared, cursor)
 };
 
-// Replies on one connection can overtake each other, but their cache_cursor never decreases within a change
-// log.
+// Replies can overtake each other, but on one route their cache_cursor never decreases within a change log.
+// BATCHSTORE_FIELDS lists the body of an EncodedPlan; see plan_messages.h.
 struct PlanReply {
-  static constexpr MessageType kType = MessageType::kPlanReply;
   uint64_t request_id = 0;
-  // kOk, kBusy, kRetry, kNotLeader, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
+  // kOk, kBusy, kRetry, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
   // are valid with kOk and kBusy, and the rest with kOk.
   ReplyCode code = ReplyCode::kOk;
   uint32_t retry_after_rounds = 0;
   // The term has not been confirmed since the request arrived, so no row or cache hit may be delivered yet.
-  // With kOk, a PlanConfirmation follows.
+  // With kOk, a watermark confirms the plan later, or it is reported as lost.
   bool is_unconfirmed = false;
   Epoch term = 0;
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
@@ -132,16 +130,8 @@ struct PlanReply {
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
   PositionSet readable;                // A hedge may read these positions, with the snapshot and the pins.
-  BATCHSTORE_FIELDS(request_id, code, retry_after_rounds, is_unconfirmed, term, roster_epoch, snapshot,
-                    change_log_id, continues_change_log, cache_cursor, changed_items, changes, round,
-                    set_sizes, grants, pins, copy_grants, readable)
-};
-
-struct PlanConfirmation {
-  static constexpr MessageType kType = MessageType::kPlanConfirmation;
-  uint64_t request_id = 0;
-  ReplyCode code = ReplyCode::kOk;  // With kRetry or kNotLeader, the plan's rows may be stale.
-  BATCHSTORE_FIELDS(request_id, code)
+  BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, set_sizes, grants, pins,
+                    copy_grants)
 };
 
 struct ReadItem {

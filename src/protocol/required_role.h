@@ -13,7 +13,8 @@ constexpr Role get_required_role(const CatalogCommand& command) {
 // A client's message that is not listed here is reserved for administrators.
 inline Role get_required_role(Bytes frame) {
   switch (const MessageType type = get_message_type(frame)) {
-    case MessageType::kPlanRequest:
+    case MessageType::kPlanRequestBatch:
+    case MessageType::kGatewayProbe:
     case MessageType::kReadRequest:
     case MessageType::kViewRequest:
     case MessageType::kStatusRequest:

@@ -23,7 +23,7 @@ struct LatencyHistogram {
 };
 BATCHSTORE_DECLARE_PROTOBUF(LatencyHistogram);
 
-// A server answers with ServerStatus, and a coordinator with CoordinatorStatus.
+// A server answers with ServerStatus, a coordinator with CoordinatorStatus, and a gateway with GatewayStatus.
 struct StatusRequest {
   static constexpr MessageType kType = MessageType::kStatusRequest;
   BATCHSTORE_FIELDS()
@@ -87,6 +87,9 @@ struct CoordinatorStatus {
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.
   uint64_t plan_requests = 0;
+  uint64_t plan_request_batches = 0;  // The messages that carried them.
+  uint64_t plan_batches = 0;          // The messages with plans or watermarks.
+  uint64_t term_probes = 0;           // One per witness.
   uint64_t direct_reads = 0;
   uint64_t coded_reads = 0;
   uint64_t granted_tokens = 0;
@@ -106,5 +109,19 @@ struct CoordinatorStatus {
   uint64_t lent_rounds = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
+
+struct GatewayStatus {
+  static constexpr MessageType kType = MessageType::kGatewayStatus;
+  uint64_t client_count = 0;             // Including those that keep it as their second choice.
+  std::vector<GroupId> unserved_groups;  // It reaches no leader of these, so clients bypass it for them.
+  uint64_t tick_nanoseconds = 0;
+  uint64_t queued_requests = 0;  // They wait for a tick or for a leader.
+  uint64_t plan_requests = 0;
+  uint64_t leader_messages = 0;     // The messages that carried them to the leaders.
+  uint64_t resent_requests = 0;     // To a new leader.
+  uint64_t dropped_requests = 0;    // They were too old, or could be neither queued nor confirmed.
+  LatencyHistogram leader_latency;  // From a message to its plans.
+};
+BATCHSTORE_DECLARE_PROTOBUF(GatewayStatus);
 
 }  // namespace batchstore

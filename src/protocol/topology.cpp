@@ -14,16 +14,17 @@ std::vector<TopologyNode> convert_nodes(const std::vector<NodeConfig>& configs) 
 }  // namespace
 
 Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
-  Topology topology{.sender_group = sender_group,
-                    .code = config.code,
+  Topology topology{.code = config.code,
                     .layout_server_count = config.layout_server_count,
                     .group_count = config.group_count,
                     .read_budget = config.read_budget,
                     .servers = convert_nodes(config.servers),
                     .coordinators = convert_nodes(config.coordinators),
                     .queued_reads = config.limits.queued_reads,
-                    .datagram_bytes = config.limits.datagram_bytes};
+                    .datagram_bytes = config.limits.datagram_bytes,
+                    .gateways = convert_nodes(config.gateways)};
   topology.hash = hash_bytes(encode_protobuf(topology)) | 1U;
+  topology.sender_group = sender_group;
   return topology;
 }
 

@@ -17,10 +17,10 @@ struct TopologyNode {
 BATCHSTORE_DECLARE_PROTOBUF(TopologyNode);
 
 // Part of a coordinator's ClusterConfig. It starts each connection to a server, and precedes the reply to a
-// ViewRequest with another hash. So it arrives before any view or catalog that refers to it.
+// ViewRequest with another hash or group. So it arrives before any view or catalog that refers to it.
 struct Topology {
   static constexpr MessageType kType = MessageType::kTopology;
-  uint64_t hash = 0;  // Of the other fields. Never 0.
+  uint64_t hash = 0;  // Of the other fields but sender_group. Never 0.
   GroupId sender_group = 0;
   std::string code;
   uint32_t layout_server_count = 0;
@@ -30,6 +30,7 @@ struct Topology {
   std::vector<TopologyNode> coordinators;
   uint32_t queued_reads = 0;
   uint32_t datagram_bytes = 0;
+  std::vector<TopologyNode> gateways;
 };
 BATCHSTORE_DECLARE_PROTOBUF(Topology);
 
@@ -39,15 +40,19 @@ Topology make_topology(const ClusterConfig& config, GroupId sender_group);
 class TopologyFrame {
  public:
   explicit TopologyFrame(const Topology& topology)
-      : hash_(topology.hash), frame_(wire::encode(Topology::kType, topology)) {}
+      : hash_(topology.hash),
+        sender_group_(topology.sender_group),
+        frame_(wire::encode(Topology::kType, topology)) {}
 
   uint64_t get_hash() const { return hash_; }
+  GroupId get_sender_group() const { return sender_group_; }
   void send_to(Network& network, ConnectionId connection) const {
     std::ranges::copy(frame_, network.append_frame(connection, frame_.size()));
   }
 
  private:
   uint64_t hash_;
+  GroupId sender_group_;
   Buffer frame_;
 };
 

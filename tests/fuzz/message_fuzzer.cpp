@@ -5,11 +5,12 @@
 #include "fuzz/fuzz_target.h"
 #include "protocol/copy_messages.h"
 #include "protocol/digest_messages.h"
+#include "protocol/gateway_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"
 #include "protocol/metadata_messages.h"
-#include "protocol/read_messages.h"
+#include "protocol/plan_messages.h"
 #include "protocol/replication_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/topology.h"
@@ -40,9 +41,11 @@ void check_round_trip(Bytes frame) {
 void check_input(Bytes input) {
   if (input.empty()) return;
   switch (get_message_type(input)) {
-    BATCHSTORE_MESSAGE_CASE(PlanRequest)
-    BATCHSTORE_MESSAGE_CASE(PlanReply)
-    BATCHSTORE_MESSAGE_CASE(PlanConfirmation)
+    BATCHSTORE_MESSAGE_CASE(PlanRequestBatch)
+    BATCHSTORE_MESSAGE_CASE(PlanBatch)
+    BATCHSTORE_MESSAGE_CASE(GatewayProbe)
+    BATCHSTORE_MESSAGE_CASE(GatewayHealth)
+    BATCHSTORE_MESSAGE_CASE(GatewayStatus)
     BATCHSTORE_MESSAGE_CASE(ReadRequest)
     BATCHSTORE_MESSAGE_CASE(SymbolReply)
     BATCHSTORE_MESSAGE_CASE(WriteRequest)

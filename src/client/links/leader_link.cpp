@@ -23,12 +23,14 @@ constexpr Duration kMaxReconnectDelay = milliseconds(250);
 
 LeaderLink::Coordinator::Coordinator(ClientContext& context, const NodeConfig& node, uint32_t index,
                                      Observer& observer)
-    : peer(context, node, index, kMaxReconnectDelay, observer) {}
+    : peer(context, node, index, kMaxReconnectDelay, observer),
+      topology_hash(context.topology.get_first_hash()) {}
 
 LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change)
     : context_(context),
       group_(group),
       on_change_(std::move(on_change)),
+      gateway_view_request_{.topology_hash = context.topology.get_first_hash(), .group = group},
       check_timer_(context.runtime.create_timer([this] { run_check(); })) {
   on_topology_change();
   const uint32_t position_count = context.layout->get_parameters().position_count;
@@ -37,6 +39,9 @@ LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change
     view_.members.push_back({.server = server});
   }
   BATCHSTORE_CHECK(view_.members.size() == position_count);
+  if (context.gateways == nullptr) return;
+  context.gateways->add_group(*this);
+  route_ = context.gateways->get_route(group);
 }
 
 void LeaderLink::on_topology_change() {
@@ -50,22 +55,53 @@ void LeaderLink::on_topology_change() {
 }
 
 bool LeaderLink::require_leader() {
+  if (leader_ == nullptr) is_leader_required_ = true;
   // The checks stop while there is no call, even if the leader still owes a reply.
   if ((leader_ == nullptr || needs_view_ || is_awaiting_leader()) && !check_timer_->is_set())
     schedule_check(Duration{});
   return leader_ != nullptr;
 }
 
-uint64_t LeaderLink::register_request(ReplyHandler on_reply) {
+void LeaderLink::watch_leader(Duration now) {
   BATCHSTORE_CHECK(leader_ != nullptr);
-  if (!is_awaiting_leader()) silence_start_ = context_.runtime.get_time();
+  if (!is_awaiting_leader()) silence_start_ = now;
   if (!check_timer_->is_set()) schedule_check(kLeaderSilenceTimeout);
+}
+
+uint64_t LeaderLink::register_request(ReplyHandler on_reply) {
+  watch_leader(context_.runtime.get_time());
   requests_.emplace_hint(requests_.end(), next_request_id_, std::move(on_reply));
   return next_request_id_++;
 }
 
+bool LeaderLink::require_plan_route() {
+  if (context_.gateways != nullptr) context_.gateways->resume_checks();
+  if (is_direct()) return require_leader();
+  if (!has_view()) refresh_view();
+  return has_view() && route_.kind == PlanRoute::Kind::kGateway;
+}
+
+Duration LeaderLink::begin_plan_request() {
+  const Duration now = context_.runtime.get_time();
+  if (is_direct()) watch_leader(now);
+  return now;
+}
+
+void LeaderLink::send_plan_requests(PlanRequestBatch& batch) {
+  batch.group = group_;
+  is_direct() ? leader_->peer.send(batch) : context_.gateways->send_request(batch);
+}
+
+// A gateway follows a new leader on the same connection, and the commit indexes of a cluster that was
+// restored from a copy are unrelated to the earlier ones.
+void LeaderLink::record_plan(const PlanReply& plan) {
+  is_direct() || plan.change_log_id == view_.leader_id ? record_commit_index(plan.snapshot) : refresh_view();
+}
+
 void LeaderLink::refresh_view() {
   const bool was_requested = std::exchange(needs_view_, true);
+  if (context_.gateways != nullptr) context_.gateways->resume_checks();
+  if (!is_direct()) return request_gateway_view();
   if (!require_leader()) return;
   if (!was_requested) send_probe(*leader_);
   schedule_check(kProbeBackoff.first_delay);
@@ -78,6 +114,7 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 }
 
 Status LeaderLink::check_leader() const {
+  if (!uses_coordinators()) return context_.gateways->check_gateway();
   if (!is_leader_doubted()) return {};
   std::string message = fmt::format(
       "group {} has no leader that answers, so its coordinators or half of its servers may be down; its "
@@ -89,8 +126,13 @@ Status LeaderLink::check_leader() const {
   return {ErrorCode::kUnavailable, message};
 }
 
+bool LeaderLink::uses_coordinators() const {
+  return is_direct() || is_leader_required_ || !requests_.empty();
+}
+
 bool LeaderLink::is_awaiting_leader() const {
-  return leader_ != nullptr && (!requests_.empty() || leader_->probe_time.has_value());
+  return leader_ != nullptr && (!requests_.empty() || leader_->probe_time.has_value() ||
+                                (is_direct() && plans_->has_open_requests()));
 }
 
 bool LeaderLink::is_leader_doubted() const {
@@ -104,7 +146,7 @@ void LeaderLink::send_probe(Coordinator& coordinator) {
   const Duration now = context_.runtime.get_time();
   if (!is_awaiting_leader()) silence_start_ = now;
   coordinator.probe_time = now;
-  coordinator.peer.send(ViewRequest{.topology_hash = coordinator.topology_hash});
+  coordinator.peer.send(ViewRequest{.topology_hash = coordinator.topology_hash, .group = group_});
 }
 
 void LeaderLink::schedule_check(Duration delay) {
@@ -115,7 +157,7 @@ void LeaderLink::schedule_check(Duration delay) {
 }
 
 void LeaderLink::run_check() {
-  if (!context_.calls.has_calls()) return;
+  if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
   if (is_leader_doubted()) {
     for (Coordinator& coordinator : coordinators_) send_probe(coordinator);
   } else if (needs_view_) {
@@ -133,6 +175,7 @@ void LeaderLink::replace_leader(Coordinator* leader) {
   is_leader_recovering_ = false;
   catalog_progress_ = {};
   for (auto& [request_id, on_reply] : std::exchange(requests_, {})) on_reply({});
+  if (is_direct()) plans_->lose_route();
   leader_ = leader;
   silence_start_ = context_.runtime.get_time();
   if (leader == nullptr) schedule_check(kProbeBackoff.draw_delay(context_.runtime, probe_count_));
@@ -148,42 +191,61 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
     if (is_new) on_change_();
     return true;
   }
-  // Terms go back if the cluster is restored from a copy, so they order only the replies to concurrent
-  // probes.
-  if (reply.code != ReplyCode::kOk || (reply.view.term < view_.term && *probe_time <= view_arrival_time_)) {
+  if (reply.code != ReplyCode::kOk || is_view_outdated(reply.view, *probe_time)) {
     if (leader_ == &coordinator) replace_leader(nullptr);
     return true;
   }
-  const auto is_valid = [&](const Member& member) {
-    return member.server < context_.config.servers.size() &&
-           context_.config.servers[member.server].group == group_;
-  };
-  if (reply.view.members.size() != view_.members.size() ||
-      !std::ranges::all_of(reply.view.members, is_valid)) {
-    return false;
-  }
+  if (!is_view_valid(reply.view) || (context_.is_gateway && !coordinator.topology)) return false;
   if (leader_ != &coordinator) {
     if (leader_ != nullptr) BATCHSTORE_PROBE("client.abandoned_silent_leader");
     replace_leader(&coordinator);
   }
-  if (reply.view.leader_id != view_.leader_id) commit_index_ = {};
-  view_ = reply.view;
-  view_arrival_time_ = context_.runtime.get_time();
-  view_time_ = *probe_time;
-  catalog_progress_ = reply.catalog_progress;
-  record_commit_index(reply.commit_index);
-  is_leader_recovering_ = needs_view_ = false;
+  is_leader_recovering_ = is_leader_required_ = false;
   probe_count_ = 0;
-  on_change_();
+  view_topology_ = coordinator.topology;
+  install_view(reply, *probe_time);
   return true;
 }
 
-void LeaderLink::handle_topology(Coordinator& coordinator, const Topology& topology) {
+// Terms go back if the cluster is restored from a copy, so they order only the replies to concurrent
+// requests.
+bool LeaderLink::is_view_outdated(const GroupView& view, Duration request_time) const {
+  return view.term < view_.term && request_time <= view_arrival_time_;
+}
+
+bool LeaderLink::is_view_valid(const GroupView& view) const {
+  const auto is_valid = [&](const Member& member) {
+    return member.server < context_.config.servers.size() &&
+           context_.config.servers[member.server].group == group_;
+  };
+  return view.members.size() == view_.members.size() && std::ranges::all_of(view.members, is_valid);
+}
+
+void LeaderLink::install_view(const ViewReply& reply, Duration request_time) {
+  const bool is_same_leader = reply.view.leader_id == view_.leader_id;
+  if (!is_same_leader) commit_index_ = {};
+  // The leader's own reply may have overtaken one that a gateway passes on.
+  if (!is_same_leader || reply.view.epoch >= view_.epoch) view_ = reply.view;
+  view_arrival_time_ = context_.runtime.get_time();
+  view_time_ = request_time;
+  catalog_progress_ = reply.catalog_progress;
+  record_commit_index(reply.commit_index);
+  needs_view_ = false;
+  on_change_();
+}
+
+absl::Status LeaderLink::merge_topology(const Topology& topology) {
   absl::Status status = context_.topology.merge_topology(topology);
   if (topology.sender_group != group_)
     status.Update(make_failed_precondition("it is in group {}", topology.sender_group));
-  if (!status.ok()) return coordinator.peer.fail_connection(status);
+  return status;
+}
+
+void LeaderLink::handle_topology(Coordinator& coordinator, const Topology& topology) {
+  if (const absl::Status status = merge_topology(topology); !status.ok())
+    return coordinator.peer.fail_connection(status);
   coordinator.topology_hash = topology.hash;
+  if (context_.is_gateway) coordinator.topology = std::make_shared<const TopologyFrame>(topology);
 }
 
 void LeaderLink::handle_announcement(Coordinator& coordinator, Epoch term) {
@@ -196,6 +258,25 @@ void LeaderLink::handle_announcement(Coordinator& coordinator, Epoch term) {
   on_change_();
 }
 
+void LeaderLink::record_reply_code(ReplyCode code) {
+  if (code == ReplyCode::kOk) is_leader_recovering_ = false;
+  if (code != ReplyCode::kRetry) return;
+  is_leader_recovering_ = true;
+  schedule_check(kProbeBackoff.max_delay);
+}
+
+bool LeaderLink::handle_leader_plans(Bytes frame) {
+  if (!decode_message(frame, plan_batch_)) return false;
+  if (plan_batch_.is_not_leader) {
+    replace_leader(nullptr);
+    return true;
+  }
+  if (!is_direct()) return true;
+  if (!plan_batch_.lost_ids.empty()) record_reply_code(ReplyCode::kRetry);
+  if (!plan_batch_.plans.empty()) record_reply_code(plan_batch_.plans.back().code);
+  return plans_->handle_batch(plan_batch_);
+}
+
 bool LeaderLink::handle_leader_reply(Bytes frame) {
   ReplyHeader header;
   if (!decode_reply_header(frame, header)) return false;
@@ -206,12 +287,9 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
     replace_leader(nullptr);
     return true;
   }
-  if (code == ReplyCode::kRetry) {
-    is_leader_recovering_ = true;
-    schedule_check(kProbeBackoff.max_delay);
-  } else if (code == ReplyCode::kOk && get_message_type(frame) != MessageType::kCatalogReply) {
-    is_leader_recovering_ = false;  // Only these replies require a recovered group.
-  }
+  // A catalog reply does not require a recovered group.
+  if (code != ReplyCode::kOk || get_message_type(frame) != MessageType::kCatalogReply)
+    record_reply_code(code);
   ReplyHandler on_reply = std::move(entry->second);
   requests_.erase(entry);
   if (on_reply(frame)) return true;
@@ -222,6 +300,8 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
 bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
   Coordinator& coordinator = coordinators_[peer.get_index()];
   if (&coordinator == leader_) silence_start_ = context_.runtime.get_time();
+  if (get_message_type(frame) == MessageType::kPlanBatch)
+    return &coordinator != leader_ || handle_leader_plans(frame);
   if (get_message_type(frame) == MessageType::kLeaderAnnouncement) {
     return dispatch_message<LeaderAnnouncement>(frame, [&](const LeaderAnnouncement& announcement) {
       handle_announcement(coordinator, announcement.term);
@@ -244,6 +324,47 @@ void LeaderLink::on_peer_failure(PeerLink& peer) {
     context_.calls.abort_all_calls(
         {ErrorCode::kPermissionDenied, "authentication failed with coordinator " + peer.describe_peer()});
   }
+}
+
+void LeaderLink::request_gateway_view() {
+  if (route_.kind != PlanRoute::Kind::kGateway || gateway_view_send_time_) return;
+  ++gateway_view_request_.request_id;
+  gateway_view_send_time_ = context_.runtime.get_time();
+  context_.gateways->send_request(gateway_view_request_);
+}
+
+bool LeaderLink::is_awaiting_gateway() const {
+  return route_.kind == PlanRoute::Kind::kGateway && (gateway_view_send_time_ || plans_->has_open_requests());
+}
+
+void LeaderLink::update_route() {
+  const PlanRoute route = context_.gateways->get_route(group_);
+  if (std::exchange(route_, route) == route) return;
+  gateway_view_send_time_.reset();
+  plans_->lose_route();
+  if (std::exchange(needs_view_, false)) refresh_view();
+  on_change_();
+}
+
+bool LeaderLink::handle_gateway_plans(const PlanBatch& batch) {
+  if (route_.kind != PlanRoute::Kind::kGateway) return true;
+  if (const auto send_time = plans_->find_send_time(batch))
+    context_.gateways->record_round_trip(context_.runtime.get_time() - *send_time);
+  return plans_->handle_batch(batch);
+}
+
+bool LeaderLink::handle_gateway_view(const ViewReply& reply) {
+  if (!gateway_view_send_time_ || reply.request_id != gateway_view_request_.request_id) return true;
+  if (!is_view_valid(reply.view)) return false;
+  const Duration request_time = *std::exchange(gateway_view_send_time_, std::nullopt);
+  is_view_outdated(reply.view, request_time) ? request_gateway_view() : install_view(reply, request_time);
+  return true;
+}
+
+bool LeaderLink::handle_gateway_topology(const Topology& topology) {
+  if (!merge_topology(topology).ok()) return false;
+  gateway_view_request_.topology_hash = topology.hash;
+  return true;
 }
 
 }  // namespace batchstore::client

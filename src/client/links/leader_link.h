@@ -3,27 +3,32 @@
 
 #include <deque>
 
-#include "client/links/peer_link.h"
-#include "protocol/metadata_messages.h"
+#include "client/links/gateway_link.h"
+#include "client/links/plan_stream.h"
 
 namespace batchstore::client {
 
 // A leader that is silent or answers kRetry is doubted. It keeps its requests, since it may only be slow,
 // while every coordinator is probed with a ViewRequest. The requests move when another one answers as leader,
 // or announces its election.
-class LeaderLink final : private PeerLink::Observer {
+//
+// Plan requests and view requests follow the group's PlanRoute. While that is a gateway, the coordinators are
+// contacted only for send_request.
+class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group {
  public:
   // Receives the reply, or an empty frame if the leader was lost; the request may have been executed then.
   // Returns false if the reply is malformed.
   using ReplyHandler = absl::AnyInvocable<bool(Bytes frame)>;
 
-  // `on_change` runs when a leader is found or a view arrives.
+  // `on_change` runs when a leader or a route is found, or a view arrives.
   LeaderLink(ClientContext& context, GroupId group, Callback on_change);
 
   void on_topology_change();
 
   // Returns whether requests can be sent. If not, searches for a leader while any call is in progress.
   bool require_leader();
+  bool has_leader() const { return leader_ != nullptr; }
+  bool is_leader_doubted() const;
 
   // Requires a leader. Sets request.request_id. `on_reply` runs once, never inside this call.
   template <typename Request>
@@ -32,17 +37,28 @@ class LeaderLink final : private PeerLink::Observer {
     leader_->peer.send(request);
   }
 
-  // Inside the handler of the request's reply, makes `on_reply` receive a second reply in the same way.
-  void await_second_reply(uint64_t request_id, ReplyHandler on_reply) {
-    requests_.emplace(request_id, std::move(on_reply));
-  }
+  // `stream` gets the plans, and must be set before the first plan request.
+  void set_plan_stream(PlanStream& stream) { plans_ = &stream; }
+  // Like require_leader, for plan requests.
+  bool require_plan_route();
+  // Call before a request is added to the stream. Returns the time.
+  Duration begin_plan_request();
+  // Requires a route. Sets batch.group.
+  void send_plan_requests(PlanRequestBatch& batch);
+  // Takes note of the leader and the commit index of `plan`.
+  void record_plan(const PlanReply& plan);
 
   void refresh_view();
+  bool is_awaiting_view() const { return needs_view_; }
+  bool has_view() const { return view_time_ != Duration::min(); }
   // Until the first ViewReply, the roster of the configuration with every member in sync.
   GroupId get_group() const { return group_; }
   const GroupView& get_view() const { return view_; }
   // Returns when the request for the current view was sent.
   Duration get_view_time() const { return view_time_; }
+
+  // In a gateway that has a view: the Topology of its sender.
+  const TopologyFrame& get_view_topology() const { return *view_topology_; }
 
   // As of the last ViewReply.
   const CatalogProgress& get_catalog_progress() const { return catalog_progress_; }
@@ -51,7 +67,7 @@ class LeaderLink final : private PeerLink::Observer {
   CommitIndex get_commit_index() const { return commit_index_; }
   Duration get_commit_index_time() const { return commit_index_time_; }
 
-  // Returns kUnavailable with the state of each coordinator, unless a leader is answering.
+  // Returns kUnavailable with the state of each coordinator or gateway, unless the route is answering.
   Status check_leader() const;
 
  private:
@@ -60,22 +76,38 @@ class LeaderLink final : private PeerLink::Observer {
 
     PeerLink peer;
     std::optional<Duration> probe_time;  // Of the unanswered ViewRequest.
-    uint64_t topology_hash = 0;
+    uint64_t topology_hash;
+    std::shared_ptr<const TopologyFrame> topology;  // Kept only by a gateway.
   };
 
   uint64_t register_request(ReplyHandler on_reply);
+  bool is_direct() const { return route_.kind == PlanRoute::Kind::kLeader; }
+  bool uses_coordinators() const;
   bool is_awaiting_leader() const;
-  bool is_leader_doubted() const;
+  void watch_leader(Duration now);
+  void record_reply_code(ReplyCode code);
   void send_probe(Coordinator& coordinator);
   void schedule_check(Duration delay);
   void run_check();
   void replace_leader(Coordinator* leader);
   bool handle_view_reply(Coordinator& coordinator, const ViewReply& reply);
+  bool is_view_outdated(const GroupView& view, Duration request_time) const;
+  bool is_view_valid(const GroupView& view) const;
+  void install_view(const ViewReply& reply, Duration request_time);
+  absl::Status merge_topology(const Topology& topology);
   void handle_topology(Coordinator& coordinator, const Topology& topology);
   void handle_announcement(Coordinator& coordinator, Epoch term);
+  bool handle_leader_plans(Bytes frame);
   bool handle_leader_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
   void on_peer_failure(PeerLink& peer) override;
+
+  void request_gateway_view();
+  bool is_awaiting_gateway() const override;
+  void update_route() override;
+  bool handle_gateway_plans(const PlanBatch& batch) override;
+  bool handle_gateway_view(const ViewReply& reply) override;
+  bool handle_gateway_topology(const Topology& topology) override;
 
   ClientContext& context_;
   GroupId group_;
@@ -83,12 +115,19 @@ class LeaderLink final : private PeerLink::Observer {
   std::deque<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;
   bool is_leader_recovering_ = false;  // Its last answer was kRetry.
+  bool is_leader_required_ = false;    // Since require_leader found none, until its view.
   bool needs_view_ = false;
   Duration silence_start_{};
   uint32_t probe_count_ = 0;  // Since the last view.
   uint64_t next_request_id_ = 1;
   absl::btree_map<uint64_t, ReplyHandler> requests_;
+  PlanStream* plans_ = nullptr;
+  PlanBatch plan_batch_;  // Kept only for the capacity of its vectors.
+  PlanRoute route_;
+  ViewRequest gateway_view_request_;                // The last, with the hash of the last Topology.
+  std::optional<Duration> gateway_view_send_time_;  // Set until it is answered.
   GroupView view_;
+  std::shared_ptr<const TopologyFrame> view_topology_;
   Duration view_time_ = Duration::min();
   Duration view_arrival_time_ = Duration::min();
   CatalogProgress catalog_progress_;

@@ -2,24 +2,32 @@
 
 namespace batchstore::client {
 
-void PlanChannel::send_request(PlanRequest& request, uint64_t tag) {
-  leader_.send_request(request, [this, tag](Bytes frame) { return handle_plan_frame(tag, frame); });
+PlanChannel::PlanChannel(LeaderLink& leader, PlanListener& listener) : leader_(leader), listener_(listener) {
+  leader.set_plan_stream(*this);
 }
 
-bool PlanChannel::handle_plan_frame(uint64_t tag, Bytes frame) {
-  plan_.code = ReplyCode::kRetry;  // If the leader was lost.
-  if (!frame.empty() && !decode_message(frame, plan_)) return false;
-  if (plan_.code == ReplyCode::kOk || plan_.code == ReplyCode::kBusy)
-    leader_.record_commit_index(plan_.snapshot);
-  if (!listener_.handle_plan(tag, plan_)) return false;
-  if (plan_.code != ReplyCode::kOk || !plan_.is_unconfirmed) return true;
-  leader_.await_second_reply(plan_.request_id, [this, tag](Bytes second_frame) {
-    PlanConfirmation confirmation{.code = ReplyCode::kRetry};
-    if (!second_frame.empty() && !decode_message(second_frame, confirmation)) return false;
-    listener_.handle_confirmation(tag, confirmation.code == ReplyCode::kOk);
-    return true;
-  });
-  return true;
+void PlanChannel::send_request(PlanRequest& request, uint64_t tag) {
+  batch_.first_request_id = request.request_id = add_request(tag, leader_.begin_plan_request());
+  batch_.requests = {encode_plan_request(request, encoded_request_)};
+  leader_.send_plan_requests(batch_);
 }
+
+bool PlanChannel::handle_batch(const PlanBatch& batch) {
+  if (std::ranges::any_of(batch.plans, &EncodedPlan::has_context)) {
+    if (!decode_plan_context(batch, plan_)) return false;
+    leader_.record_plan(plan_);
+  }
+  return PlanStream::handle_batch(batch);
+}
+
+bool PlanChannel::handle_plan(uint64_t tag, const EncodedPlan& plan) {
+  return decode_plan(plan, plan_) && listener_.handle_plan(tag, plan_);
+}
+
+void PlanChannel::handle_confirmation(uint64_t tag, bool is_confirmed) {
+  listener_.handle_confirmation(tag, is_confirmed);
+}
+
+void PlanChannel::handle_loss(uint64_t tag) { listener_.handle_plan(tag, {.code = ReplyCode::kRetry}); }
 
 }  // namespace batchstore::client

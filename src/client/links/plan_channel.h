@@ -17,21 +17,28 @@ class PlanListener {
   virtual void handle_confirmation(uint64_t tag, bool is_confirmed) = 0;
 };
 
-class PlanChannel {
+// The route is a gateway or the leader; see LeaderLink.
+class PlanChannel final : private PlanStream {
  public:
-  PlanChannel(LeaderLink& leader, PlanListener& listener) : leader_(leader), listener_(listener) {}
+  PlanChannel(LeaderLink& leader, PlanListener& listener);
 
   // Returns whether requests can be sent. If not, the group's change callback runs when they may be.
-  bool require_route() { return leader_.require_leader(); }
+  bool require_route() { return leader_.require_plan_route(); }
   // Requires a route. The requests of one turn of the event loop leave in one packet.
   void send_request(PlanRequest& request, uint64_t tag);
 
  private:
-  bool handle_plan_frame(uint64_t tag, Bytes frame);
+  bool handle_batch(const PlanBatch& batch) override;
+  bool handle_plan(uint64_t tag, const EncodedPlan& plan) override;
+  void handle_confirmation(uint64_t tag, bool is_confirmed) override;
+  void handle_loss(uint64_t tag) override;
 
   LeaderLink& leader_;
   PlanListener& listener_;
-  PlanReply plan_;  // Kept only for the capacity of its vectors.
+  PlanReply plan_;  // Has the shared fields of the batch that is being handled.
+  // Kept only for their capacity.
+  PlanRequestBatch batch_;
+  Buffer encoded_request_;
 };
 
 }  // namespace batchstore::client

@@ -51,6 +51,7 @@ TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Lay
     : config_(std::move(config)), layout_(std::move(layout)), on_change_(std::move(on_change)) {
   if (layout_) return;
   config_.servers.clear();
+  config_.gateways.clear();
   config_.group_count = 0;
 }
 
@@ -73,7 +74,10 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
   BATCHSTORE_RETURN_IF_ERROR(
       check_group_sizes(topology.servers, topology.group_count, layout->get_parameters().position_count));
   BATCHSTORE_RETURN_IF_ERROR(check_group_sizes(topology.coordinators, topology.group_count, 1));
-  if (!layout_) config_.coordinators.clear();
+  if (!layout_) {
+    config_.coordinators.clear();
+    first_hash_ = topology.hash;
+  }
   layout_ = std::move(layout);
   config_.code = topology.code;
   config_.layout_server_count = topology.layout_server_count;
@@ -88,6 +92,11 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
     };
     merge_node(node, std::ranges::find_if(coordinators, is_same) - coordinators.begin(),
                topology.sender_group, coordinators);
+  }
+  std::vector<NodeConfig>& gateways = config_.gateways;
+  for (const TopologyNode& node : topology.gateways) {
+    merge_node(node, std::ranges::find(gateways, node.name, &NodeConfig::name) - gateways.begin(), node.group,
+               gateways);
   }
   return absl::OkStatus();
 }

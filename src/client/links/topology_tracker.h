@@ -18,6 +18,9 @@ class TopologyTracker {
   const ClusterConfig& get_config() const { return config_; }
   const std::shared_ptr<const Layout>& get_layout() const { return layout_; }
 
+  // Returns the hash of the Topology from which the layout was learned, or 0. It applied to all groups.
+  uint64_t get_first_hash() const { return first_hash_; }
+
   // Calls `on_change`. Fails, with no effect, if `topology` is inconsistent or contradicts an earlier one.
   absl::Status merge_topology(const Topology& topology);
   // Like merge_topology, but leaves the read budget and the limits, and does not call `on_change`.
@@ -28,6 +31,7 @@ class TopologyTracker {
   ClusterConfig config_;
   std::shared_ptr<const Layout> layout_;
   Callback on_change_;
+  uint64_t first_hash_ = 0;
   uint32_t max_datagram_bytes_ = config_.limits.datagram_bytes;
 };
 

@@ -32,6 +32,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
     append_nodes(config.servers, "server", group, position_count + options.spares_per_group);
     append_nodes(config.coordinators, "coordinator", group, options.coordinators_per_group);
   }
+  append_nodes(config.gateways, "gateway", 0, options.gateway_count);
   return config;
 }
 

@@ -16,13 +16,14 @@ struct ClusterOptions {
   Timing timing;
   Limits limits;
   uint32_t added_group_count = 0;  // They store no rows until AddGroups.
+  uint32_t gateway_count = 0;
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.
 std::shared_ptr<const Layout> get_layout(const ClusterOptions& options);
 
-// Servers are named "server<id>" and coordinators "coordinator<index>", each on a host of that name. With
-// one group, a server's id is its initial position.
+// Servers are named "server<id>", coordinators "coordinator<index>" and gateways "gateway<index>", each on a
+// host of that name. With one group, a server's id is its initial position.
 ClusterConfig make_config(const ClusterOptions& options);
 
 }  // namespace batchstore::simulation

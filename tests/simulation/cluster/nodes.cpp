@@ -119,4 +119,12 @@ absl::Status CoordinatorNode::start_program(Process& process) {
   return absl::OkStatus();
 }
 
+absl::Status GatewayNode::start_program(Process& process) {
+  auto gateway = Gateway::start(
+      {get_config(), get_context().layout, index_, process.get_runtime(), process.get_network()});
+  if (!gateway.ok()) return gateway.status();
+  gateway_ = *std::move(gateway);
+  return absl::OkStatus();
+}
+
 }  // namespace batchstore::simulation

@@ -1,8 +1,9 @@
-// The hosts that run the production Server and Coordinator. A call that does not apply to a node's current
-// state does nothing, so faults can overlap freely.
+// The hosts that run the production Server, Coordinator and Gateway. A call that does not apply to a node's
+// current state does nothing, so faults can overlap freely.
 #pragma once
 
 #include "coordinator/coordinator.h"
+#include "gateway/gateway.h"
 #include "simulation/cluster/safety_monitor.h"
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
@@ -104,6 +105,22 @@ class CoordinatorNode final : public Node {
 
   uint32_t index_;
   std::unique_ptr<Coordinator> coordinator_;
+};
+
+class GatewayNode final : public Node {
+ public:
+  GatewayNode(const NodeContext& context, uint32_t index)
+      : Node(context, context.config.gateways[index].name, Role::kNode), index_(index) {}
+  ~GatewayNode() override { crash(); }
+
+  GatewayStatus get_status() const { return gateway_ ? gateway_->get_status() : GatewayStatus{}; }
+
+ private:
+  absl::Status start_program(Process& process) override;
+  void destroy_program() override { gateway_.reset(); }
+
+  uint32_t index_;
+  std::unique_ptr<Gateway> gateway_;
 };
 
 }  // namespace batchstore::simulation

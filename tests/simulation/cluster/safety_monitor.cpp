@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/read_messages.h"
+#include "simulation/cluster/plan_frames.h"
 
 namespace batchstore::simulation {
 
@@ -26,9 +26,15 @@ void SafetyMonitor::check_token(ServerId server, const AuditEntry& entry) {
 }
 
 void SafetyMonitor::check_frame(const FrameInfo& info) {
-  PlanReply plan;
-  if (config_.read_budget == 0 || !decode_message(info.frame, plan) || plan.code != ReplyCode::kOk) return;
-  const GroupId group = std::ranges::find(config_.coordinators, info.source, &NodeConfig::name)->group;
+  if (config_.read_budget == 0 || get_message_type(info.frame) != MessageType::kPlanBatch) return;
+  const auto leader = std::ranges::find(config_.coordinators, info.source, &NodeConfig::name);
+  if (leader == config_.coordinators.end()) return;
+  for (const PlanReply& plan : decode_plans(info.frame)) {
+    if (plan.code == ReplyCode::kOk) check_plan(*leader, plan);
+  }
+}
+
+void SafetyMonitor::check_plan(const NodeConfig& leader, const PlanReply& plan) {
   for (const CopyGrant& grant : plan.copy_grants) {
     if (granted_copy_rounds_.emplace(grant.server, grant.term, grant.round).second) continue;
     report_violation(fmt::format("round {} of server{} was granted for two copies in term {}", grant.round,
@@ -36,8 +42,8 @@ void SafetyMonitor::check_frame(const FrameInfo& info) {
   }
   for (const Grant& grant : plan.grants) {
     const Round round = plan.round + grant.round_offset;
-    if (granted_rounds_.emplace(group, plan.term, grant.position, round).second) continue;
-    report_violation(fmt::format("{} granted round {} of position {} twice in term {}", info.source, round,
+    if (granted_rounds_.emplace(leader.group, plan.term, grant.position, round).second) continue;
+    report_violation(fmt::format("{} granted round {} of position {} twice in term {}", leader.name, round,
                                  grant.position, plan.term));
   }
 }

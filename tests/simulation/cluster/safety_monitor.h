@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "protocol/read_messages.h"
 #include "server/server.h"
 #include "simulation/world/links.h"
 
@@ -25,6 +26,8 @@ class SafetyMonitor {
   void check_frame(const FrameInfo& info);
 
  private:
+  void check_plan(const NodeConfig& leader, const PlanReply& plan);
+
   const ClusterConfig& config_;
   std::optional<std::string> violation_;
   absl::flat_hash_set<std::tuple<ServerId, Epoch, Round>> spent_rounds_;

@@ -33,6 +33,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
   for (uint32_t index = 0; index < config.coordinators.size(); ++index) {
     coordinators.emplace_back(context, index).start();
   }
+  for (uint32_t index = 0; index < config.gateways.size(); ++index)
+    gateways.emplace_back(context, index).start();
 }
 
 ClientNode& SimulatedCluster::add_client(const ClientOptions& options) {

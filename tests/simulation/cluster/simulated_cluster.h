@@ -12,7 +12,7 @@ namespace batchstore::simulation {
 
 class SimulatedCluster {
  public:
-  // Starts all servers and coordinators.
+  // Starts all nodes.
   SimulatedCluster(uint64_t seed, const ClusterOptions& options);
 
   ClientNode& add_client(const ClientOptions& options = {});
@@ -59,6 +59,7 @@ class SimulatedCluster {
   std::deque<RecordedTable> tables;
   std::deque<ServerNode> servers;
   std::deque<CoordinatorNode> coordinators;
+  std::deque<GatewayNode> gateways;
   std::deque<ClientNode> clients;
 
  private:

@@ -9,9 +9,11 @@
 #include "common/bit_set.h"
 #include "protocol/copy_messages.h"
 #include "protocol/digest_messages.h"
+#include "protocol/gateway_messages.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"
+#include "protocol/plan_messages.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore::simulation {
@@ -89,9 +91,10 @@ void trace_frame(const FrameInfo& info) {
   if (trace_level != spdlog::level::trace) return;
 #define TRACE_TYPE(Message) \
   if (trace_if_type<Message>(info, #Message)) return
-  TRACE_TYPE(PlanRequest);
-  TRACE_TYPE(PlanReply);
-  TRACE_TYPE(PlanConfirmation);
+  TRACE_TYPE(PlanRequestBatch);
+  TRACE_TYPE(PlanBatch);
+  TRACE_TYPE(GatewayProbe);
+  TRACE_TYPE(GatewayHealth);
   TRACE_TYPE(ReadRequest);
   TRACE_TYPE(SymbolReply);
   TRACE_TYPE(WriteRequest);

@@ -86,7 +86,7 @@ TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {
     SimulatedDisk& disk = server.get_disk();
     edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
     if (!has_space) disk.get_behavior().capacity_bytes = disk.get_allocated_bytes();
-    intercept_frames(MessageType::kPlanRequest, FrameAction::kReset,
+    intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
                      server.get_name());  // Stops the repairs.
     server.start();
     wait_until([&] { return server.get_status().pending_repairs > 0; });

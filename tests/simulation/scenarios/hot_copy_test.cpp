@@ -4,6 +4,7 @@
 #include "placement/placement.h"
 #include "protocol/copy_messages.h"
 #include "protocol/replication_messages.h"
+#include "simulation/cluster/plan_frames.h"
 #include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
@@ -16,7 +17,7 @@ class HotCopies : public CatalogScenario {
     start_cluster(options);
     write_row(WriteKind::kPut, kRow);
     cluster_->set_frame_hook([this](const FrameInfo& info) {
-      if (PlanReply plan; decode_message(info.frame, plan)) {
+      for (const PlanReply& plan : decode_plans(info.frame)) {
         grants_.insert(grants_.end(), plan.copy_grants.begin(), plan.copy_grants.end());
       }
       return should_hold_ && should_hold_(info) ? FrameAction::kHold : FrameAction::kDeliver;

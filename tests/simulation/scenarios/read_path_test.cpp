@@ -1,5 +1,6 @@
 // Disjoint recovery sets, reads under constant updates, and reads that reach a deposed leader.
 #include "protocol/leader_messages.h"
+#include "simulation/cluster/plan_frames.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -11,8 +12,8 @@ class RepeatedRow : public Scenario {
   void expect_disjoint_sets(size_t count) {
     std::vector<PlanReply> plans;
     cluster_->set_frame_hook([&](const FrameInfo& info) {
-      PlanReply plan;
-      if (info.destination == "client0" && decode_message(info.frame, plan)) plans.push_back(plan);
+      if (info.destination == "client0")
+        std::ranges::move(decode_plans(info.frame), std::back_inserter(plans));
       return FrameAction::kDeliver;
     });
     EXPECT_EQ(wait_for_call(start_read(std::vector(count, kRow))), ErrorCode::kOk);
@@ -94,15 +95,17 @@ TEST_F(ReusedTableId, IsNotReadThroughTheEarlierTablesHandle) {
   start_cluster({});
   std::set<ReplyCode> codes;
   cluster_->set_frame_hook([&](const FrameInfo& info) {
-    if (PlanReply plan; decode_message(info.frame, plan)) codes.insert(plan.code);
+    for (const PlanReply& plan : decode_plans(info.frame)) codes.insert(plan.code);
     return FrameAction::kDeliver;
   });
-  const PlanRequest request{.table = table_->spec.id, .creation_id = table_->spec.creation_id + 1};
+  Buffer storage;
+  const PlanRequestBatch request = make_request_batch(
+      {.request_id = 1, .table = table_->spec.id, .creation_id = table_->spec.creation_id + 1}, storage);
   for (const NodeConfig& node : cluster_->config.coordinators)
     cluster_->message_client.send(node.address, request);
   run_for(100ms);
   cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(codes, (std::set{ReplyCode::kNotLeader, ReplyCode::kUnknownTable}));
+  EXPECT_EQ(codes, std::set{ReplyCode::kUnknownTable});
 }
 
 using PipelinedLookups = Scenario;
@@ -113,16 +116,18 @@ TEST_F(PipelinedLookups, ReceiveEachChangeOnce) {
   size_t change_count = 0;
   uint64_t change_log_id = 0;
   cluster_->set_frame_hook([&](const FrameInfo& info) {
-    PlanReply plan;
-    if (decode_message(info.frame, plan) && plan.code == ReplyCode::kOk) {
+    for (const PlanReply& plan : decode_plans(info.frame)) {
       change_log_id = plan.change_log_id;
       if (info.destination == "operator") change_count += plan.changes.size();
     }
     return FrameAction::kDeliver;
   });
   read_row(kRow);
-  const PlanRequest request{.table = table_->spec.id, .change_log_id = change_log_id, .cache_cursor = 1};
-  for (int index = 0; index < 3; ++index) {
+  Buffer storage;
+  PlanRequestBatch request = make_request_batch(
+      {.request_id = 1, .table = table_->spec.id, .change_log_id = change_log_id, .cache_cursor = 1},
+      storage);
+  for (; request.first_request_id <= 3; ++request.first_request_id) {
     write_row(WriteKind::kPut, kRow, 1);
     for (const NodeConfig& node : cluster_->config.coordinators)
       cluster_->message_client.send(node.address, request);

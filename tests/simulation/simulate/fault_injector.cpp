@@ -99,7 +99,7 @@ void FaultInjector::schedule_fault() {
     }
     using enum MessageType;
     trigger_type_ = random_.draw_element({kPrepare, kPrepareReply, kCommitRequest, kCommitReply, kWriteReply,
-                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanReply});
+                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanBatch});
   });
 }
 
@@ -156,6 +156,10 @@ std::vector<ServerId> FaultInjector::draw_servers(const std::vector<ServerId>& c
 }
 
 Node& FaultInjector::draw_node() {
+  for (GatewayNode& gateway : cluster_.gateways) {
+    if (trigger_host_.empty() ? random_.draw_boolean(0.1) : gateway.get_name() == trigger_host_)
+      return gateway;
+  }
   const Duration now = cluster_.world.events.get_time();
   const auto triggering = std::ranges::find_if(faulty_coordinators_, [&](size_t index) {
     return cluster_.coordinators[index].get_name() == trigger_host_;
@@ -174,6 +178,7 @@ std::vector<Node*> FaultInjector::list_nodes() {
   std::vector<Node*> nodes;
   for (ServerNode& server : cluster_.servers) nodes.push_back(&server);
   for (CoordinatorNode& coordinator : cluster_.coordinators) nodes.push_back(&coordinator);
+  for (GatewayNode& gateway : cluster_.gateways) nodes.push_back(&gateway);
   return nodes;
 }
 

@@ -94,7 +94,7 @@ class FaultInjector {
   void replace_disk(ServerId id);
 
   void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links);
-  // Returns the servers and coordinators.
+  // Returns the servers, coordinators and gateways.
   std::vector<Node*> list_nodes();
   // Also includes the clients and the metadata store.
   std::vector<std::string> list_hosts();

@@ -20,11 +20,11 @@ void FaultInjector::isolate_node() {
   const std::string& name = draw_node().get_name();
   const bool blocks_output = random_.draw_boolean(0.7);
   const bool blocks_input = !blocks_output || random_.draw_boolean(0.6);
-  // A deposed leader that clients can still reach is the one that could serve stale plans.
+  // A deposed leader that clients and gateways can still reach is the one that could serve stale plans.
   const bool spares_clients = random_.draw_boolean(0.5);
   std::vector<std::pair<std::string, std::string>> links;
   for (const std::string& host : list_hosts()) {
-    if (spares_clients && host.starts_with("client")) continue;
+    if (spares_clients && (host.starts_with("client") || host.starts_with("gateway"))) continue;
     if (blocks_output) links.emplace_back(name, host);
     if (blocks_input) links.emplace_back(host, name);
   }
@@ -98,7 +98,7 @@ void FaultInjector::hold_message_type() {
   using enum MessageType;
   const MessageType type = random_.draw_element(
       {kPrepare, kPrepareReply, kCommitRequest, kCommitReply, kWriteRequest, kWriteReply, kFence, kFenceReply,
-       kDigestRequest, kDigestReply, kPlanReply, kReadRequest, kSymbolReply, kImportReply, kCatalogRequest,
+       kDigestRequest, kDigestReply, kPlanBatch, kReadRequest, kSymbolReply, kImportReply, kCatalogRequest,
        kCatalogReply, kDeltaReply, kTermProbe});
   held_frames_.emplace(type, draw_node().get_name());
   cluster_.world.links.retry_held_frames();

@@ -22,6 +22,10 @@ class SimulatedNetwork final : public Network {
   SimulatedNetwork(Links& links, Host& host, std::shared_ptr<SimulatedRuntime> runtime, Role role);
   ~SimulatedNetwork() override;
 
+  Role get_role() const override { return role_; }
+  bool is_local_address(const std::string& address) const override {
+    return address.starts_with(host_.name + ":");
+  }
   absl::Status listen(const std::string& address, NetworkHandler& handler) override;
   ConnectionId connect(const std::string& address, NetworkHandler& handler) override;
   // Is an ordinary connection if the network carries no datagrams.

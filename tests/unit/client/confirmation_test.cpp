@@ -22,7 +22,9 @@ class UnconfirmedPlan : public ScriptedCluster {
     return network_.take_messages<ReadRequest>();
   }
   void send_confirmation(const Sent<PlanRequest>& request, ReplyCode code) {
-    network_.deliver_message(request.connection, PlanConfirmation{request.message.request_id, code});
+    const uint64_t id = request.message.request_id;
+    network_.deliver_message(request.connection, code == ReplyCode::kOk ? PlanBatch{.confirmed_id = id}
+                                                                        : PlanBatch{.lost_ids = {id}});
     run_for(100us);
   }
   void commit_both_rows() {

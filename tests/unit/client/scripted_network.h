@@ -6,7 +6,7 @@
 #include <list>
 #include <map>
 
-#include "protocol/message.h"
+#include "simulation/cluster/plan_frames.h"
 
 namespace batchstore::client {
 
@@ -46,6 +46,15 @@ class ScriptedNetwork final : public Network {
   }
 
   // Removes and returns the frames of one type, in the order sent.
+  template <std::same_as<PlanRequest> Message>
+  std::vector<Sent<PlanRequest>> take_messages() {
+    std::vector<Sent<PlanRequest>> requests;
+    for (const auto& [connection, host, batch] : take_messages<PlanRequestBatch>()) {
+      requests.push_back({connection, host});
+      EXPECT_TRUE(decode_plan_request(batch.requests.at(0), batch.first_request_id, requests.back().message));
+    }
+    return requests;
+  }
   template <typename Message>
   std::vector<Sent<Message>> take_messages() {
     std::vector<Sent<Message>> messages;
@@ -61,11 +70,14 @@ class ScriptedNetwork final : public Network {
 
   template <typename Message>
   void deliver_message(ConnectionId connection, const Message& message) {
+    deliver_frame(connection, wire::encode(Message::kType, message));
+  }
+  void deliver_message(ConnectionId connection, const PlanReply& plan) {
+    deliver_frame(connection, simulation::encode_plan_frame(plan));
+  }
+  void deliver_frame(ConnectionId connection, Bytes frame) {
     const auto peer = peers_.find(connection);
-    if (peer == peers_.end()) return;
-    Buffer frame = wire::encode(message);
-    frame.insert(frame.begin(), static_cast<std::byte>(Message::kType));
-    peer->second.handler->on_frame(connection, Role::kNode, frame);
+    if (peer != peers_.end()) peer->second.handler->on_frame(connection, Role::kNode, frame);
   }
 
   // Returns 0 if there is none.

@@ -46,9 +46,9 @@ TEST(CommitLog, ReportsAGapInTheChanges) {
   CommitLog log(2, /*change_log_id=*/1);
   for (Version version = 1; version <= 3; ++version) log.append_commit({kRow, version - 1, version}, {});
   std::vector<RowKey> rows;
-  EXPECT_FALSE(log.list_changes(0, rows));
-  EXPECT_FALSE(log.list_changes(4, rows));
-  EXPECT_TRUE(log.list_changes(1, rows));
+  EXPECT_FALSE(log.get_changes().list_changes(0, rows));
+  EXPECT_FALSE(log.get_changes().list_changes(4, rows));
+  EXPECT_TRUE(log.get_changes().list_changes(1, rows));
   EXPECT_EQ(rows.size(), 2U);
 }
 

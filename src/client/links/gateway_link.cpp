@@ -1,0 +1,249 @@
+#include "client/links/gateway_link.h"
+
+#include <utility>
+
+#include "common/check.h"
+#include "io/backoff.h"
+
+namespace batchstore::client {
+namespace {
+
+constexpr Duration kMinGatewayTimeout = std::chrono::milliseconds(50);  // Outlasts a wait for a CPU.
+constexpr Duration kMaxGatewayTimeout = std::chrono::seconds(2);
+// TCP's handshake, that of TLS, and the first request.
+constexpr int kTimeoutsPerNewConnection = 4;
+// A short stall of the gateways must not make every client connect to every coordinator.
+constexpr int kTimeoutsBeforeFallback = 8;
+constexpr Duration kMaxReturnDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+GatewayLink::Gateway::Gateway(ClientContext& context, const NodeConfig& node, uint32_t index,
+                              Observer& observer)
+    : peer(context, node, index, kMaxReturnDelay, observer),
+      rank(!context.network.is_local_address(node.address), context.runtime.generate_random()) {}
+
+GatewayLink::GatewayLink(ClientContext& context)
+    : context_(context), check_timer_(context.runtime.create_timer([this] { run_check(); })) {}
+
+void GatewayLink::on_topology_change() {
+  const std::vector<NodeConfig>& nodes = context_.config.gateways;
+  if (groups_.empty()) uses_leaders_ = nodes.empty();
+  for (uint32_t index = 0; index < nodes.size(); ++index) {
+    if (index == gateways_.size()) {
+      ranking_.push_back(
+          &gateways_.emplace_back(context_, nodes[index], index, static_cast<Observer&>(*this)));
+      if (current_ != nullptr) delay_return(gateways_.back());
+      if (!are_checks_suspended_) schedule_check(Duration{});
+    }
+    gateways_[index].peer.set_address(nodes[index].address);
+  }
+  std::ranges::sort(ranking_, {}, &Gateway::rank);
+}
+
+PlanRoute GatewayLink::get_route(GroupId group) const {
+  if (current_ == nullptr) return {uses_leaders_ ? PlanRoute::Kind::kLeader : PlanRoute::Kind::kUndecided};
+  if (!std::ranges::binary_search(current_->health->served_groups, group)) return {PlanRoute::Kind::kLeader};
+  return {PlanRoute::Kind::kGateway, selection_count_};
+}
+
+void GatewayLink::resume_checks() {
+  if (std::exchange(are_checks_suspended_, false) && !gateways_.empty()) schedule_check(Duration{});
+}
+
+// As in TCP's retransmission timer (RFC 6298).
+void GatewayLink::record_round_trip(Duration sample) {
+  if (round_trip_ == Duration{}) {
+    round_trip_ = sample;
+    round_trip_deviation_ = sample / 2;
+    return;
+  }
+  round_trip_deviation_ += (std::chrono::abs(sample - round_trip_) - round_trip_deviation_) / 4;
+  round_trip_ += (sample - round_trip_) / 8;
+}
+
+Duration GatewayLink::get_timeout() const {
+  return std::clamp(round_trip_ + 4 * round_trip_deviation_, kMinGatewayTimeout, kMaxGatewayTimeout);
+}
+
+Status GatewayLink::check_gateway() const {
+  if (current_ != nullptr && current_->is_answering()) return {};
+  std::string message = "no gateway has answered yet";
+  const char* separator = "; the client has tried ";
+  for (const Gateway* gateway : ranking_) {
+    if (gateway->is_contacted || gateway->has_failed)
+      message += std::exchange(separator, ", ") + gateway->peer.describe_peer();
+  }
+  return {ErrorCode::kUnavailable, message};
+}
+
+void GatewayLink::watch_silence() {
+  first_send_time_ = context_.runtime.get_time();
+  schedule_check(*first_send_time_ + get_timeout());
+}
+
+void GatewayLink::schedule_check(Duration time) {
+  if (check_timer_->is_set() && check_time_ <= time) return;
+  check_time_ = time;
+  check_timer_->set_deadline(time);
+}
+
+// Each step schedules the next check that it needs.
+void GatewayLink::run_check() {
+  const Duration now = context_.runtime.get_time();
+  are_checks_suspended_ = !context_.calls.has_calls();
+  if (are_checks_suspended_) return fallback_time_.reset();
+  check_silence(now);
+  choose_gateway(now);
+  contact_gateways(now);
+}
+
+void GatewayLink::send_probe(Gateway& gateway) {
+  if (gateway.probe_deadline) return;
+  gateway.probe_deadline =
+      context_.runtime.get_time() + get_timeout() * (gateway.health ? 1 : kTimeoutsPerNewConnection);
+  gateway.peer.send(GatewayProbe{});
+  schedule_check(*gateway.probe_deadline);
+}
+
+// A gateway that waits for a leader is silent too, but answers a probe at once.
+void GatewayLink::check_silence(Duration now) {
+  if (current_ != nullptr && !current_->probe_deadline &&
+      std::ranges::any_of(groups_, &Group::is_awaiting_gateway)) {
+    const Duration probe_time = first_send_time_.value_or(last_frame_time_) + get_timeout();
+    if (now < probe_time) schedule_check(probe_time);
+    for (Gateway& gateway : gateways_) {
+      if (now >= probe_time && gateway.is_contacted) send_probe(gateway);
+    }
+  }
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.probe_deadline || gateway.is_overdue) continue;
+    if (now < *gateway.probe_deadline) {
+      schedule_check(*gateway.probe_deadline);
+    } else {
+      gateway.is_overdue = true;
+      gateway.peer.report_silence();
+    }
+  }
+}
+
+// Keeps connections to the first two gateways that answer, and retries the failed ones that rank higher.
+void GatewayLink::contact_gateways(Duration now) {
+  size_t missing_count = current_ != nullptr && current_->is_answering() ? 2 : 1;
+  for (Gateway* gateway : ranking_) {
+    if (missing_count == 0) {
+      if (gateway == current_ || !gateway->is_answering() || !current_ || !current_->is_answering()) continue;
+      gateway->peer.close();
+      gateway->is_contacted = false;
+      gateway->health.reset();
+      gateway->probe_deadline.reset();
+      continue;
+    }
+    if (!gateway->is_contacted) {
+      gateway->is_contacted = gateway->peer.open();
+      gateway->is_contacted ? send_probe(*gateway)
+                            : schedule_check(std::max(now, gateway->peer.get_reconnect_time()));
+    }
+    if (gateway->is_contacted && !gateway->is_overdue && !gateway->has_failed) --missing_count;
+  }
+}
+
+GatewayLink::Gateway* GatewayLink::find_best_gateway(Duration now) {
+  const bool is_current_answering = current_ != nullptr && current_->is_answering();
+  Gateway* best = nullptr;
+  for (Gateway* gateway : ranking_) {
+    if (!gateway->is_answering()) continue;
+    if (is_current_answering && gateway != current_ && now < gateway->return_time &&
+        gateway->count_served_groups() <= current_->count_served_groups()) {
+      schedule_check(gateway->return_time);
+    } else if (best == nullptr || gateway->count_served_groups() > best->count_served_groups()) {
+      best = gateway;
+    }
+  }
+  return best;
+}
+
+void GatewayLink::choose_gateway(Duration now) {
+  Gateway* const best = find_best_gateway(now);
+  if (best != nullptr) {
+    fallback_time_.reset();
+    if (best == current_) return;
+    if (current_ != nullptr) BATCHSTORE_PROBE("client.changed_gateway");
+  } else {
+    if (uses_leaders_) return;
+    if (!fallback_time_)
+      fallback_time_ = now + add_jitter(context_.runtime, kTimeoutsBeforeFallback * get_timeout());
+    if (now < *fallback_time_ && !std::ranges::all_of(gateways_, &Gateway::has_failed))
+      return schedule_check(*fallback_time_);
+    BATCHSTORE_PROBE("client.bypassed_gateways");
+  }
+  if (current_ != nullptr) delay_return(*current_);
+  current_ = best;
+  uses_leaders_ = best == nullptr;
+  ++selection_count_;
+  last_frame_time_ = now;
+  first_send_time_.reset();
+  update_routes();
+}
+
+// The random delay also spreads the clients' moves over time.
+void GatewayLink::delay_return(Gateway& gateway) {
+  gateway.return_time = context_.runtime.get_time() + add_jitter(context_.runtime, kMaxReturnDelay);
+}
+
+void GatewayLink::update_routes() {
+  for (Group* group : groups_) group->update_route();
+}
+
+bool GatewayLink::dispatch_reply(Bytes frame) {
+  if (get_message_type(frame) == MessageType::kPlanBatch) {
+    return decode_message(frame, batch_) && batch_.group < groups_.size() &&
+           groups_[batch_.group]->handle_gateway_plans(batch_);
+  }
+  return dispatch_message<ViewReply>(frame,
+                                     [&](const ViewReply& reply) {
+                                       return reply.group < groups_.size() &&
+                                              groups_[reply.group]->handle_gateway_view(reply);
+                                     }) ||
+         dispatch_message<Topology>(frame, [&](const Topology& topology) {
+           return topology.sender_group < groups_.size() &&
+                  groups_[topology.sender_group]->handle_gateway_topology(topology);
+         });
+}
+
+bool GatewayLink::on_peer_frame(PeerLink& peer, Bytes frame) {
+  Gateway& gateway = gateways_[peer.get_index()];
+  // The check of an open probe has not scheduled a check of the silence.
+  if (std::exchange(gateway.probe_deadline, std::nullopt)) schedule_check(Duration{});
+  gateway.is_overdue = false;
+  if (&gateway == current_) {
+    last_frame_time_ = context_.runtime.get_time();
+    first_send_time_.reset();
+  }
+  if (get_message_type(frame) != MessageType::kGatewayHealth)
+    return &gateway != current_ || dispatch_reply(frame);
+  GatewayHealth health;
+  if (!decode_message(frame, health)) return false;
+  gateway.health = std::move(health);
+  gateway.has_failed = false;
+  schedule_check(Duration{});
+  choose_gateway(context_.runtime.get_time());
+  update_routes();
+  return true;
+}
+
+void GatewayLink::on_peer_failure(PeerLink& peer) {
+  Gateway& gateway = gateways_[peer.get_index()];
+  gateway.is_contacted = gateway.is_overdue = false;
+  gateway.has_failed = true;
+  gateway.health.reset();
+  gateway.probe_deadline.reset();
+  delay_return(gateway);
+  schedule_check(Duration{});
+  if (&gateway != current_) return;
+  current_ = nullptr;
+  choose_gateway(context_.runtime.get_time());
+  update_routes();
+}
+
+}  // namespace batchstore::client

@@ -1,0 +1,196 @@
+#include "coordinator/plan_dispatcher.h"
+
+#include "common/check.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxWaitingRequests = 8192;
+// A backlog is planned in several turns of the event loop, so that heartbeats leave between them.
+constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
+// While gateways send at every tick, one probe of the term serves all their batches of this long.
+constexpr Duration kMaxGatewayProbeInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxGatewayTick = std::chrono::seconds(1);
+
+}  // namespace
+
+PlanDispatcher::PlanDispatcher(const CoordinatorContext& context, const GroupState& group,
+                               TermConfirmer& confirmer, PlanService& plans)
+    : context_(context),
+      group_(group),
+      confirmer_(confirmer),
+      plans_(plans),
+      round_duration_(context.environment.config.get_round_duration()),
+      round_timer_(context.environment.runtime.create_timer([this] { plan_waiting_requests(); })) {}
+
+const std::shared_ptr<PlanDispatcher::Session>& PlanDispatcher::open_session(ConnectionId connection) {
+  std::shared_ptr<Session>& session = sessions_[connection];
+  if (session) return session;
+  session = std::make_shared<Session>(Session{.connection = connection});
+  session->send_timer = context_.environment.runtime.create_timer(
+      [this, &state = *session] { send_answers(state, plans_.get_round(context_.get_time())); });
+  return session;
+}
+
+std::unique_ptr<PlanDispatcher::Request> PlanDispatcher::allocate_request() {
+  if (free_requests_.empty()) return std::make_unique<Request>();
+  std::unique_ptr<Request> request = std::move(free_requests_.back());
+  free_requests_.pop_back();
+  return request;
+}
+
+void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
+  if (free_requests_.size() < kMaxWaitingRequests) free_requests_.push_back(std::move(request));
+}
+
+bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
+  if (!decode_message(frame, input_) || input_.group != context_.get_group() || input_.requests.empty() ||
+      input_.requests.size() > kMaxPlanBatchRequests || input_.tick < Duration{} ||
+      input_.tick > kMaxGatewayTick) {
+    return false;
+  }
+  const Duration now = context_.get_time();
+  const std::shared_ptr<Session> session = open_session(connection);
+  session->is_gateway = input_.is_from_gateway;
+  session->next_batch_time = now + input_.tick * 3 / 2;
+  context_.status.plan_requests += input_.requests.size();
+  ++context_.status.plan_request_batches;
+
+  const bool is_leading = group_.is_leading(now);
+  UnconfirmedBatch batch{session, input_.first_request_id, input_.first_request_id - 1, now};
+  size_t deferred_bytes = 0;
+  for (const EncodedPlanRequest& encoded : input_.requests) {
+    std::unique_ptr<Request> request = allocate_request();
+    request->session = session;
+    PlanTask& task = request->task;
+    // One client's malformed request must not close the connection that a gateway's clients share.
+    const bool is_valid = decode_plan_request(encoded, ++batch.last_id, task.request);
+    request->is_prepared = is_leading || !is_valid;
+    task.code = ReplyCode::kInvalidArgument;
+    if (is_leading && is_valid) plans_.prepare_task(task);
+    if (task.needs_planning() && !task.request.is_background) {
+      enqueue_request(*session, std::move(request));
+    } else {
+      deferred_bytes += sizeof(Request) + encoded.body.size();
+      batch.deferred_requests.push_back(std::move(request));
+    }
+  }
+  confirmer_.confirm_term(
+      deferred_bytes,
+      [this, batch = std::move(batch)](bool is_confirmed) mutable {
+        const std::shared_ptr<Session> owner = batch.session.lock();
+        if (owner) is_confirmed ? confirm_batch(*owner, batch) : lose_batch(*owner, batch);
+      },
+      std::min(input_.tick, kMaxGatewayProbeInterval));
+  return true;
+}
+
+void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
+  const Duration now = context_.get_time();
+  session.confirmed_id = batch.last_id;
+  for (std::unique_ptr<Request>& request : batch.deferred_requests) {
+    PlanTask& task = request->task;
+    const std::optional<uint32_t> remaining_rounds =
+        reduce_remaining_rounds(task.request.remaining_rounds, now - batch.arrival_time, round_duration_);
+    if (!remaining_rounds) {
+      lose_request(session, std::move(request));
+      continue;
+    }
+    task.request.remaining_rounds = *remaining_rounds;
+    if (!request->is_prepared) plans_.prepare_task(task);
+    task.needs_planning() ? enqueue_request(session, std::move(request))
+                          : session.answers.push_back(std::move(request));
+  }
+  if (session.send_timer->is_set()) return;
+  if (session.answers.empty() && session.last_unconfirmed_id < batch.first_id) return;
+  // The next plans carry the watermark if they leave in this round, or before the reads can have returned.
+  if (session.waiting_count != 0 && (session.is_gateway || session.answers.empty())) return;
+  const bool is_next_batch_near = session.next_batch_time <= now + confirmer_.get_round_trip();
+  session.send_timer->set_deadline(is_next_batch_near ? session.next_batch_time : Duration{});
+}
+
+void PlanDispatcher::lose_batch(Session& session, const UnconfirmedBatch& batch) {
+  for (uint64_t id = batch.first_id; id != batch.last_id + 1; ++id) session.lost_ids.push_back(id);
+  session.waiting_count -= std::erase_if(waiting_requests_, [&](const std::unique_ptr<Request>& request) {
+    const uint64_t id = request->task.request.request_id;
+    return id >= batch.first_id && id <= batch.last_id && request->session.lock().get() == &session;
+  });
+  session.send_timer->set_deadline(Duration{});
+}
+
+void PlanDispatcher::lose_request(Session& session, std::unique_ptr<Request> request) {
+  session.lost_ids.push_back(request->task.request.request_id);
+  release_request(std::move(request));
+  session.send_timer->set_deadline(Duration{});
+}
+
+void PlanDispatcher::enqueue_request(Session& session, std::unique_ptr<Request> request) {
+  if (waiting_requests_.size() == kMaxWaitingRequests) return lose_request(session, std::move(request));
+  ++session.waiting_count;
+  waiting_requests_.push_back(std::move(request));
+  if (round_timer_->is_set()) return;
+  round_timer_->set_deadline(round_duration_ *
+                             static_cast<int64_t>(plans_.get_round(context_.get_time()) + 1));
+}
+
+void PlanDispatcher::plan_waiting_requests() {
+  planned_tasks_.clear();
+  answered_sessions_.clear();
+  for (size_t item_count = 0; item_count < kMaxItemsPerTurn && !waiting_requests_.empty();
+       waiting_requests_.pop_front()) {
+    std::unique_ptr<Request>& request = waiting_requests_.front();
+    const std::shared_ptr<Session> session = request->session.lock();
+    if (!session) continue;
+    item_count += request->task.request.items.size();
+    planned_tasks_.push_back(&request->task);
+    answered_sessions_.push_back(session.get());
+    --session->waiting_count;
+    session->answers.push_back(std::move(request));
+  }
+  if (!waiting_requests_.empty()) round_timer_->set_deadline(Duration{});
+  if (planned_tasks_.empty()) return;
+  const Round round = plans_.plan_tasks(planned_tasks_);
+  for (Session* session : answered_sessions_) {
+    if (!session->answers.empty()) send_answers(*session, round);
+  }
+}
+
+void PlanDispatcher::send_answers(Session& session, Round round) {
+  session.send_timer->cancel();
+  for (std::unique_ptr<Request>& request : session.answers) {
+    if (encoded_plans_.size() >= kMaxPlanBatchBytes) send_batch(session, round);
+    EncodedPlan& plan = output_.plans.emplace_back(plans_.fill_reply(request->task, round, reply_));
+    plan.is_unconfirmed = plan.request_id > session.confirmed_id;
+    if (plan.awaits_confirmation()) session.last_unconfirmed_id = plan.request_id;
+    const size_t size = plan_sizes_.emplace_back(plan.has_context() ? wire::get_encoded_size(reply_) : 0);
+    encoded_plans_.resize(encoded_plans_.size() + size);
+    if (size != 0) wire::encode_into(&encoded_plans_[encoded_plans_.size() - size], reply_);
+    release_request(std::move(request));
+  }
+  session.answers.clear();
+  send_batch(session, round);
+}
+
+void PlanDispatcher::send_batch(Session& session, Round round) {
+  Bytes bodies = encoded_plans_;
+  for (size_t index = 0; index < plan_sizes_.size(); bodies = bodies.subspan(plan_sizes_[index++]))
+    output_.plans[index].body = bodies.first(plan_sizes_[index]);
+  output_.group = context_.get_group();
+  output_.lost_ids = std::exchange(session.lost_ids, {});
+  output_.confirmed_id = session.confirmed_id;
+  group_.commits.get_changes().fill_batch(output_, session.listed_cursor, session.is_gateway);
+  plans_.fill_context(round, reply_);
+  output_.context = output_.change_log_id == 0 ? Bytes() : encode_plan_context(reply_, encoded_context_);
+  context_.send(session.connection, output_);
+  ++context_.status.plan_batches;
+  output_.plans.clear();
+  encoded_plans_.clear();
+  plan_sizes_.clear();
+}
+
+void PlanDispatcher::end_sessions() {
+  for (const auto& [connection, session] : std::exchange(sessions_, {}))
+    context_.send(connection, PlanBatch{.group = context_.get_group(), .is_not_leader = true});
+}
+
+}  // namespace batchstore

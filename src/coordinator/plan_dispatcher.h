@@ -1,0 +1,87 @@
+// The leader's end of the plan connections of clients and gateways: has their requests confirmed and planned,
+// and answers each connection with one PlanBatch per round.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "coordinator/plan_service.h"
+#include "coordinator/term_confirmer.h"
+
+namespace batchstore {
+
+// While the leader has a lease, a lookup with rows to read is planned at once, and a watermark confirms it
+// later. Every other request waits for its confirmation.
+class PlanDispatcher {
+ public:
+  PlanDispatcher(const CoordinatorContext& context, const GroupState& group, TermConfirmer& confirmer,
+                 PlanService& plans);
+
+  // Returns false if the frame is malformed.
+  bool handle_frame(ConnectionId connection, Bytes frame);
+  void remove_connection(ConnectionId connection) { sessions_.erase(connection); }
+  // Tells every connection that the term is over.
+  void end_sessions();
+
+ private:
+  struct Session;
+  struct Request {
+    PlanTask task;
+    std::weak_ptr<Session> session;
+    bool is_prepared = false;
+  };
+  using Requests = std::vector<std::unique_ptr<Request>>;
+
+  struct Session {
+    ConnectionId connection = 0;
+    bool is_gateway = false;
+    Duration next_batch_time{};  // By when a gateway's next batch is expected.
+    uint64_t confirmed_id = 0;
+    uint64_t last_unconfirmed_id = 0;  // Of the plans that were sent.
+    ListedCursor listed_cursor;
+    size_t waiting_count = 0;  // Of its requests that wait for their round.
+    std::vector<uint64_t> lost_ids;
+    Requests answers;
+    std::unique_ptr<Timer> send_timer;
+  };
+
+  // One PlanRequestBatch while the term is being confirmed.
+  struct UnconfirmedBatch {
+    std::weak_ptr<Session> session;
+    uint64_t first_id = 0;
+    uint64_t last_id = 0;
+    Duration arrival_time{};
+    Requests deferred_requests;
+  };
+
+  const std::shared_ptr<Session>& open_session(ConnectionId connection);
+  std::unique_ptr<Request> allocate_request();
+  void release_request(std::unique_ptr<Request> request);
+  void confirm_batch(Session& session, UnconfirmedBatch& batch);
+  void lose_batch(Session& session, const UnconfirmedBatch& batch);
+  void lose_request(Session& session, std::unique_ptr<Request> request);
+  void enqueue_request(Session& session, std::unique_ptr<Request> request);
+  void plan_waiting_requests();
+  void send_answers(Session& session, Round round);
+  void send_batch(Session& session, Round round);
+
+  const CoordinatorContext& context_;
+  const GroupState& group_;
+  TermConfirmer& confirmer_;
+  PlanService& plans_;
+  const Duration round_duration_;
+  std::unique_ptr<Timer> round_timer_;
+  absl::btree_map<ConnectionId, std::shared_ptr<Session>> sessions_;
+  std::deque<std::unique_ptr<Request>> waiting_requests_;
+  // The rest is kept only for its memory.
+  Requests free_requests_;
+  std::vector<PlanTask*> planned_tasks_;
+  std::vector<Session*> answered_sessions_;
+  PlanRequestBatch input_;
+  PlanBatch output_;
+  PlanReply reply_;
+  Buffer encoded_context_;
+  Buffer encoded_plans_;
+  std::vector<size_t> plan_sizes_;
+};
+
+}  // namespace batchstore

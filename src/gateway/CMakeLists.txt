@@ -1,0 +1,1 @@
+add_module(gateway batchstore_node batchstore_client_core)
