@@ -149,6 +149,10 @@ CommitIndex ClientCore::get_commit_index(GroupId group) {
   return state_->groups[group]->get_leader().get_commit_index();
 }
 
+void ClientCore::merge_nodes(const Topology& topology) {
+  if (state_->context.topology.merge_nodes(topology).ok()) state_->on_topology_change();
+}
+
 void ClientCore::cancel_call(CallId call) { state_->context.calls.cancel_call(call); }
 
 const ClientStatistics& ClientCore::get_statistics() const { return state_->context.statistics; }

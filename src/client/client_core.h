@@ -73,6 +73,7 @@ class ClientCore final : public PeerReader {
   CallId open_connections(Duration deadline, StatusCallback on_complete);
 
   CommitIndex get_commit_index(GroupId group) override;
+  void merge_nodes(const Topology& topology) override;
   void cancel_call(CallId call) override;
 
   const ClientStatistics& get_statistics() const;

@@ -18,10 +18,14 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
 
 PositionSet GroupState::install_view(const GroupView& next, const Catalog& catalog,
                                      std::span<const ConnectionId> connections, Duration now) {
-  const bool has_sealed_table = std::ranges::any_of(catalog.tables, [&](const TableSpec& table) {
-    return has_imported_rows(table.state) && !table.is_snapshot() &&
-           tables.find_visible_table(table.id) == nullptr;
-  });
+  // No member lacks a symbol of a snapshot at its cut, but one may when a later leader starts.
+  const bool inherits_cuts =
+      next.epoch == next.term && !(next.snapshot_cuts.empty() && next.restore_cuts.empty());
+  const bool has_sealed_table =
+      inherits_cuts || std::ranges::any_of(catalog.tables, [&](const TableSpec& table) {
+        return has_imported_rows(table.state) && !table.is_snapshot() &&
+               tables.find_visible_table(table.id) == nullptr;
+      });
   if (has_sealed_table) seal_epoch = next.epoch;
   view = next;
   tables.set_catalog(catalog);
@@ -42,7 +46,7 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   PositionSet new_sessions;
   for (Position position = 0; position < sessions.size(); ++position) {
     const Member& member = view.members[position];
-    if (has_sealed_table) lacking_tables.insert(position);
+    if (has_sealed_table) incomplete.insert(position);
     recovery.raise_required_index(position, member.required_index);
     if (member.state == MemberState::kOut || member.reachable_epoch == view.epoch) end_session(position);
     if (member.state == MemberState::kOut || sessions[position].connection != 0 || connections[position] == 0)
@@ -80,7 +84,7 @@ void GroupState::apply_heartbeat_reply(Position position, const HeartbeatReply& 
   quorum.record_reply(position, reply.probe_sequence, now);
   recovery.raise_required_index(position, reply.progress.durable_index);
   if (reply.epoch < seal_epoch) return;
-  reply.progress.lacks_table ? lacking_tables.insert(position) : lacking_tables.erase(position);
+  reply.progress.lacks_symbols ? incomplete.insert(position) : incomplete.erase(position);
 }
 
 PositionSet GroupState::advance_recovery(Duration now) {
@@ -150,7 +154,9 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   for (const CommitEntry& entry : unit.entries) {
     if (has_quorum) {
       commits.append_commit(entry, holders, unit.copies);
-      if (unit.is_roll_forward) recovery.finish_roll_forward(entry.row);
+      if (!unit.is_roll_forward) continue;
+      recovery.finish_roll_forward(entry.row);
+      inherited_index = commits.get_commit_index();
     } else if (unit.is_roll_forward) {
       BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
       recovery.add_copies(entry.row, unit.copies);

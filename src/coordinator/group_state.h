@@ -85,8 +85,8 @@ struct GroupState {
 
   PositionSet active;
   PositionSet unreachable;
-  PositionSet joined;          // Active, and past the disk check. They get the commit log.
-  PositionSet lacking_tables;  // They have reported a missing table, or nothing since one was sealed.
+  PositionSet joined;      // Active, and past the disk check. They get the commit log.
+  PositionSet incomplete;  // They have reported that they lack symbols, or nothing since seal_epoch.
   // Set by Leader from the failure detector.
   PositionSet responsive;  // They have a session and answer in time.
   PositionSet lagging;
@@ -94,9 +94,9 @@ struct GroupState {
   PositionSet slow;  // Readable, but avoided.
 
   uint32_t skip_limit = 0;          // The lower w of the view and the one being written.
-  CommitIndex inherited_index = 0;  // Of the last commit that was announced again.
+  CommitIndex inherited_index = 0;  // Of the last commit that was announced again or rolled forward.
   Epoch settled_epoch = 0;
-  Epoch seal_epoch = 0;  // The last one whose catalog had a new table with imported rows.
+  Epoch seal_epoch = 0;  // The last one with a new table of which members may lack symbols.
   std::deque<std::pair<Epoch, Duration>> unsettled_epochs;  // With their start times.
 };
 

@@ -210,7 +210,7 @@ std::optional<ProgressReply> Leader::get_progress() const {
   // A view that is not installed yet may evict members on the basis of reports from before that catalog.
   const bool is_durable = writer_.get_phase() == ViewWriter::Phase::kIdle &&
                           context_.environment.layout->is_durable_without(
-                              group_.get_outdated_positions(group_.view) | group_.lacking_tables);
+                              group_.get_outdated_positions(group_.view) | group_.incomplete);
   return ProgressReply{catalog.get_version(), list_unready_tables(catalog, group_.view, is_durable)};
 }
 
@@ -280,7 +280,13 @@ void Leader::send_heartbeat(Position position) {
 }
 
 void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
-  if (reply.epoch > group_.view.epoch) step_down();
+  if (reply.epoch > group_.view.epoch) return step_down();
+  const Catalog& catalog = group_.tables.get_catalog();
+  if (reply.epoch == 0 || reply.catalog_version.generation >= catalog.generation ||
+      positions_.contains(reply.server)) {
+    return;
+  }
+  context_.send(context_.links.get_link(reply.server).connection, CatalogNotice{group_.view.epoch, catalog});
 }
 
 bool Leader::handle_server_frame(ServerId server, Bytes frame) {

@@ -140,11 +140,8 @@ MembershipInput MemberMonitor::make_membership_input() const {
   const bool has_space = has_mostly_free_disks();
   if (has_space) input.full_outliers = find_full_members();
   for (const ServerId server : context_.links.get_servers()) {
-    // A newer catalog may drop a table, and so free the disk.
-    const LeaderProbeReply& probe = context_.links.get_link(server).probe_reply;
     const bool stays_full = has_space && sessions[server] == nullptr &&
-                            probe.disk_state == DiskState::kFull &&
-                            probe.catalog_version == group_.tables.get_catalog().get_version();
+                            context_.links.get_link(server).probe_reply.disk_state == DiskState::kFull;
     if (!stays_full && is_ready(server, sessions[server])) input.ready_servers.push_back(server);
   }
   return input;

@@ -33,6 +33,10 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   for (Position position = 0; position < view.members.size(); ++position) {
     if (view.members[position] == group_.view.members[position]) add_member(view, position, input);
     update_lag_flag(view.members[position], position, input.now);
+    // Only a catch-up makes a member count as a copy again.
+    BATCHSTORE_CHECK(group_.view.members[position].state != MemberState::kOut ||
+                     view.members[position].state == MemberState::kOut ||
+                     view.members[position].state == MemberState::kCatchingUp);
   }
   // An earlier leader that is not deposed relies on the witnesses that it knows.
   if (group_.phase == LeaderPhase::kOpen) choose_witnesses(view);
@@ -46,7 +50,7 @@ void MembershipPolicy::demote_old_disks(GroupView& view) const {
     if (group_.recovery.get_disk_check(position) != DiskCheck::kOld) continue;
     // Otherwise its real disk, which may only be unmounted, is needed, and must count again if it returns.
     if (member.state == MemberState::kCatchingUp || group_.tables.get_entries().empty() ||
-        group_.classes.is_decodable(position, sources - group_.lacking_tables)) {
+        group_.classes.is_decodable(position, sources - group_.incomplete)) {
       BATCHSTORE_PROBE("membership.old_disk_demoted");
       member = make_joiner(member.server, view.epoch);
     } else {
@@ -79,7 +83,7 @@ PositionSet MembershipPolicy::select_evictions(const GroupView& view, const Posi
   PositionSet evicted;
   for (const Position position : candidates) {
     evicted.insert(position);
-    if (!group_.classes.get_layout().is_durable_without(outdated | evicted | group_.lacking_tables) ||
+    if (!group_.classes.get_layout().is_durable_without(outdated | evicted | group_.incomplete) ||
         group_.classes.compute_skip_limit(outdated | evicted) < skip_limit) {
       evicted.erase(position);
     }
@@ -108,7 +112,9 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
   }
   for (Position position = 0; position < view.members.size(); ++position) {
     Member& member = view.members[position];
-    const bool has_failed = member == group_.view.members[position] && input.failed.contains(position);
+    // The failures may have been detected before the installed view evicted the member.
+    const bool has_failed =
+        member.is_active() && member == group_.view.members[position] && input.failed.contains(position);
     const bool is_drained = std::ranges::binary_search(drained_, member.server);
     if (evicted.contains(position) ||
         (member.state == MemberState::kCatchingUp &&

@@ -62,6 +62,14 @@ struct Fence {
 };
 BATCHSTORE_DECLARE_PROTOBUF(Fence);
 
+// To a server that is out or has no position, and so gets no Fence. It deletes the dropped tables.
+struct CatalogNotice {
+  static constexpr MessageType kType = MessageType::kCatalogNotice;
+  Epoch epoch = 0;  // Of a view in which the server is not a member, or is out.
+  Catalog catalog;
+  BATCHSTORE_FIELDS(epoch, catalog)
+};
+
 struct DeltaReport {
   RowKey row;
   Version base_version = 0;
@@ -136,11 +144,11 @@ struct MemberProgress {
   bool is_serving = false;
   bool needs_new_epoch = false;   // Its version counter is nearly exhausted.
   bool is_full = false;           // Its retained deltas are at their limit.
-  bool lacks_table = false;       // An import left it out, and it has not rebuilt that table yet.
+  bool lacks_symbols = false;     // An import left it out, or it has a repair that is not durable yet.
   CommitIndex durable_index = 0;  // FenceReply::complete_index, as of the last sync.
   Epoch caught_up_epoch = 0;
   DiskState disk_state = DiskState::kNormal;
-  BATCHSTORE_FIELDS(is_serving, needs_new_epoch, is_full, lacks_table, durable_index, caught_up_epoch,
+  BATCHSTORE_FIELDS(is_serving, needs_new_epoch, is_full, lacks_symbols, durable_index, caught_up_epoch,
                     disk_state)
 };
 

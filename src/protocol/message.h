@@ -58,6 +58,7 @@ enum class MessageType : uint8_t {
   kGroupLoad,
   kProgressRequest,
   kProgressReply,
+  kCatalogNotice,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

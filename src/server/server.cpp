@@ -48,8 +48,11 @@ class ServerProcess final : public Server, private NetworkHandler {
 
   bool dispatch_frame(ConnectionId connection, Bytes frame) {
     if (get_message_type(frame) == MessageType::kTopology) {
-      return dispatch_message<Topology>(
-          frame, [&](const Topology& topology) { return topology_.handle_topology(connection, topology); });
+      return dispatch_message<Topology>(frame, [&](const Topology& topology) {
+        if (!topology_.handle_topology(connection, topology)) return false;
+        follower_->merge_nodes(topology);
+        return true;
+      });
     }
     topology_.adopt_read_budget(connection, frame);
     return follower_->dispatch_frame(connection, frame);

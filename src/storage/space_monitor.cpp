@@ -59,11 +59,19 @@ StoreSpace SpaceMonitor::get_space() {
   const uint64_t unused_bytes =
       subtract(free_bytes, reclaimable_bytes + get_transient_bytes() + headroom_bytes / 2);
   const uint64_t writable_bytes = subtract(free_bytes, headroom_bytes);
-  const StoreSpace space{.capacity_bytes = capacity_bytes,
-                         .writable_bytes = writable_bytes,
-                         .is_low = writable_bytes <= capacity_bytes / kLowDivisor,
-                         .burst_bytes = unused_bytes / (kCopiesPerPendingByte + 1)};
-  if (space.needs_pause()) checkpointer_.request_compaction();
+  const StoreSpace space{
+      .capacity_bytes = capacity_bytes,
+      .writable_bytes = writable_bytes,
+      .is_low = writable_bytes <= capacity_bytes / kLowDivisor,
+      .burst_bytes = unused_bytes / (kCopiesPerPendingByte + 1),
+      .is_overcommitted = (kCopiesPerPendingByte + 1) * store_.observer.get_pending_bytes() >=
+                          subtract(free_bytes, headroom_bytes / 2)};
+  // The caller may need more than burst_bytes for its pending bytes, so the log must not take most of them.
+  if (unused_bytes <= reclaimable_bytes) checkpointer_.request_compaction();
+  // Likewise the buffers, which would otherwise wait for further writes.
+  const uint64_t buffered_bytes = store_.log.get_buffered_bytes() + store_.buffer.get_buffered_bytes();
+  if (unused_bytes < buffered_bytes && !std::exchange(is_flushing_, true))
+    store_.buffer.run_after_flush(&absl::OkStatus, [this] { is_flushing_ = false; });
   if (store_.directory.get_reserve().was_released() ||
       unmeasured_bytes_ > writable_bytes / kMaxStoresPerDisk ||
       get_transient_reserve_bytes() > transient_reserve_bytes_ * 3 / 2 ||

@@ -33,6 +33,7 @@ class SpaceMonitor {
   uint64_t transient_reserve_bytes_ = 0;  // At measurement_time_.
   uint64_t unmeasured_bytes_ = 0;         // Accepted, and possibly not on the disk at measurement_time_.
   bool is_measuring_ = false;
+  bool is_flushing_ = false;
 };
 
 }  // namespace batchstore::storage

@@ -12,6 +12,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "placement/table_spec.h"
+#include "protocol/topology.h"
 
 namespace batchstore {
 
@@ -39,6 +40,10 @@ class PeerReader {
 
   // Returns an index that is at least the snapshot of every plan so far in `group`.
   virtual CommitIndex get_commit_index(GroupId group) = 0;
+
+  // Adds the nodes and groups of `topology`, so that calls can use tables that span them. Ignores a topology
+  // that contradicts the known one.
+  virtual void merge_nodes(const Topology& topology) = 0;
 
   // Runs the callback of a call in progress before it returns. Unknown ids are ignored.
   virtual void cancel_call(CallId call) = 0;

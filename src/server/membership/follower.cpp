@@ -51,6 +51,8 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
           frame, [&](auto& load) { return copies_.handle_load(connection, std::move(load)); });
     case MessageType::kFence:
       return dispatch_message<Fence>(frame, [&](auto& fence) { return handle_fence(connection, fence); });
+    case MessageType::kCatalogNotice:
+      return dispatch_message<CatalogNotice>(frame, [&](auto& notice) { handle_catalog_notice(notice); });
     case MessageType::kHeartbeat:
       return dispatch_message<Heartbeat>(frame,
                                          [&](auto& message) { handle_heartbeat(connection, message); });
@@ -137,7 +139,9 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
       is_continuous && fence.catalog.generation == state.get_tables().get_catalog().generation;
   repairer_.cancel_batches(
       [&](TableId table) { return !keeps_session || changes_table(state, fence, table); });
+  const bool has_new_catalog = fence.catalog.generation != state.get_tables().get_catalog().generation;
   replica_.adopt_view(fence.view, fence.catalog);
+  if (has_new_catalog) repairer_.request_lost_symbols();
   if (!keeps_comparison) catch_up_.start_epoch();
   links_.close_outdated_links();
   replicator_.start_epoch(is_continuous);
@@ -148,6 +152,23 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     context_.send(connection, make_report(fence.has_closed_rows));
   }
   return true;
+}
+
+void Follower::handle_catalog_notice(const CatalogNotice& notice) {
+  const CatalogVersion version = context_.state.get_tables().get_catalog().get_version();
+  if (context_.get_epoch() == 0 || notice.epoch < context_.get_epoch() ||
+      notice.catalog.generation <= version.generation || !notice.catalog.descends_from(version)) {
+    return;
+  }
+  BATCHSTORE_PROBE("server.catalog_adopted_while_out");
+  session_.leave_group();
+  repairer_.cancel_batches([](TableId) { return true; });
+  replica_.adopt_catalog(notice.catalog);
+  repairer_.request_lost_symbols();
+  catch_up_.start_epoch();
+  replicator_.start_epoch(/*is_continuous=*/false);
+  history_query_.start_epoch();
+  primary_.start_epoch(/*is_continuous=*/false);
 }
 
 FenceReply Follower::make_report(bool includes_deltas) const {
@@ -217,7 +238,8 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
                    .needs_new_epoch = primary_.needs_new_epoch(),
                    .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
                               replica_.needs_write_pause(),
-                   .lacks_table = replica_.lacks_durable_table(),
+                   .lacks_symbols = replica_.lacks_durable_table() || catch_up_.has_unfinished_repairs() ||
+                                    snapshots_.lacks_restore_source(),
                    .durable_index = session_.is_following() ? replica_.get_durable_index() : CommitIndex{},
                    .caught_up_epoch = catch_up_.get_durable_epoch(),
                    .disk_state = replica_.get_disk_state()},
@@ -241,6 +263,7 @@ void Follower::follow_log(const Heartbeat& heartbeat) {
   }
   replica_.log_progress(progress);
   session_.apply_heartbeat(heartbeat, state.get_member().state);
+  check_invariants();
   replicator_.follow_leader(log.settled_epoch);
   // Not logged: a replay brings these deltas back only until the next heartbeat.
   state.get_ledger().erase_aborted_deltas(
@@ -249,9 +272,21 @@ void Follower::follow_log(const Heartbeat& heartbeat) {
   links_.open_next_links(log.readable);
   primary_.resume_blocked_rows();
   folds_.start_folds();
-  restores_.start_copies();
+  snapshots_.continue_restore();
   repairer_.start_batches();
   catch_up_.advance_scan();
+}
+
+void Follower::check_invariants() const {
+  const ReplicaState& state = context_.state;
+  const Member& member = state.get_member();
+  BATCHSTORE_CHECK(member.is_active() && get_stamp_epoch(state.get_applied_index()) == context_.get_epoch());
+  BATCHSTORE_CHECK(std::max(state.get_stable_index(), replica_.get_durable_index()) <=
+                   state.get_applied_index());
+  if (member.state != MemberState::kInSync) return;
+  BATCHSTORE_CHECK(state.get_caught_up_epoch() == member.joined_epoch);  // I6.
+  if (!is_active_since(member, state.get_stable_index())) return;
+  BATCHSTORE_CHECK(state.get_complete_index() >= state.get_stable_index());  // I2.
 }
 
 ServerStatus Follower::get_status() const {
@@ -265,7 +300,7 @@ ServerStatus Follower::get_status() const {
   status.disk_capacity_bytes = space.capacity_bytes;
   status.disk_writable_bytes = space.writable_bytes;
   status.disk_state = replica_.get_disk_state();
-  status.pending_repairs = repairer_.get_pending_count();
+  status.pending_repairs = repairs_.count_pending_repairs();
   status.unscanned_buckets = catch_up_.count_unscanned_buckets();
   return status;
 }

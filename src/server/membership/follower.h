@@ -5,7 +5,6 @@
 #include "server/membership/peer_prober.h"
 #include "server/read/read_service.h"
 #include "server/repair/catch_up.h"
-#include "server/repair/restore_worker.h"
 #include "server/repair/scrubber.h"
 #include "server/write/delta_fetcher.h"
 #include "server/write/fold_worker.h"
@@ -26,6 +25,7 @@ class Follower {
   bool dispatch_frame(ConnectionId connection, Bytes frame);
   void handle_disconnect(ConnectionId connection);
   ServerStatus get_status() const;
+  void merge_nodes(const Topology& topology) { peer_reader_->merge_nodes(topology); }
   void announce_shutdown() { monitor_.announce_shutdown(); }
 
  private:
@@ -33,11 +33,14 @@ class Follower {
   bool is_valid_fence(const Fence& fence) const;
   // Returns false if the Fence is not for this server.
   bool handle_fence(ConnectionId connection, const Fence& fence);
+  void handle_catalog_notice(const CatalogNotice& notice);
   FenceReply make_report(bool includes_deltas) const;
   void handle_term_probe(ConnectionId connection, const TermProbe& probe);
   void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);
   HeartbeatReply make_heartbeat_reply(const Heartbeat& heartbeat);
   void follow_log(const Heartbeat& heartbeat);
+  // Aborts unless the invariants that a following server can see hold.
+  void check_invariants() const;
 
   Replica& replica_;
   ServerStatus status_;
@@ -46,21 +49,23 @@ class Follower {
   std::unique_ptr<PeerReader> peer_reader_;
   ServerContext context_;
   PeerLinks links_;
-  Repairer repairer_{context_, replica_, *peer_reader_, status_};
-  SymbolLoader symbols_{context_, replica_, status_, repairer_};
+  RepairQueue repairs_;
+  StoredSymbolReader reader_{context_, replica_, status_, repairs_};
+  SnapshotSymbols snapshots_{context_, replica_, gate_, reader_, repairs_};
+  SymbolLoader symbols_{context_, replica_, reader_, snapshots_};
+  Repairer repairer_{context_, replica_, repairs_, snapshots_, *peer_reader_, status_};
   CopyStore copies_{context_.environment, context_.state.get_ledger(), status_};
   ReadService reads_{context_, replica_, gate_, status_, symbols_, copies_};
   DeltaReceiver receiver_{context_, replica_, status_, repairer_};
-  DeltaFetcher fetcher_{context_, links_, repairer_};
+  DeltaFetcher fetcher_{context_, links_, repairs_};
   Replicator replicator_{context_, replica_, links_, receiver_};
   HistoryQuery history_query_{context_, links_};
   Primary primary_{context_, gate_, *peer_reader_, status_, symbols_, replicator_, history_query_};
-  FoldWorker folds_{context_, replica_, gate_, symbols_, repairer_};
-  RestoreWorker restores_{context_, replica_, gate_, symbols_, repairer_};
-  Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairer_};
+  FoldWorker folds_{context_, replica_, gate_, symbols_, snapshots_, repairs_};
+  Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairs_};
   ImportReceiver imports_{context_, replica_};
   DigestComparison comparison_{context_, replica_, links_};
-  CatchUp catch_up_{context_, replica_, comparison_, repairer_, imports_};
+  CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_};
   PeerProber prober_{context_};
   LeaderMonitor monitor_{context_.environment, replica_};
   // The previous process may have granted a lease just before it ended.

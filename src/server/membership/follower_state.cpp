@@ -5,7 +5,7 @@
 namespace batchstore {
 
 void FollowerState::apply_fence(ConnectionId connection, Epoch epoch, bool has_rejoined) {
-  if (phase_ == FollowerPhase::kUnfenced) first_epoch_ = epoch;
+  if (first_epoch_ == 0) first_epoch_ = epoch;
   phase_ = FollowerPhase::kFenced;
   leader_connection_ = connection;
   heartbeat_number_ = 0;
@@ -16,6 +16,12 @@ bool FollowerState::accept_heartbeat(uint64_t number) {
   if (number <= heartbeat_number_) return false;
   heartbeat_number_ = number;
   return true;
+}
+
+void FollowerState::leave_group() {
+  phase_ = FollowerPhase::kUnfenced;
+  leader_connection_ = 0;
+  is_serving_ = false;
 }
 
 void FollowerState::apply_heartbeat(const Heartbeat& heartbeat, MemberState state) {

@@ -8,7 +8,7 @@
 namespace batchstore {
 
 enum class FollowerPhase : uint8_t {
-  kUnfenced,   // No leader has contacted this process, so the logged view may be outdated.
+  kUnfenced,   // It has no session, so the logged view may be outdated.
   kFenced,     // It logs Prepares if it is active, but gets no commits.
   kFollowing,  // Its disk has passed the check, and it has applied the commit log into the current epoch.
 };
@@ -19,6 +19,8 @@ class FollowerState {
   void apply_fence(ConnectionId connection, Epoch epoch, bool has_rejoined);
   // Returns false for a duplicate, and for a heartbeat that a later one of its epoch has overtaken.
   bool accept_heartbeat(uint64_t number);
+  // The leader has said that the server is out or has no position, so the logged view is outdated.
+  void leave_group();
   // For a heartbeat with a LogUpdate.
   void apply_heartbeat(const Heartbeat& heartbeat, MemberState state);
 

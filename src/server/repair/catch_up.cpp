@@ -5,15 +5,15 @@
 namespace batchstore {
 
 CatchUp::CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison,
-                 Repairer& repairer, const ImportReceiver& imports)
+                 RepairQueue& repairs, Repairer& repairer, const ImportReceiver& imports)
     : context_(context),
       replica_(replica),
       comparison_(comparison),
-      repairer_(repairer),
+      repairs_(repairs),
       imports_(imports),
       timer_(context.environment.runtime.create_timer([this] { advance_scan(); })),
       durable_epoch_(context.state.get_caught_up_epoch()) {
-  repairer_.on_progress = [this] { handle_repair_progress(); };
+  repairer.on_progress = [this] { handle_repair_progress(); };
 }
 
 void CatchUp::handle_repair_progress() {
@@ -24,9 +24,13 @@ void CatchUp::handle_repair_progress() {
 }
 
 Epoch CatchUp::get_durable_epoch() const {
-  const bool is_intact =
-      context_.session.is_following() && repairer_.get_pending_count() == 0 && unsynced_repair_count_ == 0;
+  const bool is_intact = context_.session.is_following() && repairs_.count_blocking_repairs() == 0 &&
+                         unsynced_repair_count_ == 0;
   return is_intact ? durable_epoch_ : 0;
+}
+
+bool CatchUp::has_unfinished_repairs() const {
+  return repairs_.count_pending_repairs() != 0 || unsynced_repair_count_ != 0;
 }
 
 void CatchUp::start_epoch() {
@@ -36,11 +40,12 @@ void CatchUp::start_epoch() {
 
 void CatchUp::advance_scan() {
   // Every commit after such a stable index reaches this server, so the scan need not find it.
-  const bool has_snapshot = is_active_since(context_.state.get_member(), context_.state.get_stable_index());
-  if (!context_.session.is_following() || !has_snapshot || comparison_.is_running()) return;
+  const bool has_stable_index =
+      is_active_since(context_.state.get_member(), context_.state.get_stable_index());
+  if (!context_.session.is_following() || !has_stable_index || comparison_.is_running()) return;
   if (!scan_) begin_scan();
   erase_replaced_stores();
-  if (!scan_ || repairer_.get_pending_count() > Repairer::kMaxBacklog) return;
+  if (!scan_ || repairs_.count_blocking_repairs() > RepairQueue::kMaxBacklog) return;
   for (; scan_->table_index < scan_->tables.size(); ++scan_->table_index) {
     if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[scan_->table_index])) {
       if (imports_.is_writing()) return;
@@ -52,7 +57,7 @@ void CatchUp::advance_scan() {
     scan_->listed_buckets.clear();
     scan_->differing_buckets.clear();
   }
-  if (repairer_.get_pending_count() == 0 && import_sync_count_ == 0) finish_scan();
+  if (repairs_.count_blocking_repairs() == 0 && import_sync_count_ == 0) finish_scan();
 }
 
 void CatchUp::begin_scan() {
@@ -89,7 +94,7 @@ void CatchUp::sync_imported_symbols() {
 void CatchUp::erase_replaced_stores() {
   SymbolStore& store = replica_.get_store();
   if (!store.has_other_stores()) return;
-  const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairer_.get_pending_count() == 0;
+  const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairs_.count_pending_repairs() == 0;
   const StoreSpace space = store.get_space();
   if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause()))) return;
   BATCHSTORE_PROBE("catch_up.replaced_store_erased");
@@ -133,7 +138,7 @@ void CatchUp::compare_stripes(const TableEntry& table) {
         if (differences.empty()) return retry_later();
         for (size_t index = 0; index < differences.size(); ++index) {
           const StripeId stripe = buckets[index / bucket_stripes] * bucket_stripes + index % bucket_stripes;
-          if (differences[index] != 0 && stripe < stripe_count) repairer_.request_repair({id, stripe});
+          if (differences[index] != 0 && stripe < stripe_count) repairs_.request_repair({id, stripe});
         }
         for (size_t index = 0; index < buckets.size(); ++index) scan_->differing_buckets.pop_front();
         advance_scan();

@@ -15,8 +15,8 @@ namespace batchstore {
 
 class CatchUp {
  public:
-  CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison, Repairer& repairer,
-          const ImportReceiver& imports);
+  CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison, RepairQueue& repairs,
+          Repairer& repairer, const ImportReceiver& imports);
 
   // Takes the next step, if there is one.
   void advance_scan();
@@ -26,6 +26,8 @@ class CatchUp {
   // Returns the joined epoch of the last catch-up whose completion is durable, or 0 while the server may lack
   // a commit: a view change discards its pending deltas, and it must then repair those that committed.
   Epoch get_durable_epoch() const;
+  // Returns whether a symbol awaits its repair, or the sync after it.
+  bool has_unfinished_repairs() const;
   uint64_t count_unscanned_buckets() const;
 
  private:
@@ -52,7 +54,7 @@ class CatchUp {
   const ServerContext& context_;
   Replica& replica_;
   DigestComparison& comparison_;
-  Repairer& repairer_;
+  RepairQueue& repairs_;
   const ImportReceiver& imports_;
   std::unique_ptr<Timer> timer_;
   std::optional<Scan> scan_;

@@ -10,86 +10,100 @@ constexpr size_t kMaxBatchCount = 4;
 
 }  // namespace
 
-Repairer::Repairer(const ServerContext& context, Replica& replica, PeerReader& peer_reader,
-                   ServerStatus& status)
+Repairer::Repairer(const ServerContext& context, Replica& replica, RepairQueue& repairs,
+                   SnapshotSymbols& snapshots, PeerReader& peer_reader, ServerStatus& status)
     : context_(context),
       replica_(replica),
+      repairs_(repairs),
+      snapshots_(snapshots),
       peer_reader_(peer_reader),
       status_(status),
-      timer_(context.environment.runtime.create_timer([this] { start_batches(); })) {}
+      timer_(context.environment.runtime.create_timer([this] { start_batches(); })) {
+  repairs_.on_request = [this] { timer_->set_deadline(resume_time_); };
+  request_lost_symbols();
+}
 
-void Repairer::request_repair(StripeKey stripe) {
-  waiting_.insert(stripe);
-  timer_->set_deadline(resume_time_);
+void Repairer::request_lost_symbols() {
+  for (const auto& [id, table] : context_.state.get_tables().get_entries()) {
+    if (table.spec.state == TableState::kImporting) continue;
+    for (const StripeId stripe : replica_.get_store().list_lost_symbols(id))
+      repairs_.request_repair_unless_active({id, stripe});
+  }
 }
 
 void Repairer::start_batches() {
-  for (const StripeKey stripe : std::exchange(replica_.get_unreported_losses(), {})) {
-    if (!is_repairing(stripe)) waiting_.insert(stripe);
-  }
   if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
-  for (size_t attempts = waiting_.size(); attempts > 0 && !waiting_.empty(); --attempts) {
-    if (batches_.size() >= kMaxBatchCount) return;
+  for (size_t idle_count = 0; idle_count < repairs_.get_table_count() && batches_.size() < kMaxBatchCount;) {
     if (replica_.is_write_buffer_full()) {
       return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
     }
     if (replica_.get_store().get_space().needs_pause()) return;  // Each heartbeat calls start_batches.
-    const auto next = waiting_.lower_bound(cursor_);
-    cursor_ = next == waiting_.end() ? *waiting_.begin() : *next;
-    if (const TableEntry* table = context_.state.get_tables().find_visible_table(cursor_.table)) {
-      start_batch(*table);
-    } else {
-      waiting_.erase(cursor_);
-    }
+    idle_count = start_batch(repairs_.select_next_table()) ? 0 : idle_count + 1;
   }
 }
 
-void Repairer::start_batch(const TableEntry& table) {
-  Batch selected{.table = table.spec.id};
-  bool has_installed_symbol = false;
-  for (auto stripe = waiting_.lower_bound(cursor_); stripe != waiting_.end() &&
-                                                    stripe->table == selected.table &&
-                                                    selected.stripes.size() < kBatchStripeCount;) {
-    cursor_.stripe = stripe->stripe + 1;
-    if (table.spec.is_snapshot() && stripe->stripe >= table.placement.get_stripe_count()) {
+bool Repairer::start_batch(TableId table_id) {
+  const TableDirectory& tables = context_.state.get_tables();
+  const TableEntry* table = tables.find_visible_table(table_id);
+  if (table == nullptr) {
+    if (tables.find_table(table_id) == nullptr) {
+      repairs_.discard_waiting_stripes(table_id);
+    } else {
+      BATCHSTORE_PROBE("snapshot.repair_awaits_publication");
+      repairs_.set_stalled(table_id, true);
+    }
+    return false;
+  }
+  const std::vector<StripeId> stripes = repairs_.activate_stripes(table_id, kBatchStripeCount);
+  if (stripes.empty()) return false;
+  const auto batch = batches_.insert(batches_.end(), Batch{.table = table_id,
+                                                           .stripes = stripes,
+                                                           .remaining = {stripes.begin(), stripes.end()},
+                                                           .unpreserved_count = stripes.size()});
+  for (const StripeId stripe : stripes) {
+    snapshots_.preserve_symbol(*table, stripe, [this, batch] {
+      if (--batch->unpreserved_count == 0) start_decode(batch);
+    });
+  }
+  return true;
+}
+
+void Repairer::start_decode(BatchIterator batch) {
+  const TableEntry* table = context_.state.get_tables().find_visible_table(batch->table);
+  if (table == nullptr || !context_.session.is_following()) return finish_batch(batch);
+  for (const StripeId stripe : batch->stripes) {
+    if (table->spec.is_snapshot() && stripe >= table->placement.get_stripe_count()) {
       // Its table has grown since. No read can decode this stripe, whose rows were all unwritten.
       BATCHSTORE_PROBE("server.snapshot_stripe_zeroed");
-      Buffer symbol;
-      copy_symbol(table, {}, symbol);
-      replica_.install_symbol(table, stripe->stripe, symbol);
-      stripe = waiting_.erase(stripe);
-      has_installed_symbol = true;
-      continue;
+      snapshots_.install_symbol(*table, stripe, Buffer(table->symbol_bytes));
+      batch->remaining.erase(stripe);
+    } else if (context_.get_own_slots(*table, stripe).empty()) {  // Requested for an earlier position.
+      batch->remaining.erase(stripe);
     }
-    if (context_.get_own_slots(table, stripe->stripe).empty()) {  // Requested for an earlier position.
-      stripe = waiting_.erase(stripe);
-      continue;
-    }
-    if (!active_.insert(*stripe).second) {
-      ++stripe;
-      continue;
-    }
-    selected.stripes.push_back(stripe->stripe);
-    selected.remaining.insert(stripe->stripe);
-    stripe = waiting_.erase(stripe);
   }
-  if (has_installed_symbol && on_progress) on_progress();
-  if (selected.stripes.empty()) return;
-  const auto batch = batches_.insert(batches_.end(), std::move(selected));
+  if (batch->remaining.empty()) return finish_batch(batch);
+  batch->decoded_stripes.assign(batch->remaining.begin(), batch->remaining.end());
   batch->call = peer_reader_.decode_symbols(
-      table.spec, context_.state.get_position(), batch->stripes,
+      table->spec, context_.state.get_position(), batch->decoded_stripes,
       context_.get_time() + 2 * context_.get_timing().get_settle_timeout(),
-      [this, batch](StripeId stripe, Bytes symbol) {
-        const TableEntry& entry = *context_.state.get_tables().find_table(batch->table);
-        // A view that this server has not seen yet may have a cut before such a version.
-        if (has_version_in_epochs(entry, symbol, context_.get_epoch() + 1)) return;
-        BATCHSTORE_PROBE("server.symbol_repaired");
-        replica_.install_symbol(entry, stripe, symbol);
-        batch->remaining.erase(stripe);
-        newest_snapshot_ = peer_reader_.get_commit_index(context_.get_group());
-        ++status_.symbols_repaired;
-      },
-      [this, batch](const Status&) { finish_batch(batch); });
+      [this, batch](StripeId stripe, Bytes symbol) { install_decoded_symbol(*batch, stripe, symbol); },
+      [this, batch, is_snapshot = table->spec.is_snapshot()](const Status& status) {
+        // A snapshot that too many servers have lost must not keep this one from serving its table.
+        if (is_snapshot && status.code != ErrorCode::kCancelled)
+          repairs_.set_stalled(batch->table, !status.ok());
+        finish_batch(batch);
+      });
+}
+
+void Repairer::install_decoded_symbol(Batch& batch, StripeId stripe, Bytes symbol) {
+  const TableEntry& table = *context_.state.get_tables().find_table(batch.table);
+  // A view that this server has not seen yet may have a cut before such a version.
+  if (get_newest_epoch(table, symbol) > context_.get_epoch()) return;
+  BATCHSTORE_PROBE("server.symbol_repaired");
+  snapshots_.install_symbol(table, stripe, symbol);
+  batch.remaining.erase(stripe);
+  newest_read_index_ = peer_reader_.get_commit_index(context_.get_group());
+  ++status_.symbols_repaired;
 }
 
 // Installing a symbol whose index page is damaged loses the tags of the bucket's other symbols.
@@ -99,15 +113,14 @@ void Repairer::request_lost_tags(const Batch& batch) {
   absl::btree_set<uint64_t> buckets;
   for (const StripeId stripe : batch.stripes) buckets.insert(stripe / table->placement.get_bucket_stripes());
   for (const uint64_t bucket : buckets) {
-    for (const StripeId stripe : replica_.get_store().list_lost_tags(batch.table, bucket)) {
-      if (!is_repairing({batch.table, stripe})) waiting_.insert({batch.table, stripe});
-    }
+    for (const StripeId stripe : replica_.get_store().list_lost_tags(batch.table, bucket))
+      repairs_.request_repair_unless_active({batch.table, stripe});
   }
 }
 
-void Repairer::finish_batch(std::list<Batch>::iterator batch) {
-  for (const StripeId stripe : batch->stripes) active_.erase({batch->table, stripe});
-  for (const StripeId stripe : batch->remaining) waiting_.insert({batch->table, stripe});
+void Repairer::finish_batch(BatchIterator batch) {
+  for (const StripeId stripe : batch->stripes)
+    repairs_.deactivate_stripe({batch->table, stripe}, !batch->remaining.contains(stripe));
   if (!batch->remaining.empty())
     resume_time_ = context_.get_time() + context_.get_timing().heartbeat_interval;
   request_lost_tags(*batch);
@@ -119,7 +132,7 @@ void Repairer::finish_batch(std::list<Batch>::iterator batch) {
 void Repairer::cancel_batches(absl::FunctionRef<bool(TableId)> should_cancel) {
   for (auto next = batches_.begin(); next != batches_.end();) {
     const Batch& batch = *next++;
-    if (!should_cancel(batch.table)) continue;
+    if (batch.call == 0 || !should_cancel(batch.table)) continue;
     BATCHSTORE_PROBE("server.repair_cancelled");
     peer_reader_.cancel_call(batch.call);
   }

@@ -1,4 +1,4 @@
-// Replaces damaged or outdated symbols with ones decoded from peers.
+// Replaces the symbols of a RepairQueue with ones decoded from peers.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -7,28 +7,19 @@
 #include <list>
 
 #include "client/read/peer_reader.h"
-#include "server/server_context.h"
-#include "server/state/replica.h"
+#include "server/state/snapshot_symbols.h"
 
 namespace batchstore {
 
 class Repairer {
  public:
-  // Scans for damage pause while more repairs than this are pending.
-  static constexpr size_t kMaxBacklog = 4096;
-
-  Repairer(const ServerContext& context, Replica& replica, PeerReader& peer_reader, ServerStatus& status);
-
-  // The stripe stays pending until a symbol from a later plan is installed, or its table is dropped.
-  void request_repair(StripeKey stripe);
-  // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
-  bool is_repairing(StripeKey stripe) const { return active_.contains(stripe); }
-  size_t get_pending_count() const {
-    return waiting_.size() + active_.size() + replica_.get_unreported_losses().size();
-  }
+  Repairer(const ServerContext& context, Replica& replica, RepairQueue& repairs, SnapshotSymbols& snapshots,
+           PeerReader& peer_reader, ServerStatus& status);
 
   // No symbol that this process has installed contains a later commit.
-  CommitIndex get_newest_snapshot() const { return newest_snapshot_; }
+  CommitIndex get_newest_read_index() const { return newest_read_index_; }
+  // Queues the symbols that the store has marked as lost. Call after each new catalog.
+  void request_lost_symbols();
   // Starts decodes as far as the window allows.
   void start_batches();
   // Call before a new session, or a change of a table. A decode that spans sessions could miss a commit.
@@ -40,26 +31,31 @@ class Repairer {
  private:
   struct Batch {
     TableId table = 0;
-    std::vector<StripeId> stripes;
+    std::vector<StripeId> stripes;  // Active in the queue.
     absl::btree_set<StripeId> remaining;
-    CallId call = 0;
+    size_t unpreserved_count = 0;
+    std::vector<StripeId> decoded_stripes;
+    CallId call = 0;  // 0 until the snapshots have their copies.
   };
+  using BatchIterator = std::list<Batch>::iterator;
 
-  void start_batch(const TableEntry& table);
+  // Returns whether it started one.
+  bool start_batch(TableId table_id);
+  void start_decode(BatchIterator batch);
+  void install_decoded_symbol(Batch& batch, StripeId stripe, Bytes symbol);
   void request_lost_tags(const Batch& batch);
-  void finish_batch(std::list<Batch>::iterator batch);
+  void finish_batch(BatchIterator batch);
 
   const ServerContext& context_;
   Replica& replica_;
+  RepairQueue& repairs_;
+  SnapshotSymbols& snapshots_;
   PeerReader& peer_reader_;
   ServerStatus& status_;
   std::unique_ptr<Timer> timer_;
-  absl::btree_set<StripeKey> waiting_;
-  absl::btree_set<StripeKey> active_;
   std::list<Batch> batches_;
-  StripeKey cursor_;  // Batches rotate through waiting_, so that an undecodable stripe blocks no other.
   Duration resume_time_{};
-  CommitIndex newest_snapshot_ = 0;
+  CommitIndex newest_read_index_ = 0;
 };
 
 }  // namespace batchstore

@@ -12,13 +12,13 @@ constexpr uint64_t kUrgentSymbolsAtStart = 64;
 }  // namespace
 
 Scrubber::Scrubber(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
-                   SymbolLoader& symbols, Repairer& repairer)
+                   SymbolLoader& symbols, RepairQueue& repairs)
     : context_(context),
       replica_(replica),
       gate_(gate),
       status_(status),
       symbols_(symbols),
-      repairer_(repairer),
+      repairs_(repairs),
       timer_(context.environment.runtime.create_timer([this] { scrub_next_symbol(); })),
       last_scrub_time_(context.get_time()),
       urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, replica_.get_store().get_symbol_count())) {
@@ -64,7 +64,7 @@ void Scrubber::scrub_next_symbol() {
 }
 
 Duration Scrubber::get_due_time() const {
-  if (urgent_symbol_count_ > 0 && repairer_.get_pending_count() < Repairer::kMaxBacklog)
+  if (urgent_symbol_count_ > 0 && repairs_.count_blocking_repairs() < RepairQueue::kMaxBacklog)
     return context_.get_time();
   const uint64_t symbol_count = replica_.get_store().get_symbol_count();
   return last_scrub_time_ + context_.get_timing().scrub_period / static_cast<int64_t>(symbol_count + 1);

@@ -11,7 +11,7 @@ namespace batchstore {
 class Scrubber {
  public:
   Scrubber(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
-           SymbolLoader& symbols, Repairer& repairer);
+           SymbolLoader& symbols, RepairQueue& repairs);
 
  private:
   std::optional<StripeKey> find_next_symbol() const;
@@ -24,7 +24,7 @@ class Scrubber {
   RoundGate& gate_;
   ServerStatus& status_;
   SymbolLoader& symbols_;
-  Repairer& repairer_;
+  RepairQueue& repairs_;
   std::unique_ptr<Timer> timer_;
   std::optional<StripeKey> cursor_;
   Duration last_scrub_time_;  // When the last symbol was due.

@@ -45,6 +45,12 @@ const Delta* DeltaLedger::find_delta(const DeltaId& id) const {
   return chain == nullptr ? nullptr : chain->find_delta(id.version);
 }
 
+bool DeltaLedger::is_superseded(const DeltaId& id, Version base_version) const {
+  const DeltaChain* chain = find_chain(id.row);
+  return chain != nullptr && chain->find_delta(id.version) == nullptr &&
+         chain->find_version_at(kMaxCommitIndex) > base_version;
+}
+
 bool DeltaLedger::has_missing_delta(const RowKey& row) const {
   const DeltaChain* chain = missing_commits_.empty() ? nullptr : find_chain(row);
   return chain != nullptr && std::ranges::any_of(chain->deltas, &Delta::is_missing);
@@ -299,7 +305,9 @@ bool DeltaLedger::advance_before_epoch(const TableEntry& table, StripeId stripe,
   return advance_rows(table, stripe, symbol, [&](Slot, const DeltaChain& chain) {
     Version target = 0;
     for (const Delta& delta : chain.deltas) {
-      if (!delta.is_pending() && get_stamp_epoch(delta.version) < epoch) target = delta.version;
+      if (delta.is_pending()) continue;
+      if (get_stamp_epoch(delta.version) >= epoch) return delta.base_version;
+      target = delta.version;
     }
     return target;
   });

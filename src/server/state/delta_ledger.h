@@ -42,6 +42,8 @@ class DeltaLedger {
 
   bool has_deltas(StripeKey stripe) const { return stripes_.contains(stripe); }
   const Delta* find_delta(const DeltaId& id) const;
+  // Returns whether add_prepared would drop the delta, because another one is committed on its base.
+  bool is_superseded(const DeltaId& id, Version base_version) const;
   // Visits the deltas of stripes `first` to `last`, inclusive.
   void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
   void visit_all_deltas(DeltaVisitor visit) const;

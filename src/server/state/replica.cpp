@@ -1,5 +1,7 @@
 #include "server/state/replica.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "common/errors.h"
 #include "server/state/stored_symbol.h"
 
@@ -58,11 +60,19 @@ void Replica::replay_record(Bytes record) {
 }
 
 void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
+  BATCHSTORE_CHECK(view.epoch > state_->get_view().epoch);
   if (state_->get_view().epoch != 0 && state_->find_own_position(view) != state_->get_position()) {
     BATCHSTORE_PROBE("server.position_changed");
     for (const TableId table : store_->list_tables()) store_->drop_table(table);
   }
   log_record(ViewRecord{view, catalog});
+  reconcile_tables();
+}
+
+void Replica::adopt_catalog(const Catalog& catalog) {
+  log_record(ViewRecord{state_->get_view(), catalog});
+  // Nothing would finish them. The next catch-up repairs the symbols that they have rolled back.
+  log_record(RestoresRecord{});
   reconcile_tables();
 }
 
@@ -74,14 +84,11 @@ void Replica::reconcile_tables() {
     if (tables.get_missing_table_code(table) == ReplyCode::kUnknownTable && !is_restore_source)
       store_->drop_table(table);
   }
-  // A table's symbols cannot be repaired before it is visible.
-  if (std::exchange(reconciled_generation_, tables.get_catalog().generation) !=
-      tables.get_catalog().generation) {
-    for (const auto& [id, table] : tables.get_entries()) {
-      for (const StripeId stripe : store_->list_lost_symbols(id)) unreported_losses_.push_back({id, stripe});
-    }
-  }
+  absl::flat_hash_map<TableId, uint64_t> snapshot_counts;
+  max_snapshot_count_ = 0;
   for (const auto& [id, table] : tables.get_entries()) {
+    if (table.spec.is_snapshot())
+      max_snapshot_count_ = std::max(max_snapshot_count_, ++snapshot_counts[table.spec.source_id]);
     store_->create_table({id, static_cast<uint32_t>(table.symbol_bytes), table.placement.get_bucket_stripes(),
                           table.placement.get_base_stripe_count(),
                           table.spec.state != TableState::kCreated && !table.spec.is_snapshot()});
@@ -122,46 +129,8 @@ void Replica::finish_oldest_restore() {
   reconcile_tables();
 }
 
-bool Replica::is_symbol_lost(StripeKey stripe) const {
-  const uint64_t bucket =
-      stripe.stripe / state_->get_tables().find_table(stripe.table)->placement.get_bucket_stripes();
-  return std::ranges::binary_search(store_->list_lost_tags(stripe.table, bucket), stripe.stripe);
-}
-
-bool Replica::needs_own_symbol(const SnapshotCut& cut, const TableEntry& table, StripeId stripe,
-                               Bytes symbol) const {
-  return cut.table == table.spec.id && has_version_in_epochs(table, symbol, cut.epoch) &&
-         state_->get_tables().find_table(cut.snapshot) != nullptr && !has_symbol({cut.snapshot, stripe});
-}
-
-bool Replica::advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
-                             MutableBytes symbol) const {
-  return !has_version_in_epochs(table, symbol, cut.epoch) &&
-         state_->get_ledger().advance_before_epoch(table, stripe, cut.epoch, symbol);
-}
-
-void Replica::install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol) {
-  // Before its catch-up has ended, a server's stored symbols may lack versions from before a cut.
-  const bool is_current =
-      state_->get_caught_up_epoch() == state_->get_member().joined_epoch && state_->is_table_complete(table);
-  std::vector<std::pair<TableId, Buffer>> copies;  // `stored` is invalid after the first write.
-  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
-    if (!is_current || !needs_own_symbol(cut, table, stripe, symbol)) continue;
-    Buffer copy;
-    copy_symbol(table, stored, copy);
-    if (advance_to_cut(table, stripe, cut, copy)) copies.emplace_back(cut.snapshot, std::move(copy));
-  }
-  for (const auto& [snapshot, copy] : copies)
-    store_->write_symbol(snapshot, stripe, get_symbol_tag(table, copy), copy, {});
-  install_symbol(table, stripe, symbol);
-}
-
-void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
-  for (const SnapshotCut& cut : state_->get_view().snapshot_cuts) {
-    if (!needs_own_symbol(cut, table, stripe, symbol)) continue;
-    store_->lose_symbol(cut.snapshot, stripe);
-    unreported_losses_.push_back({cut.snapshot, stripe});
-  }
+void Replica::write_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  BATCHSTORE_CHECK(symbol.size() == table.symbol_bytes);
   AbsorbRecord record{{table.spec.id, stripe}, {}};
   for (size_t slot = 0; slot < environment_.layout->get_parameters().slot_count; ++slot) {
     record.versions.push_back(get_slot_version(table, symbol, slot));
@@ -173,13 +142,26 @@ void Replica::install_symbol(const TableEntry& table, StripeId stripe, Bytes sym
 // A damaged store is erased when its replacement needs the space, so the disk is not full while it has one.
 DiskState Replica::get_disk_state() const {
   const StoreSpace space = store_->get_space();
-  if (space.writable_bytes == 0 && !store_->has_other_stores()) return DiskState::kFull;
+  // No fold may be able to release the pending bytes.
+  const bool is_full = space.writable_bytes == 0 || (max_snapshot_count_ > 0 && space.is_overcommitted);
+  if (is_full && !store_->has_other_stores()) return DiskState::kFull;
   return space.is_low ? DiskState::kLow : DiskState::kNormal;
 }
 
 bool Replica::needs_write_pause() const {
+  return get_burst_bytes() == 0 && store_->get_space().writable_bytes > 0;
+}
+
+uint64_t Replica::get_burst_bytes() const {
+  const uint64_t burst_bytes = store_->get_space().burst_bytes;
+  const uint64_t copy_bytes = max_snapshot_count_ * get_pending_bytes();
+  return (burst_bytes - std::min(burst_bytes, copy_bytes)) / (max_snapshot_count_ + 1);
+}
+
+// Copies leave the headroom to restores and drops.
+bool Replica::has_space_for_copies() const {
   const StoreSpace space = store_->get_space();
-  return space.needs_pause() && space.writable_bytes > 0;
+  return space.writable_bytes > 0 && !space.needs_pause();
 }
 
 void Replica::sync(Callback on_durable) {

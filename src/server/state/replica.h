@@ -31,28 +31,15 @@ class Replica : private StoreObserver {
   }
 
   void adopt_view(const GroupView& view, const Catalog& catalog);
+  // For a server that is out or has no position, and so gets no views: drops the tables that `catalog` lacks.
+  void adopt_catalog(const Catalog& catalog);
   // Logs the leader's commits and indexes. They become durable with the next sync, which this forces only
   // at the start of an epoch or after a delay.
   void log_progress(const ProgressRecord& record);
   void log_table_completion(TableId table);
   bool lacks_durable_table() const;
-  // Replaces a stored symbol, and retires the deltas that it contains. A snapshot that shared the old symbol
-  // loses it.
-  void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
-  // Like install_symbol, but first gives those snapshots their copies of `stored`, from which `symbol` was
-  // folded.
-  void install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored, Bytes symbol);
-  // Applies the deltas before `cut` to a symbol of its table. Returns false if the symbol is past the cut, or
-  // one is missing.
-  bool advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
-                      MutableBytes symbol) const;
-  // A lost symbol counts as present.
-  bool has_symbol(StripeKey stripe) const {
-    return store_->find_next_symbol(stripe.table, stripe.stripe) == stripe.stripe;
-  }
-  bool is_symbol_lost(StripeKey stripe) const;
-  // The lost symbols that nobody has been told to repair. The caller removes them.
-  std::vector<StripeKey>& get_unreported_losses() { return unreported_losses_; }
+  // Replaces a stored symbol, and retires the deltas that it contains. Only for SnapshotSymbols.
+  void write_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
   void finish_oldest_restore();
   // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
   bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
@@ -60,6 +47,10 @@ class Replica : private StoreObserver {
   DiskState get_disk_state() const;
   // Returns whether the group's writes must wait while folds and a checkpoint free disk space.
   bool needs_write_pause() const;
+  // Returns the bytes of further deltas that the disk can take now, with the copies that snapshots may need.
+  uint64_t get_burst_bytes() const;
+  // Folds that copy symbols for snapshots wait unless this holds.
+  bool has_space_for_copies() const;
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
@@ -80,9 +71,6 @@ class Replica : private StoreObserver {
   void on_store_failure(const absl::Status& cause) override { on_failure_(cause); }
 
   void reconcile_tables();
-  // Returns whether the snapshot of `cut` shares the symbol that `symbol` replaces, and cannot share
-  // `symbol`.
-  bool needs_own_symbol(const SnapshotCut& cut, const TableEntry& table, StripeId stripe, Bytes symbol) const;
 
   const ServerEnvironment& environment_;
   absl::AnyInvocable<void(const absl::Status&)> on_failure_;
@@ -94,8 +82,7 @@ class Replica : private StoreObserver {
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
   absl::btree_set<TableId> unsynced_tables_;  // Their completion is logged, but a power loss would undo it.
-  std::vector<StripeKey> unreported_losses_;
-  uint64_t reconciled_generation_ = 0;  // Of the catalog.
+  uint64_t max_snapshot_count_ = 0;           // Of one table.
   bool has_unknown_record_ = false;
 };
 

@@ -95,7 +95,7 @@ void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) 
     if (!cut.is_final || !(is_new || has_rejoined)) continue;
     if (is_new) unfinished_restores_.push_back(cut);
     // A server that was out may have missed an earlier restore, and an old disk sees this cut before it
-    // rejoins. Its catch-up finds the versions that are not void.
+    // rejoins. Its catch-up finds the versions that are not rolled back.
     ledger_.erase_deltas([&](const RowKey& row, const Delta& delta) {
       return row.table == cut.table && (has_rejoined || get_stamp_epoch(delta.version) >= cut.first_epoch) &&
              get_stamp_epoch(delta.version) < cut.end_epoch;
@@ -119,9 +119,20 @@ void ReplicaState::apply_record(const PrepareRecord& record) {
   }
 }
 
+// An optimizer state's delta has no request ids, so the write history knows only that of its parent's row.
+// Both were announced together, so once that one is stable, the ledger lacks this one only after its fold.
+bool ReplicaState::is_folded_state_delta(const DeltaId& id) const {
+  const TableEntry* table = tables_.find_table(id.row.table);
+  if (table == nullptr || table->spec.parent_id == 0 || ledger_.find_delta(id) != nullptr) return false;
+  const DeltaId parent_id{{id.row.stripe, table->spec.parent_id, id.row.slot}, id.version};
+  const Delta* parent = ledger_.find_delta(parent_id);
+  return (parent == nullptr || parent->is_stable()) && ledger_.get_history().contains_delta(parent_id);
+}
+
 void ReplicaState::apply_record(const ProgressRecord& record) {
   ledger_.prefetch_rows(record.commits.size(), [&](size_t index) { return record.commits[index].row; });
   for (const auto& [row, base_version, version, index] : record.commits) {
+    if (is_folded_state_delta({row, version})) continue;
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }
   applied_index_ = std::max(applied_index_, record.applied_index);

@@ -65,8 +65,8 @@ class ReplicaState {
 
   bool lacks_table() const;
 
-  // Oldest first. Until a restore is finished, its table may have void symbols, and its snapshot's symbols
-  // stay.
+  // Oldest first. Until a restore is finished, its table may have rolled-back versions, and its snapshot's
+  // symbols stay.
   const std::vector<RestoreCut>& get_unfinished_restores() const { return unfinished_restores_; }
   bool has_unfinished_restore(TableId table) const {
     return std::ranges::count(unfinished_restores_, table, &RestoreCut::table) != 0;
@@ -76,6 +76,7 @@ class ReplicaState {
   // Emits the records of a checkpoint that precede the write history and the deltas.
   void emit_small_records(RecordSink emit_record) const;
   void apply_restores(const GroupView& previous, bool has_rejoined);
+  bool is_folded_state_delta(const DeltaId& id) const;
 
   const ServerEnvironment& environment_;
   std::optional<IdentityRecord> identity_;

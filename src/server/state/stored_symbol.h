@@ -1,6 +1,7 @@
 // Accessors for a symbol in its stored form: the XOR of row records, then one version per slot.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 
 #include "node/table_directory.h"
@@ -20,13 +21,19 @@ inline void set_slot_version(const TableEntry& table, MutableBytes symbol, size_
 
 // Returns whether `symbol`, which may be absent, has a row at a version of an epoch in [first_epoch,
 // end_epoch).
-inline bool has_version_in_epochs(const TableEntry& table, Bytes symbol, Epoch first_epoch,
-                                  Epoch end_epoch = UINT32_MAX) {
+inline bool has_version_in_epochs(const TableEntry& table, Bytes symbol, Epoch first_epoch, Epoch end_epoch) {
   for (size_t slot = 0; table.record_bytes + slot * sizeof(Version) < symbol.size(); ++slot) {
     const Epoch epoch = get_stamp_epoch(get_slot_version(table, symbol, slot));
     if (epoch >= first_epoch && epoch < end_epoch) return true;
   }
   return false;
+}
+
+inline Epoch get_newest_epoch(const TableEntry& table, Bytes symbol) {
+  Version version = 0;
+  for (size_t slot = 0; table.record_bytes + slot * sizeof(Version) < symbol.size(); ++slot)
+    version = std::max(version, get_slot_version(table, symbol, slot));
+  return get_stamp_epoch(version);
 }
 
 // The tag is the XOR of the rows' hashes, so the tags of a stripe's symbols form a codeword.

@@ -7,10 +7,10 @@ constexpr size_t kMaxRequestedBytes = size_t{4} << 20U;
 
 }  // namespace
 
-DeltaFetcher::DeltaFetcher(const ServerContext& context, PeerLinks& links, Repairer& repairer)
+DeltaFetcher::DeltaFetcher(const ServerContext& context, PeerLinks& links, RepairQueue& repairs)
     : context_(context),
       links_(links),
-      repairer_(repairer),
+      repairs_(repairs),
       timer_(context.environment.runtime.create_timer([this] { send_requests(); })) {}
 
 void DeltaFetcher::schedule_requests() {
@@ -73,9 +73,9 @@ void DeltaFetcher::handle_reply(Position peer, const DeltaReply& reply) {
     if (++entry->second.refusal_count <= context_.state.get_view().skip_limit) {
       entry->second.retry_time = context_.get_time();
     } else if (context_.state.get_ledger().has_missing_delta(id.row) &&
-               !repairer_.is_repairing(get_stripe_key(id.row))) {
+               !repairs_.is_repairing(get_stripe_key(id.row))) {
       BATCHSTORE_PROBE("server.missing_delta_decoded");
-      repairer_.request_repair(get_stripe_key(id.row));
+      repairs_.request_repair(get_stripe_key(id.row));
     }
   }
 }

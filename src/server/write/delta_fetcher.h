@@ -2,13 +2,13 @@
 #pragma once
 
 #include "server/peer_links.h"
-#include "server/repair/repairer.h"
+#include "server/repair/repair_queue.h"
 
 namespace batchstore {
 
 class DeltaFetcher {
  public:
-  DeltaFetcher(const ServerContext& context, PeerLinks& links, Repairer& repairer);
+  DeltaFetcher(const ServerContext& context, PeerLinks& links, RepairQueue& repairs);
 
   // Call after applying commits. The first request waits briefly, since the Prepare is usually on its way.
   void schedule_requests();
@@ -31,7 +31,7 @@ class DeltaFetcher {
 
   const ServerContext& context_;
   PeerLinks& links_;
-  Repairer& repairer_;
+  RepairQueue& repairs_;
   std::unique_ptr<Timer> timer_;
   absl::btree_map<DeltaId, Fetch> fetches_;
   PositionSet silent_peers_;  // They have not answered since the last request to them.

@@ -38,6 +38,11 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
     return false;
   }
   return std::ranges::all_of(unit.deltas, [&](const RowDelta& delta) {
+    // The sender may be right: a restore whose last view has not arrived here rolls that commit back.
+    if (state.get_ledger().is_superseded({delta.row, delta.version}, delta.base_version)) {
+      BATCHSTORE_PROBE("server.superseded_prepare_refused");
+      return false;
+    }
     return state.get_tables().get_holders(delta.row).contains(state.get_position());
   });
 }
@@ -66,7 +71,7 @@ bool DeltaReceiver::handle_prepare(const Prepare& prepare,
 void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
   // The unit may have committed without this holder, and a repair may have decoded it since.
   PrepareRecord record{.epoch = unit.epoch,
-                       .may_be_absorbed = sender_index < repairer_.get_newest_snapshot() ||
+                       .may_be_absorbed = sender_index < repairer_.get_newest_read_index() ||
                                           unit.epoch < context_.session.get_first_epoch()};
   for (const RowDelta& delta : unit.deltas) {
     const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
@@ -84,6 +89,10 @@ void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
     }
   }
   if (!record.deltas.empty()) replica_.log_record(record);
+  for (const RowDelta& delta : unit.deltas) {
+    const Delta* logged = context_.state.get_ledger().find_delta({delta.row, delta.version});
+    BATCHSTORE_CHECK(logged != nullptr && logged->bytes.size() == delta.bytes.size());  // I1.
+  }
 }
 
 bool DeltaReceiver::log_fetched_deltas(std::span<const RowDelta> deltas) {

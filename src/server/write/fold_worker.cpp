@@ -43,7 +43,8 @@ Duration FoldWorker::get_congestion_delay() const {
 
 void FoldWorker::start_folds() {
   if (due_stripes_.empty()) {
-    const Duration latest_queue_time = get_fold_horizon(is_short_of_memory()) - get_congestion_delay();
+    const Duration latest_queue_time =
+        is_urgent() ? get_fold_horizon(true) : get_fold_horizon(false) - get_congestion_delay();
     while (const std::optional<StripeKey> stripe =
                replica_.get_state().get_ledger().pop_fold(latest_queue_time)) {
       due_stripes_.push_back(*stripe);
@@ -51,7 +52,7 @@ void FoldWorker::start_folds() {
     if (due_stripes_.empty()) return;
     due_time_ = context_.get_time();
     std::ranges::sort(due_stripes_, std::greater());
-    has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction;
+    has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction || is_urgent();
   }
   while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds && !replica_.is_write_buffer_full()) {
     start_fold(due_stripes_.back());
@@ -61,8 +62,9 @@ void FoldWorker::start_folds() {
 
 void FoldWorker::start_fold(StripeKey stripe) {
   const auto on_symbol = [this, stripe](const TableEntry* table, Bytes stored) {
-    if (table != nullptr && !repairer_.is_repairing(stripe)) fold_symbol(*table, stripe, stored);
-    replica_.get_state().get_ledger().finish_fold(stripe, context_.get_time(), is_short_of_memory());
+    const bool has_folded =
+        table != nullptr && !repairs_.is_repairing(stripe) && fold_symbol(*table, stripe, stored);
+    replica_.get_state().get_ledger().finish_fold(stripe, context_.get_time(), has_folded && is_urgent());
     --active_count_;
     start_folds();
   };
@@ -72,24 +74,27 @@ void FoldWorker::start_fold(StripeKey stripe) {
   });
 }
 
-void FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
+bool FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes stored) {
   const DeltaLedger& ledger = context_.state.get_ledger();
-  if (!ledger.has_deltas(stripe)) return;
+  if (!ledger.has_deltas(stripe)) return true;
   copy_symbol(table, stored, symbol_);
   if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
-    replica_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
-  } else {
-    BATCHSTORE_PROBE("server.fold_found_gap");
-    repairer_.request_repair(stripe);
+    return snapshots_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
   }
+  BATCHSTORE_PROBE("server.fold_found_gap");
+  repairs_.request_repair(stripe);
+  return false;
 }
 
-bool FoldWorker::is_short_of_memory() const { return get_retained_fraction() >= 0.5; }
+bool FoldWorker::is_urgent() const {
+  return get_retained_fraction() >= 0.5 ||
+         replica_.get_burst_bytes() < context_.state.get_ledger().get_retained_bytes();
+}
 
 size_t FoldWorker::count_overdue_folds() const {
   const DeltaLedger& ledger = context_.state.get_ledger();
   const size_t due_count = active_count_ + due_stripes_.size();
-  if (is_short_of_memory()) return due_count + ledger.count_folds(get_fold_horizon(true));
+  if (is_urgent()) return due_count + ledger.count_folds(get_fold_horizon(true));
   // Waiting merges more deltas per fold and leaves peaks to readers. After that, reserved rounds raise this
   // server's backlog, so that hot reads move to others. They take at most a third of its tokens, and the
   // result covers two heartbeat intervals.

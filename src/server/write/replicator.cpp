@@ -27,9 +27,12 @@ Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks
 
 // The holders' disks are about as full as this one, and each receives about as much as one primary sends.
 bool Replicator::can_write(const RowKey& row) const {
-  return context_.session.get_admission().accepts_writes &&
-         unit_bytes_ < replica_.get_store().get_space().burst_bytes &&
-         context_.session.is_row_open(context_.state.get_tables(), row) &&
+  return context_.session.get_admission().accepts_writes && unit_bytes_ < replica_.get_burst_bytes() &&
+         has_all_commits(row);
+}
+
+bool Replicator::has_all_commits(const RowKey& row) const {
+  return context_.session.is_row_open(context_.state.get_tables(), row) &&
          !context_.state.get_ledger().has_missing_delta(row);
 }
 
@@ -38,7 +41,7 @@ void Replicator::replicate_deltas(std::span<const RowDelta> deltas, ResultCallba
   BATCHSTORE_CHECK(context_.state.is_primary(anchor.row));  // I4.
   std::vector<RowDelta> unit(deltas.begin(), deltas.end());
   for (RowDelta& delta : unit) {
-    BATCHSTORE_CHECK(can_write(delta.row) && delta.version == anchor.version);  // I3.
+    BATCHSTORE_CHECK(has_all_commits(delta.row) && delta.version == anchor.version);  // I3.
     delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
   }
   start_unit(anchor.row, std::move(unit), false, std::move(on_result));

@@ -50,6 +50,7 @@ class Replicator {
     uint64_t count_bytes() const { return encoded_deltas.size() * holders.size(); }
   };
 
+  bool has_all_commits(const RowKey& row) const;
   void start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
                   ResultCallback on_result);
   void start_roll_forwards();

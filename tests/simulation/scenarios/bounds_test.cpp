@@ -34,6 +34,19 @@ TEST_F(UnboundedState, PinsStopAtUnstableCommits) {
   EXPECT_EQ(measure_peak(puts, [&] { return leader.get_status().unstable_commits; }), 8);
 }
 
+TEST_F(UnboundedState, TheSmallestValidWriteQueueKeepsUpWhileAHolderRestartsRepeatedly) {
+  start_cluster({.code = "replica3", .limits = {.queued_write_bytes = 64 << 10}});
+  ServerNode& holder = cluster_->servers[0];
+  for (Duration delay{}; delay < 4s; delay += 400ms) {
+    cluster_->world.events.schedule_after(delay, [&] { holder.lose_power(); });
+    cluster_->world.events.schedule_after(delay + 100ms, [&] {
+      holder.start();
+      holder.get_disk().stall_jobs(200ms);
+    });
+  }
+  EXPECT_LT(measure_slowest_write(10ms, 4s), 5s);
+}
+
 TEST_F(UnboundedState, RetainedDeltasPauseWrites) {
   constexpr uint64_t kLimit = 256 << 10;
   start_cluster({.limits = {.retained_delta_bytes = kLimit}});

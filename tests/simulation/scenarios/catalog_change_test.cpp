@@ -56,6 +56,29 @@ TEST_F(CatalogChange, CancelsNoRepairOfAnotherTable) {
   EXPECT_EQ(get_probe_count("server.repair_cancelled"), 0);
 }
 
+using DroppedTable = CatalogScenario;
+
+TEST_F(DroppedTable, IsDeletedByServersThatAreReplacedOrOut) {
+  start_cluster({.spares_per_group = 1});
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, make_id_range(0, 30))), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  cluster_->request_drain(0, true);
+  wait_until([&] { return cluster_->get_view(0).members[0].server == 7; });
+  cluster_->request_drain(1, true);
+  wait_until([&] { return cluster_->get_view(0).members[1].state == MemberState::kOut; });
+  cluster_->servers[0].crash();
+  ASSERT_TRUE(create_table("second").ok());
+  run_for(1s);
+  ASSERT_GT(cluster_->servers[1].get_status().symbol_count, 0);
+
+  table_->may_be_dropped = true;
+  ASSERT_TRUE(run_command(DropTable{table_->spec}).ok());
+  cluster_->servers[0].start();
+  run_for(3s);
+  for (const ServerNode& server : cluster_->servers) EXPECT_EQ(server.get_status().symbol_count, 0);
+  for (const ServerId id : {0, 1}) cluster_->request_drain(id, false);
+}
+
 // The parameter is the time from the start of the replacement to a power loss, in milliseconds.
 class Replacement : public CatalogChange, public testing::WithParamInterface<int> {};
 

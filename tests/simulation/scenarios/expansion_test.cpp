@@ -103,6 +103,20 @@ TEST_F(Expansion, NewTablesAndAddedRowsUseANewGroupOnceItIsActive) {
   update_and_read_rows(0);
 }
 
+TEST_F(Expansion, AServerWithTheOldFileRebuildsATableThatSpansTheNewGroup) {
+  start_new_nodes();
+  restart_coordinators(cluster_->config);
+  activate_group();
+  EXPECT_TRUE(run_command(ListTables{}).ok());
+  ASSERT_EQ(import_table("new")->get_group_count(), 2U);
+  cluster_->servers[0].pause();
+  update_and_read_rows(0);
+  wait_until([&] { return cluster_->get_view(0).members[0].state == MemberState::kOut; });
+  cluster_->servers[0].resume();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_GT(cluster_->servers[0].get_status().symbols_repaired, 0U);
+}
+
 TEST_F(Expansion, ACoordinatorWithTheOldFileDoesNotLeadOnceTheGroupIsActive) {
   start_new_nodes();
   activate_group();

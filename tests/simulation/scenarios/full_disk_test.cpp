@@ -3,12 +3,12 @@
 
 #include <numeric>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
 namespace {
 
-class FullDisk : public Scenario {
+class FullDisk : public SnapshotScenario {
  protected:
   static constexpr uint64_t kCapacityBytes = uint64_t{8} << 20U;
   static constexpr TableOptions kLargeOptions{.row_count = 2400, .dimension = 4096};  // 13 MB per server.
@@ -61,6 +61,50 @@ TEST_F(FullDisk, RefusesWritesButServesReadsRestartsAndDrops) {
   run_for(1s);
   table_ = small_table;
   write_row(WriteKind::kAdd, kRow);
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+TEST_F(FullDisk, CountsTheCopiesThatSnapshotsNeed) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  std::vector<TableSpec> snapshots;
+  for (int index = 0; index < 24; ++index) snapshots.push_back(create_snapshot(std::to_string(index)));
+  shrink_all_disks();
+  EXPECT_EQ(put_value(ids_, 2), ErrorCode::kDiskFull);
+  restart_cluster_after_power_loss();
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_THAT(read_values(snapshots.front()), testing::Each(1));
+  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
+
+  restore_snapshot(snapshots.back().name);
+  for (const TableSpec& snapshot : snapshots) drop_table(snapshot);
+  run_for(2s);
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  EXPECT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {
+  create_source({.row_count = 300, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  std::vector<TableSpec> snapshots;
+  for (int index = 0; index < 24; ++index) snapshots.push_back(create_snapshot(std::to_string(index)));
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  shrink_all_disks();
+  run_for(3s);
+  EXPECT_GT(get_probe_count("snapshot.fold_awaits_space"), 0);
+  EXPECT_EQ(put_value(ids_, 3), ErrorCode::kDiskFull);
+  EXPECT_THAT(read_values(source_), testing::Each(2));
+  EXPECT_THAT(read_values(snapshots.front()), testing::Each(1));
+  for (const TableSpec& snapshot : snapshots) drop_table(snapshot);
+  EXPECT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+TEST_F(FullDisk, FailsOneLargePutWithoutStoppingAServer) {
+  shrink_all_disks();
+  create_source(kLargeOptions);
+  EXPECT_EQ(put_value(ids_, 1), ErrorCode::kDiskFull);
   EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
 }
 

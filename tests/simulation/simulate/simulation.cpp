@@ -40,7 +40,9 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
   FaultInjector faults(cluster, workload, archive, mode);
   if (mode == FaultMode::kSurvivable) {
     // With unstable_commits = 2, a group commits about five writes a second, which is less than the demand.
-    const bool has_write_capacity = cluster.config.limits.unstable_commits > 2;
+    // A write queue below the valid range takes one write at a time, and each may wait for an eviction.
+    const Limits& limits = cluster.config.limits;
+    const bool has_write_capacity = limits.unstable_commits > 2 && limits.queued_write_bytes >= 64U << 10U;
     workload.start_workers(
         {kSurvivableTimeout, kSurvivableTimeout, true, has_write_capacity && !faults.can_fail_metadata()});
     run_faults(cluster, random.draw_duration(1s, 3s));

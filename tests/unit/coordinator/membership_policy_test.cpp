@@ -29,6 +29,21 @@ TEST_F(MembershipPolicyTest, LowersWOnlyOnceTheRemainingHoldersHaveEveryCommit) 
   EXPECT_EQ(view.get_positions(MemberState::kUnreachable), make_range(8, 9));
 }
 
+TEST_F(MembershipPolicyTest, IgnoresAFailureThatPrecedesTheEviction) {
+  add_reports(make_range(0, 14));
+  group_.view = choose_view(make_range(0, 1));
+  ASSERT_EQ(group_.view.members[0].state, MemberState::kOut);
+  EXPECT_EQ(choose_view(make_range(0, 1)).members[0].state, MemberState::kOut);
+}
+
+TEST_F(MembershipPolicyTest, CountsMembersThatLackSymbolsTowardsTheEvictionLimit) {
+  add_reports(make_range(0, 14));
+  report_progress(make_range(1, 9), {.lacks_symbols = true});
+  EXPECT_EQ(choose_view(make_range(0, 1)).members[0].state, MemberState::kUnreachable);
+  report_progress(make_range(1, 2), {});
+  EXPECT_EQ(choose_view(make_range(0, 1)).members[0].state, MemberState::kOut);
+}
+
 TEST_F(MembershipPolicyTest, KeepsWWhileARowIsClosed) {
   add_reports(make_range(0, 14), make_pending_report());
   const GroupView view = choose_view(make_range(0, 9));

@@ -1,0 +1,62 @@
+// The symbols that a server is known to lack. Pure: Repairer takes them from here and decodes them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+
+#include "node/table_directory.h"
+
+namespace batchstore {
+
+class RepairQueue {
+ public:
+  // Scans for damage pause while more repairs than this are blocking.
+  static constexpr size_t kMaxBacklog = 4096;
+
+  // The stripe stays pending until a symbol from a later plan is installed, or its table is dropped.
+  void request_repair(StripeKey stripe);
+  // For damage that the result of a running decode would repair too.
+  void request_repair_unless_active(StripeKey stripe) {
+    if (!is_repairing(stripe)) request_repair(stripe);
+  }
+  // Folds must skip such a stripe: the decoded symbol could be older than the folded one.
+  bool is_repairing(StripeKey stripe) const {
+    const auto table = tables_.find(stripe.table);
+    return table != tables_.end() && table->second.active.contains(stripe.stripe);
+  }
+  size_t count_pending_repairs() const { return count_repairs(/*includes_stalled=*/true); }
+  // Leaves out the stalled tables. Catch-ups and restores wait only for these repairs.
+  size_t count_blocking_repairs() const { return count_repairs(/*includes_stalled=*/false); }
+
+  // These rotate through the tables with pending repairs, and through each table's stripes, so that an
+  // undecodable stripe blocks no other.
+  size_t get_table_count() const { return tables_.size(); }
+  TableId select_next_table();
+  // Makes up to `max_count` waiting stripes active, or none if the table is stalled and has active ones.
+  std::vector<StripeId> activate_stripes(TableId table, size_t max_count);
+  // Unless `is_repaired`, the active `stripe` waits again.
+  void deactivate_stripe(StripeKey stripe, bool is_repaired);
+  void discard_waiting_stripes(TableId table);
+  // A table is stalled while its symbols cannot be decoded. The flag ends with its last repair.
+  void set_stalled(TableId table, bool is_stalled);
+
+  std::function<void()> on_request;
+
+ private:
+  struct TableRepairs {
+    absl::btree_set<StripeId> waiting;
+    absl::btree_set<StripeId> active;
+    StripeId next_stripe = 0;
+    bool is_stalled = false;
+  };
+
+  size_t count_repairs(bool includes_stalled) const;
+  void erase_table_if_idle(TableId table);
+
+  absl::btree_map<TableId, TableRepairs> tables_;
+  TableId selected_table_ = 0;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,203 @@
+#include "server/state/snapshot_symbols.h"
+
+#include <ranges>
+
+#include "server/state/stored_symbol.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxRestoringCount = 32;
+
+}  // namespace
+
+SnapshotSymbols::SnapshotSymbols(const ServerContext& context, Replica& replica, RoundGate& gate,
+                                 StoredSymbolReader& reader, RepairQueue& repairs)
+    : context_(context),
+      replica_(replica),
+      gate_(gate),
+      reader_(reader),
+      repairs_(repairs),
+      restore_timer_(context.environment.runtime.create_timer([this] { continue_restore(); })) {}
+
+bool SnapshotSymbols::has_own_symbol(StripeKey stripe) const {
+  return replica_.get_store().find_next_symbol(stripe.table, stripe.stripe) == stripe.stripe;
+}
+
+SnapshotSymbols::Cuts SnapshotSymbols::list_sharing_cuts(const TableEntry& table, StripeId stripe,
+                                                         Epoch last_epoch) const {
+  Cuts cuts;
+  for (const SnapshotCut& cut : context_.state.get_view().snapshot_cuts) {
+    if (cut.table == table.spec.id && cut.epoch <= last_epoch &&
+        context_.state.get_tables().find_table(cut.snapshot) != nullptr &&
+        !has_own_symbol({cut.snapshot, stripe})) {
+      cuts.push_back(cut);
+    }
+  }
+  return cuts;
+}
+
+Epoch SnapshotSymbols::get_complete_epoch(const TableEntry& table) const {
+  const ReplicaState& state = context_.state;
+  const bool has_caught_up =
+      state.get_caught_up_epoch() == state.get_member().joined_epoch && state.is_table_complete(table);
+  return has_caught_up ? get_stamp_epoch(state.get_applied_index()) : Epoch{};
+}
+
+bool SnapshotSymbols::advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
+                                     MutableBytes symbol) const {
+  return get_newest_epoch(table, symbol) < cut.epoch &&
+         context_.state.get_ledger().advance_before_epoch(table, stripe, cut.epoch, symbol);
+}
+
+bool SnapshotSymbols::copy_to_snapshots(const TableEntry& table, StripeId stripe, Bytes stored,
+                                        Epoch last_epoch) {
+  const Cuts cuts = list_sharing_cuts(table, stripe, std::min(last_epoch, get_complete_epoch(table)));
+  if (cuts.empty()) return true;
+  Buffer shared;  // `stored` is invalid after the next call to the store.
+  copy_symbol(table, stored, shared);
+  if (!replica_.has_space_for_copies()) return false;
+  for (const SnapshotCut& cut : cuts) {
+    Buffer copy = shared;
+    if (!advance_to_cut(table, stripe, cut, copy)) continue;
+    replica_.get_store().write_symbol(cut.snapshot, stripe, get_symbol_tag(table, copy), copy, {});
+  }
+  return true;
+}
+
+bool SnapshotSymbols::install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored,
+                                            Bytes symbol) {
+  if (!copy_to_snapshots(table, stripe, stored, get_newest_epoch(table, symbol))) {
+    BATCHSTORE_PROBE("snapshot.fold_awaits_space");
+    return false;
+  }
+  install_symbol(table, stripe, symbol);
+  return true;
+}
+
+void SnapshotSymbols::preserve_symbol(const TableEntry& table, StripeId stripe, Callback on_done) {
+  if (list_sharing_cuts(table, stripe, get_complete_epoch(table)).empty()) return on_done();
+  auto on_symbol = [this, stripe, on_done = std::move(on_done)](const TableEntry* entry,
+                                                                Bytes stored) mutable {
+    if (entry != nullptr && copy_to_snapshots(*entry, stripe, stored, context_.get_epoch()))
+      BATCHSTORE_PROBE("snapshot.copied_before_repair");
+    on_done();
+  };
+  const StripeKey key{table.spec.id, stripe};
+  gate_.request_maintenance(key, /*is_urgent=*/true, [this, key, on_symbol = std::move(on_symbol)]() mutable {
+    load_table_symbol(key, ReadMode::kBeforeWrite, {}, std::move(on_symbol));
+  });
+}
+
+void SnapshotSymbols::install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol) {
+  const Epoch newest_epoch = get_newest_epoch(table, symbol);
+  BATCHSTORE_CHECK(newest_epoch <= context_.get_epoch());  // S1: the view has every cut before it.
+  for (const SnapshotCut& cut : list_sharing_cuts(table, stripe, newest_epoch)) {
+    BATCHSTORE_PROBE("snapshot.symbol_lost");
+    replica_.get_store().lose_symbol(cut.snapshot, stripe);
+    repairs_.request_repair_unless_active({cut.snapshot, stripe});
+  }
+  replica_.write_symbol(table, stripe, symbol);
+}
+
+void SnapshotSymbols::load_symbol(const TableEntry& table, StripeId stripe, ReadMode mode,
+                                  LoadCallback on_symbol) {
+  if (table.spec.is_snapshot()) return load_snapshot_symbol(table, stripe, mode, std::move(on_symbol));
+  load_table_symbol({table.spec.id, stripe}, mode, {}, std::move(on_symbol));
+}
+
+void SnapshotSymbols::load_snapshot_symbol(const TableEntry& snapshot, StripeId stripe, ReadMode mode,
+                                           LoadCallback on_symbol) {
+  const StripeKey key{snapshot.spec.id, stripe};
+  if (has_own_symbol(key)) {
+    const std::vector<StripeId> lost_stripes =
+        replica_.get_store().list_lost_tags(key.table, stripe / snapshot.placement.get_bucket_stripes());
+    if (!std::ranges::binary_search(lost_stripes, stripe))
+      return reader_.read_symbol(key, mode, std::move(on_symbol));
+    repairs_.request_repair_unless_active(key);
+    return on_symbol(nullptr, {});
+  }
+  auto on_shared = [this, key, mode, on_symbol = std::move(on_symbol)](const TableEntry* table,
+                                                                       Bytes stored) mutable {
+    const TableEntry* entry = context_.state.get_tables().find_visible_table(key.table);
+    const SnapshotCut* cut = context_.state.get_view().find_snapshot_cut(key.table);
+    if (table == nullptr || entry == nullptr || cut == nullptr) return on_symbol(nullptr, {});
+    // A fold may have copied it meanwhile.
+    if (has_own_symbol(key)) return load_snapshot_symbol(*entry, key.stripe, mode, std::move(on_symbol));
+    Buffer symbol;
+    copy_symbol(*table, stored, symbol);
+    on_symbol(advance_to_cut(*table, key.stripe, *cut, symbol) ? entry : nullptr, symbol);
+  };
+  load_table_symbol({snapshot.spec.source_id, stripe}, mode, {}, std::move(on_shared));
+}
+
+TableId SnapshotSymbols::find_restore_source(const TableEntry& table, Bytes stored) const {
+  for (const RestoreCut& cut : std::views::reverse(context_.state.get_unfinished_restores())) {
+    if (cut.table == table.spec.id && has_version_in_epochs(table, stored, cut.first_epoch, cut.end_epoch))
+      return cut.snapshot;
+  }
+  return 0;
+}
+
+// The table's own symbol is read last, because a fold may replace it while the snapshot's is read.
+void SnapshotSymbols::load_table_symbol(StripeKey stripe, ReadMode mode, RestoredSymbol known,
+                                        LoadCallback on_symbol) {
+  if (context_.state.get_tables().find_visible_table(stripe.table) == nullptr) return on_symbol(nullptr, {});
+  auto on_stored = [this, stripe, mode, known = std::move(known), on_symbol = std::move(on_symbol)](
+                       const TableEntry* table, Bytes stored) mutable {
+    const TableId snapshot = table == nullptr ? 0 : find_restore_source(*table, stored);
+    if (snapshot == 0) return on_symbol(table, stored);
+    if (snapshot == known.snapshot && !known.symbol.empty()) return on_symbol(table, known.symbol);
+    if (snapshot == known.snapshot) {
+      repairs_.request_repair_unless_active(stripe);
+      return on_symbol(nullptr, {});
+    }
+    replica_.get_store().read_symbol(
+        snapshot, stripe.stripe,
+        [this, stripe, mode, snapshot, on_symbol = std::move(on_symbol)](SymbolState, Bytes symbol) mutable {
+          load_table_symbol(stripe, mode, {snapshot, {symbol.begin(), symbol.end()}}, std::move(on_symbol));
+        });
+  };
+  reader_.read_symbol(stripe, mode, std::move(on_stored));
+}
+
+void SnapshotSymbols::continue_restore() {
+  const std::vector<RestoreCut>& restores = context_.state.get_unfinished_restores();
+  if (restores.empty() || !context_.session.is_following()) return;
+  if (std::exchange(restore_, restores.front()) != restores.front()) next_stripe_ = 0;
+  SymbolStore& store = replica_.get_store();
+  while (restoring_count_ < kMaxRestoringCount) {
+    const std::optional<StripeId> next = store.find_next_symbol(restore_.snapshot, next_stripe_);
+    if (!next) {
+      // Where the snapshot's symbol is lost, the table's is repaired instead.
+      if (restoring_count_ == 0 && repairs_.count_blocking_repairs() == 0) replica_.finish_oldest_restore();
+      return;
+    }
+    if (replica_.is_write_buffer_full() || store.get_space().needs_pause()) return;
+    next_stripe_ = *next + 1;
+    ++restoring_count_;
+    // One token for the snapshot's symbol, and one for the table's.
+    gate_.request_maintenance(
+        {restore_.snapshot, *next}, false, [this, stripe = StripeKey{restore_.table, *next}] {
+          gate_.request_maintenance(stripe, false, [this, stripe] { restore_symbol(stripe); });
+        });
+  }
+}
+
+void SnapshotSymbols::restore_symbol(StripeKey stripe) {
+  load_table_symbol(stripe, ReadMode::kBeforeWrite, {},
+                    [this, stripe](const TableEntry* table, Bytes symbol) {
+                      if (table != nullptr && !symbol.empty() && !repairs_.is_repairing(stripe))
+                        install_symbol(*table, stripe.stripe, Buffer(symbol.begin(), symbol.end()));
+                      --restoring_count_;
+                      restore_timer_->set_deadline(context_.get_time() + std::chrono::microseconds(100));
+                    });
+}
+
+bool SnapshotSymbols::lacks_restore_source() const {
+  return std::ranges::any_of(context_.state.get_unfinished_restores(), [&](const RestoreCut& cut) {
+    return !replica_.get_store().list_lost_symbols(cut.snapshot).empty();
+  });
+}
+
+}  // namespace batchstore

@@ -1,0 +1,81 @@
+// Owns the symbols that snapshots share with their tables. Every replacement of a stored symbol goes through
+// this class, which keeps two invariants (docs/snapshots.md):
+//
+// S1. If a table's stored symbol has a version after a snapshot's cut, the snapshot has its own symbol, or
+// that
+//     symbol is marked as lost and its repair is pending.
+// S2. Until a restore is finished, a stored symbol with a version that it has rolled back stands for the
+//     snapshot's own symbol.
+#pragma once
+
+#include "server/read/round_gate.h"
+#include "server/state/stored_symbol_reader.h"
+
+namespace batchstore {
+
+class SnapshotSymbols {
+ public:
+  using LoadCallback = absl::AnyInvocable<void(const TableEntry*, Bytes)>;
+
+  SnapshotSymbols(const ServerContext& context, Replica& replica, RoundGate& gate, StoredSymbolReader& reader,
+                  RepairQueue& repairs);
+
+  // Implements SymbolLoader::load_symbol for a snapshot, or for a table with an unfinished restore.
+  void load_symbol(const TableEntry& table, StripeId stripe, ReadMode mode, LoadCallback on_symbol);
+
+  // Gives the snapshots their copies of `stored`, and replaces it by `symbol`, which was folded from it.
+  // Returns false, with no effect, if the disk has no space for the copies.
+  [[nodiscard]] bool install_folded_symbol(const TableEntry& table, StripeId stripe, Bytes stored,
+                                           Bytes symbol);
+  // Precedes a repair: gives the snapshots their copies of the stored symbol if that is intact. `on_done` may
+  // run inline.
+  void preserve_symbol(const TableEntry& table, StripeId stripe, Callback on_done);
+  // Replaces a stored symbol. A snapshot that shared it and cannot share `symbol` loses its symbol.
+  void install_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
+
+  // Copies the symbols of the oldest unfinished restore back into its table, on spare tokens.
+  void continue_restore();
+  // Returns whether an unfinished restore needs a lost symbol. Its snapshot may have been dropped, and then
+  // has no repairs.
+  bool lacks_restore_source() const;
+
+ private:
+  using Cuts = absl::InlinedVector<SnapshotCut, 1>;
+  // A symbol that was read from the snapshot of a restore.
+  struct RestoredSymbol {
+    TableId snapshot = 0;
+    Buffer symbol;
+  };
+
+  // A lost symbol counts as the snapshot's own.
+  bool has_own_symbol(StripeKey stripe) const;
+  // Returns the cuts, up to `last_epoch`, of the snapshots that share the symbol of `table`.
+  Cuts list_sharing_cuts(const TableEntry& table, StripeId stripe, Epoch last_epoch) const;
+  // Returns the epoch before which the stored symbols and retained deltas of `table` have every commit.
+  Epoch get_complete_epoch(const TableEntry& table) const;
+  // Applies the deltas before `cut` to a symbol of its table. Returns false if the symbol is past the cut, or
+  // one is missing.
+  bool advance_to_cut(const TableEntry& table, StripeId stripe, const SnapshotCut& cut,
+                      MutableBytes symbol) const;
+  // Returns false, with no effect, if the disk has no space.
+  bool copy_to_snapshots(const TableEntry& table, StripeId stripe, Bytes stored, Epoch last_epoch);
+
+  void load_snapshot_symbol(const TableEntry& snapshot, StripeId stripe, ReadMode mode,
+                            LoadCallback on_symbol);
+  void load_table_symbol(StripeKey stripe, ReadMode mode, RestoredSymbol known, LoadCallback on_symbol);
+  // Returns the snapshot of the newest restore that has rolled back a version in `stored`, or 0.
+  TableId find_restore_source(const TableEntry& table, Bytes stored) const;
+  void restore_symbol(StripeKey stripe);
+
+  const ServerContext& context_;
+  Replica& replica_;
+  RoundGate& gate_;
+  StoredSymbolReader& reader_;
+  RepairQueue& repairs_;
+  std::unique_ptr<Timer> restore_timer_;
+  RestoreCut restore_;  // The one that next_stripe_ belongs to.
+  StripeId next_stripe_ = 0;
+  size_t restoring_count_ = 0;
+};
+
+}  // namespace batchstore
