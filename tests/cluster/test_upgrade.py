@@ -1,4 +1,4 @@
-"""A cluster that release 0.3.0 wrote, archived by tests/compatibility/make_fixture.py, opens whole."""
+"""A cluster that an earlier release wrote, archived by tests/compatibility/make_fixture.py, opens whole."""
 
 import shutil
 import tarfile
@@ -10,10 +10,10 @@ from support.local_cluster import REPOSITORY, Cluster
 from support.workload import assert_table_equals
 
 
-@pytest.fixture
-def old_cluster(shared_cluster, tmp_path):
+@pytest.fixture(params=["0.3.0", "0.4.0"])
+def old_cluster(request, shared_cluster, tmp_path):
     """Is stopped. The archive has no secrets, so they come from another cluster."""
-    with tarfile.open(REPOSITORY / "tests/compatibility/cluster-0.3.0.tar.xz") as archive:
+    with tarfile.open(REPOSITORY / f"tests/compatibility/cluster-{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path)
     shutil.copytree(shared_cluster.directory / "secrets", tmp_path / "secrets")
     cluster = Cluster(tmp_path)
@@ -22,12 +22,17 @@ def old_cluster(shared_cluster, tmp_path):
 
 
 def load_expected_tables(cluster):
-    return dict(np.load(cluster.directory / "expected.npz"))
+    return {
+        name: rows for name, rows in np.load(cluster.directory / "expected.npz").items() if "." not in name
+    }
 
 
 def assert_tables_equal(cluster, expected_tables):
-    names = [table.name for table in batchstore.connect(cluster.cluster_file).list_tables()]
-    assert names == sorted(expected_tables)
+    client = batchstore.connect(cluster.cluster_file)
+    if "initialized-saved" in expected_tables:
+        restored = client.open_table("initialized")
+        restored.add([199], np.zeros((1, 8)))  # Waits for the unfinished restore.
+    assert [table.name for table in client.list_tables()] == sorted(expected_tables)
     for name, rows in expected_tables.items():
         assert_table_equals(cluster.cluster_file, rows, name)
 
@@ -43,8 +48,9 @@ def test_every_row_survives_the_upgrade_and_later_writes(old_cluster):
     expected_tables["new"] = client.create_table("new", 200, 8).get(range(200))
     assert not expected_tables["new"].any()
     for name, rows in expected_tables.items():
-        client.open_table(name).add(range(100), np.ones((100, 8)))
-        rows[:100] += 1
+        if not (table := client.open_table(name)).is_snapshot:
+            table.add(range(100), np.ones((100, 8)))
+            rows[:100] += 1
     old_cluster.run_command("down")
     old_cluster.run_command("up")
     old_cluster.run_command("stop-node", "server-1", "server-2", "server-7", "server-8")
@@ -62,3 +68,24 @@ def test_etcd_is_restored_from_data_of_the_old_release(old_cluster, uses_backup)
         old_cluster.run_command("rebuild-metadata")
     old_cluster.run_command("up")
     assert_tables_equal(old_cluster, load_expected_tables(old_cluster))
+
+
+@pytest.mark.parametrize("old_cluster", ["0.4.0"], indirect=True)
+def test_optimizer_states_backups_and_unfinished_operations_survive_the_upgrade(old_cluster):
+    expected = np.load(old_cluster.directory / "expected.npz")
+    old_cluster.run_command("up")
+    client = batchstore.connect(old_cluster.cluster_file)
+
+    def assert_rows_and_state_equal(table, name):
+        np.testing.assert_array_equal(table.get(range(200)), expected[name])
+        state = table.open_optimizer_state("adagrad")
+        np.testing.assert_array_equal(state.get(range(200)), expected[f"{name}.adagrad"])
+
+    for name in ("created", "created-saved"):
+        assert_rows_and_state_equal(client.open_table(name), name)
+    copy = client.import_table("unfinished", old_cluster.directory / "backup.safetensors")
+    assert_rows_and_state_equal(copy, "created-saved")
+    snapshot = client.open_table("initialized").create_snapshot("unfinished-snapshot")
+    np.testing.assert_array_equal(snapshot.get(range(200)), expected["initialized-saved"])
+    client.open_table("created").restore_snapshot("created-saved")
+    assert_rows_and_state_equal(client.open_table("created"), "created-saved")

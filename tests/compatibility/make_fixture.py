@@ -6,21 +6,26 @@ The archive has cluster.toml, the data directories of two simplex7 groups, a spa
 backup, and the expected rows of each table. It has no secrets. The servers hold folded symbols, unfolded
 deltas in checkpoints and in logs, and the records of a dropped table. One server is drained, and the spare
 has its position. The servers of group 1 ended with SIGKILL.
+
+From release 0.4.0 on, it also has snapshots, optimizer states, a backup of a table, and an import, a snapshot,
+a restore and an export that have not finished.
 """
 
 import json
 import os
 import re
 import signal
+import subprocess
 import sys
 import tarfile
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import batchstore
 import numpy as np
-from batchstore._command import run_executable
+from batchstore._command import EXECUTABLE, run_executable
 
 SHAPE = (200, 8)
 
@@ -29,9 +34,13 @@ def run_command(directory: Path, command: str, *arguments: object) -> None:
     run_executable("cluster", command, "--dir", directory, *arguments).check_returncode()
 
 
-def set_delta_retention(cluster_file: Path, milliseconds: int) -> None:
-    text = re.sub(r"(delta_retention_ms = )\d+", rf"\g<1>{milliseconds}", cluster_file.read_text())
-    cluster_file.write_text(text)
+def set_timing(cluster_file: Path, key: str, milliseconds: int) -> None:
+    cluster_file.write_text(re.sub(rf"({key} = )\d+", rf"\g<1>{milliseconds}", cluster_file.read_text()))
+
+
+def list_servers(directory: Path, group: int) -> list[dict[str, Any]]:
+    nodes = json.loads(run_executable("cluster", "status", "--dir", directory, "--json").stdout)["nodes"]
+    return [node for node in nodes if node["role"] == "server" and node["group"] == group]
 
 
 def update_rows(
@@ -48,6 +57,45 @@ def update_rows(
             expected[name][add_ids] += values
 
 
+def create_snapshots(directory: Path, expected: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+    """Returns the snapshots' rows, and the optimizer states as "TABLE.adagrad"."""
+    ids = range(SHAPE[0])
+    with batchstore.connect(directory / "cluster.toml") as client:
+        table = client.open_table("created")
+        state = table.open_optimizer_state("adagrad")
+        state.put(range(50), np.full((50, SHAPE[1]), 3))
+        table.export(directory / "backup.safetensors", written_only=True)
+        rows = {"created-saved.adagrad": state.get(ids)}
+        for name in expected:
+            rows[f"{name}-saved"] = client.open_table(name).create_snapshot(f"{name}-saved").get(ids)
+        client.open_table("imported").add(ids, np.ones(SHAPE))
+        client.open_table("imported").restore_snapshot("imported-saved")
+        state.put(range(20), np.full((20, SHAPE[1]), 4))
+        return rows | {"created.adagrad": state.get(ids)}
+
+
+def start_unfinished_operations(directory: Path) -> list[subprocess.Popen[bytes]]:
+    """A second part is missing from the import and the export. A paused server blocks the other two."""
+
+    def start_command(*arguments: Any) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen([EXECUTABLE, *arguments, "--cluster", directory / "cluster.toml"])
+        time.sleep(2)
+        assert process.poll() is None
+        return process
+
+    processes = [
+        start_command("export", "imported", directory / "part.safetensors", "--written-only", "--part=0/2"),
+        start_command("import", "unfinished", directory / "rows.npy", "--part=0/2"),
+    ]
+    paused_process_id = list_servers(directory, 1)[0]["pid"]
+    os.kill(paused_process_id, signal.SIGSTOP)
+    return [
+        *processes,
+        start_command("table", "snapshot", "created", "unfinished-snapshot"),
+        start_command("table", "restore", "initialized", "initialized-saved"),
+    ]
+
+
 def write_cluster(directory: Path) -> None:
     cluster_file = directory / "cluster.toml"
     random = np.random.default_rng(1)
@@ -55,6 +103,7 @@ def write_cluster(directory: Path) -> None:
         "limits.checkpoint_log_bytes=65536",
         "timing.delta_retention_ms=100",
         "timing.eviction_timeout_ms=1500",
+        "timing.lag_timeout_ms=100",
         "timing.lease_duration_ms=1500",
     ]
     run_command(
@@ -71,20 +120,33 @@ def write_cluster(directory: Path) -> None:
             info.name: client.open_table(info.name).get(range(SHAPE[0])) for info in client.list_tables()
         }
     update_rows(cluster_file, expected, random, 2)
+    snapshot_rows = create_snapshots(directory, expected)
+    update_rows(cluster_file, expected, random, 1)
     run_command(directory, "replace", "server-0")
     time.sleep(3)  # The servers fold their deltas.
     run_command(directory, "down")
 
-    set_delta_retention(cluster_file, 600_000)
+    set_timing(cluster_file, "delta_retention_ms", 600_000)
+    set_timing(cluster_file, "eviction_timeout_ms", 60_000)
+    set_timing(cluster_file, "lag_timeout_ms", 10_000)
     run_command(directory, "up")
     update_rows(cluster_file, expected, random, 14)
+    killed_servers = list_servers(directory, 1)
+    processes = start_unfinished_operations(directory)
+    expected["initialized"] = snapshot_rows["initialized-saved"]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
     run_command(directory, "stop-node", *re.findall(r"coordinator-[\d-]+", cluster_file.read_text()))
+    for process in processes:
+        process.kill()
+        process.wait()
     run_command(directory, "backup-metadata", directory / "metadata.backup")
-    for node in json.loads(run_executable("cluster", "status", "--dir", directory, "--json").stdout)["nodes"]:
-        if node["role"] == "server" and node["group"] == 1:
-            os.kill(node["pid"], signal.SIGKILL)
-    set_delta_retention(cluster_file, 100)
-    np.savez(directory / "expected.npz", **expected)
+    for node in killed_servers:
+        os.kill(node["pid"], signal.SIGKILL)
+    set_timing(cluster_file, "delta_retention_ms", 100)
+    set_timing(cluster_file, "eviction_timeout_ms", 1500)
+    set_timing(cluster_file, "lag_timeout_ms", 100)
+    np.savez(directory / "expected.npz", **expected, **snapshot_rows)
 
 
 def main() -> None:
@@ -95,7 +157,7 @@ def main() -> None:
         finally:
             run_command(directory, "down")
         with tarfile.open(sys.argv[1], "w:xz") as archive:
-            for entry in ("cluster.toml", "nodes", "metadata.backup", "expected.npz"):
+            for entry in ("cluster.toml", "nodes", "metadata.backup", "backup.safetensors", "expected.npz"):
                 archive.add(directory / entry, entry)
 
 
