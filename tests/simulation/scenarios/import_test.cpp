@@ -146,6 +146,31 @@ TEST_F(PartialImport, IsNotPublishedWhileAnEvictionLeavesTooFewCopies) {
   finish_import();
 }
 
+TEST_F(PartialImport, IsPublishedWhenItsClientCrashesAfterTheSeal) {
+  start_cluster({});
+  start_import();
+  wait_until([&] { return cluster_->get_catalog().tables.back().state == TableState::kSealed; });
+  cluster_->clients[0].crash();
+  run_for(1s);
+  ASSERT_EQ(cluster_->get_catalog().tables.back().state, TableState::kImported);
+  table_ = &cluster_->add_table(cluster_->get_catalog().tables.back());
+  EXPECT_EQ(read_row(kRow, 1), history::RowValue{});
+}
+
+TEST_F(PartialImport, ReportsAFailureOnlyIfItCannotBePublishedAnyMore) {
+  start_cluster({}, {.cache_bytes = 0, .timeout = 2s});
+  cluster_->set_frame_hook([](const FrameInfo& info) {
+    CatalogRequest request;
+    if (!decode_message(info.frame, request)) return FrameAction::kDeliver;
+    return is_any_of<SealImport>(request.command) ? FrameAction::kReset : FrameAction::kDeliver;
+  });
+  start_import();
+  wait_until([&] { return result_.has_value(); });
+  EXPECT_FALSE(result_->ok());
+  EXPECT_NE(result_->get_status().code, ErrorCode::kOutcomeUnknown) << result_->get_status().message;
+  EXPECT_EQ(cluster_->get_catalog().tables.size(), 1);
+}
+
 TEST_F(PartialImport, CountsAgainstEvictionsByANewLeaderThatHasNoReport) {
   start_cluster({});
   withhold_table("server6");

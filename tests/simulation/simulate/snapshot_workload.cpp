@@ -7,20 +7,20 @@
 namespace batchstore::simulation {
 namespace {
 
-constexpr ptrdiff_t kMaxSnapshotCount = 3;
+constexpr ptrdiff_t kMaxSnapshotCount = 4;
 constexpr size_t kSampledRowCount = 20;
-constexpr int kMaxRestoreStepCount = 10;
+constexpr int kMaxRestoreStepCount = 16;
 
 }  // namespace
 
-void SnapshotWorkload::start_step(ClientNode& client, RecordedTable& table, Duration timeout,
-                                  StatusCallback on_complete) {
+void SnapshotWorkload::start_step(ClientNode& client, const std::vector<RecordedTable*>& tables,
+                                  Duration timeout, StatusCallback on_complete) {
   Step step{client, timeout, std::move(on_complete)};
   if (restore_) return continue_restore(std::move(step));
   std::vector<TableSpec> stored = cluster_.get_catalog().tables;
   std::erase_if(stored, std::not_fn(&TableSpec::is_snapshot));
   if (snapshots_.empty() || stored.empty() || random_.draw_boolean(0.3)) {
-    if (std::ssize(stored) < kMaxSnapshotCount) return start_creation(table, std::move(step));
+    if (std::ssize(stored) < kMaxSnapshotCount) return start_creation(tables, std::move(step));
     return start_drop(random_.draw_element(stored), std::move(step));
   }
   if (random_.draw_boolean(0.1)) return start_drop(random_.draw_element(stored), std::move(step));
@@ -28,24 +28,35 @@ void SnapshotWorkload::start_step(ClientNode& client, RecordedTable& table, Dura
       snapshots_[snapshots_.size() - 1 - random_.draw_index(std::min<size_t>(snapshots_.size(), 4))];
   if (snapshot.existence != Existence::kCertain || random_.draw_boolean(0.8))
     return start_read(snapshot, kSampledRowCount, std::move(step));
-  restore_ = Restore{&snapshot};
+  restore_ = Restore{.is_repeated = random_.draw_boolean(0.5)};
+  for (Snapshot& other : snapshots_) {
+    if (other.instant == snapshot.instant && other.existence == Existence::kCertain)
+      restore_->snapshots.push_back(&other);
+  }
   continue_restore(std::move(step));
 }
 
-void SnapshotWorkload::start_creation(RecordedTable& table, Step step) {
-  EventQueue& events = cluster_.world.events;
-  step.client.start_snapshot(
-      table.spec, fmt::format("snapshot{}", name_count_++), step.timeout,
-      [this, &table, &events, start_time = events.get_time(),
-       on_complete = std::move(step.on_complete)](const Result<TableSpec>& spec) mutable {
-        if (spec.ok()) {
-          Snapshot& snapshot =
-              snapshots_.emplace_back(Snapshot{&table, *spec, start_time, events.get_time()});
-          snapshot.reads.spec = *spec;
-          snapshot.reads.spec.name = table.spec.name;  // Selects the rows' codecs.
-        }
-        on_complete(spec.get_status());
-      });
+void SnapshotWorkload::start_creation(const std::vector<RecordedTable*>& tables, Step step) {
+  CreateSnapshots command;
+  for (const RecordedTable* table : tables) {
+    command.snapshots.push_back({table->spec, fmt::format("snapshot{}", name_count_++)});
+    spdlog::info("creating {} of table {}", command.snapshots.back().name, table->spec.id);
+  }
+  auto on_catalog = [this, tables, command, start_time = cluster_.world.events.get_time(),
+                     on_complete = std::move(step.on_complete)](const Result<Catalog>& catalog) mutable {
+    const Duration end_time = cluster_.world.events.get_time();
+    const auto instant = std::make_shared<Instant>(start_time, end_time);
+    for (size_t index = 0; catalog.ok() && index < tables.size(); ++index) {
+      const TableSpec& spec =
+          *std::ranges::find(catalog->tables, command.snapshots[index].name, &TableSpec::name);
+      Snapshot& snapshot =
+          snapshots_.emplace_back(Snapshot{tables[index], spec, start_time, end_time, instant});
+      snapshot.reads.spec = spec;
+      snapshot.reads.spec.name = tables[index]->spec.name;  // Selects the rows' codecs.
+    }
+    on_complete(catalog.get_status());
+  };
+  step.client.start_command(command, step.timeout, std::move(on_catalog));
 }
 
 void SnapshotWorkload::start_read(Snapshot& snapshot, size_t max_row_count, Step step) {
@@ -80,14 +91,14 @@ void SnapshotWorkload::check_row(Snapshot& snapshot, int64_t id) {
   for (const history::RowOperation& operation : operations) {
     if (operation.outcome != history::Outcome::kOk) continue;
     if (operation.version > read.version) {
-      snapshot.max_instant = std::min(snapshot.max_instant, operation.end);
+      snapshot.instant->max_time = std::min(snapshot.instant->max_time, operation.end);
     } else if (operation.kind != history::OperationKind::kRead || operation.version < read.version) {
-      snapshot.min_instant = std::max(snapshot.min_instant, operation.start);
+      snapshot.instant->min_time = std::max(snapshot.instant->min_time, operation.start);
     }
   }
   if (is_first) operations.push_back(read);
   const bool has_changed = first->second.version != read.version || first->second.value != read.value;
-  if (has_changed || snapshot.min_instant > snapshot.max_instant) {
+  if (has_changed || snapshot.instant->min_time > snapshot.instant->max_time) {
     cluster_.monitor.report_violation(
         fmt::format("row {} of {} (table {}) at version {:#x} {}", id, snapshot.spec.name, snapshot.spec.id,
                     read.version, has_changed ? "has changed" : "is not from the instant of the other rows"));
@@ -111,52 +122,84 @@ void SnapshotWorkload::start_drop(const TableSpec& spec, Step step) {
 }
 
 void SnapshotWorkload::continue_restore(Step step) {
-  Snapshot& snapshot = *restore_->snapshot;
-  if (has_open_calls_(*snapshot.table)) return step.on_complete(Status{});
-  for (const TableSpec& other : cluster_.get_catalog().tables) {
-    if (other.source_id == snapshot.spec.source_id && other.id > snapshot.spec.id)
-      return start_drop(other, std::move(step));
+  const Catalog catalog = cluster_.get_catalog();
+  const TableSpec& first_table = *catalog.find_table(restore_->snapshots.front()->spec.source_id);
+  if (restore_->attempt_count == 1 && !restore_->is_repeated &&
+      first_table.restore_generation > restore_->initial_generation) {
+    if (first_table.restore_source_id == 0) finish_restore();
+    return step.on_complete(Status{});
   }
-  step.on_complete = [this, on_complete = std::move(step.on_complete)](const Status& status) mutable {
-    handle_restore_result(status);
-    on_complete(status);
-  };
-  if (restore_->phase == RestorePhase::kReading) return start_read(snapshot, SIZE_MAX, std::move(step));
-  if (restore_->phase == RestorePhase::kDropping) return start_drop(snapshot.spec, std::move(step));
-  ++restore_->attempt_count;
-  step.client.start_restore(snapshot.table->spec, snapshot.spec.name, step.timeout,
-                            std::move(step.on_complete));
+  for (const Snapshot* snapshot : restore_->snapshots) {
+    if (has_open_calls_(*snapshot->table)) return step.on_complete(Status{});
+    for (const TableSpec& other : catalog.tables) {
+      if (other.source_id == snapshot->spec.source_id && other.id > snapshot->spec.id &&
+          is_published(other.state))
+        return start_drop(other, std::move(step));
+    }
+  }
+  if (restore_->read_count < restore_->snapshots.size()) {
+    step.on_complete = [this, on_complete = std::move(step.on_complete)](const Status& status) mutable {
+      if (status.ok()) ++restore_->read_count;
+      on_complete(status);
+    };
+    return start_read(*restore_->snapshots[restore_->read_count], SIZE_MAX, std::move(step));
+  }
+  if (restore_->attempt_count != 0) return start_restore(std::move(step));
+  restore_->initial_generation = catalog.generation;
+  start_abandoned_writes(std::move(step));
 }
 
-// The request of a failed attempt can arrive at any time, so the snapshot is then dropped before writes
-// resume.
-void SnapshotWorkload::handle_restore_result(const Status& status) {
-  RestorePhase& phase = restore_->phase;
-  if (phase == RestorePhase::kReading) {
-    if (status.ok()) phase = RestorePhase::kRestoring;
-  } else if (status.ok() && (phase == RestorePhase::kDropping || restore_->attempt_count == 1)) {
-    finish_restore();
-  } else if (phase == RestorePhase::kDropping) {
-    if (status.code == ErrorCode::kInvalidArgument) phase = RestorePhase::kRestoring;
-  } else if (status.ok() ||
-             (status.code == ErrorCode::kNotFound && restore_->snapshot->existence != Existence::kCertain)) {
-    phase = RestorePhase::kDropping;
+void SnapshotWorkload::start_abandoned_writes(Step step) {
+  RecordedTable& table = *random_.draw_element(restore_->snapshots)->table;
+  std::vector<int64_t> ids;
+  for (const auto& [id, row] : table.rows) ids.push_back(id);
+  random_.shuffle_elements(ids);
+  ids.resize(std::min(ids.size(), kSampledRowCount));
+  if (ids.empty()) return start_restore(std::move(step));
+  ClientNode& client = step.client;
+  client.start_write(
+      table, WriteKind::kPut, ids,
+      random_.draw_log_duration(std::chrono::microseconds(100), std::chrono::milliseconds(50)),
+      [this, step = std::move(step)](const Status&) mutable { start_restore(std::move(step)); });
+}
+
+void SnapshotWorkload::start_restore(Step step) {
+  ++restore_->attempt_count;
+  RestoreSnapshots command;
+  for (const Snapshot* snapshot : restore_->snapshots) {
+    spdlog::info("restoring {} of table {}", snapshot->spec.name, snapshot->spec.source_id);
+    command.snapshots.push_back({snapshot->table->spec, snapshot->spec.name});
   }
+  // A short timeout interrupts the call at any of its steps.
+  const Duration timeout =
+      restore_->attempt_count == 1 && random_.draw_boolean(0.5)
+          ? random_.draw_log_duration(std::chrono::milliseconds(1), std::chrono::milliseconds(300))
+          : step.timeout;
+  step.client.start_command(
+      command, timeout,
+      [this, on_complete = std::move(step.on_complete)](const Result<Catalog>& catalog) mutable {
+        if (catalog.ok()) finish_restore();
+        on_complete(catalog.get_status());
+      });
 }
 
 void SnapshotWorkload::finish_restore() {
-  const Snapshot& snapshot = *std::exchange(restore_, std::nullopt)->snapshot;
-  spdlog::info("restored {}", snapshot.spec.name);
-  for (auto& [id, row] : snapshot.table->rows) {
-    const auto read = snapshot.first_reads.find(id);
-    const Version version =
-        read == snapshot.first_reads.end() ? snapshot.table->get_initial_version(id) : read->second.version;
-    std::erase_if(row.operations, [&](const history::RowOperation& operation) {
-      return operation.version > version || operation.outcome == history::Outcome::kVersionMismatch;
-    });
-    row.newest_version = version;
-    row.newest_read_version = 0;
-    row.newest_content.clear();
+  const Restore restore = *std::exchange(restore_, std::nullopt);
+  for (const Snapshot* snapshot : restore.snapshots) {
+    spdlog::info("restored {}", snapshot->spec.name);
+    for (auto& [id, row] : snapshot->table->rows) {
+      const auto read = snapshot->first_reads.find(id);
+      const Version version = read == snapshot->first_reads.end() ? snapshot->table->get_initial_version(id)
+                                                                  : read->second.version;
+      // A write with an unknown outcome is in the snapshot, or must never appear.
+      std::erase_if(row.operations, [&](const history::RowOperation& operation) {
+        return operation.version > version || operation.outcome == history::Outcome::kVersionMismatch ||
+               (operation.outcome == history::Outcome::kUnknown && operation.start > snapshot->end_time);
+      });
+      row.newest_version = version;
+      row.newest_read_version = 0;
+      row.newest_content.clear();
+    }
   }
 }
 
@@ -168,7 +211,16 @@ bool SnapshotWorkload::check_snapshots(ClientNode& client) {
         },
         2 * kRecoveryTimeout);
   };
-  for (int step_count = 1; restore_ && !cluster_.monitor.get_violation(); ++step_count) {
+  const auto find_pending_operation = [&]() -> std::optional<std::string> {
+    for (const TableSpec& table : cluster_.get_catalog().tables) {
+      if (table.get_pending_generation())
+        return fmt::format("the operation on table {} has not ended", table.id);
+    }
+    return std::nullopt;
+  };
+  for (int step_count = 1; cluster_.wait_until_clear(find_pending_operation, kRecoveryTimeout) && restore_ &&
+                           !cluster_.monitor.get_violation();
+       ++step_count) {
     const Status status = run_step([&](Step step) { continue_restore(std::move(step)); });
     if (restore_ && step_count == kMaxRestoreStepCount)
       cluster_.monitor.report_violation("a restore failed without faults: " + status.message);

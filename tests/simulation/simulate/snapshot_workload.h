@@ -1,4 +1,5 @@
 // Creates, reads, restores and drops snapshots of the tables that the other workers use, one call at a time.
+// An operation covers up to three tables.
 #pragma once
 
 #include "simulation/cluster/simulated_cluster.h"
@@ -12,12 +13,13 @@ class SnapshotWorkload {
   SnapshotWorkload(SimulatedCluster& cluster, TablePredicate has_open_calls)
       : cluster_(cluster), has_open_calls_(std::move(has_open_calls)) {}
 
-  // Starts a random step, which may be a snapshot of `table`. The previous one has ended, or its client
-  // crashed.
-  void start_step(ClientNode& client, RecordedTable& table, Duration timeout, StatusCallback on_complete);
+  // Starts a random step, which may be a snapshot of `tables`, which are distinct. The previous one has
+  // ended, or its client crashed.
+  void start_step(ClientNode& client, const std::vector<RecordedTable*>& tables, Duration timeout,
+                  StatusCallback on_complete);
   // No call may start on such a table.
   bool is_restoring(const RecordedTable& table) const {
-    return restore_ && restore_->snapshot->table == &table;
+    return restore_ && std::ranges::count(restore_->snapshots, &table, &Snapshot::table) != 0;
   }
   // Requires a cluster without faults and calls. Finishes a restore, and reads all used rows of each
   // snapshot.
@@ -25,23 +27,27 @@ class SnapshotWorkload {
 
  private:
   enum class Existence : uint8_t { kCertain, kUnknown, kDropped };
+  // The bounds that the rows read so far put on the instant of one operation's snapshots.
+  struct Instant {
+    Duration min_time{};
+    Duration max_time{};
+  };
   struct Snapshot {
     RecordedTable* table = nullptr;
     TableSpec spec;
     Duration start_time{};  // Of the creation, like end_time.
     Duration end_time{};
-    // The bounds that the rows read so far put on the snapshot's instant.
-    Duration min_instant = start_time;
-    Duration max_instant = end_time;
+    std::shared_ptr<Instant> instant;
     RecordedTable reads;
     std::map<int64_t, history::RowOperation> first_reads;
     Existence existence = Existence::kCertain;
   };
-  enum class RestorePhase : uint8_t { kReading, kRestoring, kDropping };
   struct Restore {
-    Snapshot* snapshot = nullptr;
-    RestorePhase phase = RestorePhase::kReading;
+    std::vector<Snapshot*> snapshots;
+    size_t read_count = 0;  // Of the snapshots whose rows are known.
     uint32_t attempt_count = 0;
+    uint64_t initial_generation = 0;  // Of the catalog before the first attempt.
+    bool is_repeated = true;  // Otherwise the cluster must complete a first attempt that it has stored.
   };
   struct Step {
     ClientNode& client;
@@ -49,11 +55,13 @@ class SnapshotWorkload {
     StatusCallback on_complete;
   };
 
-  void start_creation(RecordedTable& table, Step step);
+  void start_creation(const std::vector<RecordedTable*>& tables, Step step);
   void start_read(Snapshot& snapshot, size_t max_row_count, Step step);
   void start_drop(const TableSpec& spec, Step step);
   void continue_restore(Step step);
-  void handle_restore_result(const Status& status);
+  // Starts the restore while writes whose calls have timed out are in flight.
+  void start_abandoned_writes(Step step);
+  void start_restore(Step step);
   void check_row(Snapshot& snapshot, int64_t id);
   // Removes the operations that the restore has undone from the table's history.
   void finish_restore();

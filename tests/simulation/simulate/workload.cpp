@@ -74,7 +74,13 @@ void Workload::schedule_call(Worker& worker) {
     const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
     if (worker.manages_tables) return start_table_change(worker, timeout);
     if (worker.manages_snapshots) {
-      return snapshots_.start_step(*worker.client, *target.table, timeout,
+      std::vector<RecordedTable*> tables = {target.table};
+      for (Target& other : targets_) {
+        if (&other != &target && !other.table->may_be_dropped && tables.size() < 3 &&
+            random_.draw_boolean(0.5))
+          tables.push_back(other.table);
+      }
+      return snapshots_.start_step(*worker.client, tables, timeout,
                                    [this, &worker](const Status&) { schedule_call(worker); });
     }
     if (snapshots_.is_restoring(*target.table) || (is_dropped && random_.draw_boolean(0.9)))
