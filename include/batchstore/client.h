@@ -195,7 +195,8 @@ struct OpenOptions {
 };
 
 // Destroying the last Client and Table handle cancels the calls in progress. Outside on_complete, it first
-// waits for the queued writes, and prints an error that nobody has received to standard error.
+// waits for the queued writes, and prints an error that enqueue_writes and flush have not returned to
+// standard error. The process then cannot exit with status 0.
 class Client {
  public:
   // Reads the cluster file and the client secret that it names. Connections are opened on demand.
@@ -246,6 +247,7 @@ class Client {
 
   struct State;
   explicit Client(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  const State& get_state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;

@@ -1,13 +1,34 @@
 """The native handles behind a client and its tables, which each process opens for itself."""
 
+import multiprocessing
 import os
+import sys
 import weakref
 from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import Any
 
 from batchstore import _native
-from batchstore.errors import InvalidArgumentError
+from batchstore.errors import Error, InvalidArgumentError
+
+
+def _fail_forked_child() -> None:
+    exception = sys.exc_info()[1]
+    if exception is None or (isinstance(exception, SystemExit) and not exception.code):
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(1)
+
+
+def _flush_without_caller(client: _native.Client) -> None:
+    """An exception would be ignored here, so an error is printed and makes the exit status nonzero."""
+    try:
+        client.flush()
+    except Error as error:
+        print(f"batchstore: {error}", file=sys.stderr)
+        _native.fail_process_at_exit()
+        if multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn":
+            Finalize(None, _fail_forked_child, exitpriority=-sys.maxsize)  # It runs no exit handler of C.
 
 
 class NativeHandles:
@@ -17,7 +38,7 @@ class NativeHandles:
         self.client = client
         self.tables: weakref.WeakKeyDictionary[object, _native.Table] = weakref.WeakKeyDictionary()
         # Also runs at garbage collection and at exit, even in multiprocessing's children.
-        self.flush_once = Finalize(self, client.flush, exitpriority=0)
+        self.finalizer = Finalize(self, _flush_without_caller, (client,), exitpriority=0)
 
 
 # Outside Connection, so that pickle omits the handles. There is no lock, which fork() could leave held.
@@ -39,7 +60,8 @@ class Connection:
         """Flushes and refuses new calls. The connections close once the futures in progress are released."""
         self._is_closed = True
         if handles := _handles.pop(self, None):
-            handles.flush_once()
+            handles.finalizer.cancel()
+            handles.client.flush()
 
     def flush(self) -> None:
         """Waits for this process's queued writes, and raises their error unless an earlier call has."""

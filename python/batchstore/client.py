@@ -1,7 +1,7 @@
 """The connection to a cluster, and its catalog of tables."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,6 +27,21 @@ from batchstore.errors import ArgumentTypeError, Error, InvalidArgumentError
 from batchstore.future import Future, complete_operation
 from batchstore.table import Table, TableInfo, Versions
 from batchstore.table_requests import Lookup, Write, convert_write
+
+NamedSnapshots = Mapping[Table, str] | Iterable[tuple[Table, str]]
+
+
+def _convert_snapshots(snapshots: NamedSnapshots) -> list[tuple[_native.Table, str]]:
+    pairs = snapshots.items() if isinstance(snapshots, Mapping) else snapshots
+    converted = []
+    for pair in pairs if isinstance(pairs, Iterable) else [pairs]:
+        if not isinstance(pair, tuple | list) or len(pair) != 2:
+            raise ArgumentTypeError(
+                "snapshots must be a mapping from tables to names, or pairs (table, name)"
+            )
+        table, name = pair
+        converted.append((check_type("table", table, Table)._get_native_table(), check_text("name", name)))
+    return converted
 
 
 @dataclass(frozen=True)
@@ -102,6 +117,15 @@ class Client(Connection):
 
     def drop_table(self, name: str) -> None:
         self._get_handles().client.drop_table(check_text("name", name))
+
+    def create_snapshots(self, snapshots: NamedSnapshots) -> list[Table]:
+        """Table.create_snapshot for several tables of this client: all at one instant, or none."""
+        native_tables = self._get_handles().client.create_snapshots(_convert_snapshots(snapshots))
+        return [Table(self, native_table) for native_table in native_tables]
+
+    def restore_snapshots(self, snapshots: NamedSnapshots) -> None:
+        """Table.restore_snapshot for several tables of this client: all at one instant, or none."""
+        self._get_handles().client.restore_snapshots(_convert_snapshots(snapshots))
 
     def import_table(
         self,

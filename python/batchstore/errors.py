@@ -70,7 +70,7 @@ class DiskFullError(Error):
 
 
 class CancelledError(Error):
-    """The call was cancelled."""
+    """The call was cancelled, or a restore of the table ended the write."""
 
 
 class LocalClusterError(Error):

@@ -98,11 +98,17 @@ class Table:
 
     def create_snapshot(self, name: str) -> "Table":
         """Returns a read-only table with the current rows and optimizer states. drop_table frees it."""
-        return Table(self.client, self._get_native_table().create_snapshot(check_text("name", name)))
+        snapshots = [(self._get_native_table(), check_text("name", name))]
+        return Table(self.client, self.client._get_handles().client.create_snapshots(snapshots)[0])
 
     def restore_snapshot(self, name: str) -> None:
-        """Returns all rows and optimizer states to those of this table's newest snapshot, `name`."""
-        self._get_native_table().restore_snapshot(check_text("name", name))
+        """Returns all rows and optimizer states to those of this table's newest snapshot, `name`.
+
+        The table's writes that are in progress fail, and change nothing afterwards.
+        """
+        self.client._get_handles().client.restore_snapshots(
+            [(self._get_native_table(), check_text("name", name))]
+        )
 
     def resize(self, row_count: int) -> None:
         """Adds unwritten rows, which every open handle can use at once. A table cannot shrink."""

@@ -1,10 +1,12 @@
 // batchstore._native: the C++ client, with unchecked buffers. python/batchstore holds the public API.
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
+#include "client/api/write_queue.h"
 #include "operation.h"
 #include "tensor_file/table_transfer.h"
 
@@ -117,12 +119,22 @@ void rename_table(const Client& client, const std::string& name, const std::stri
       run_interruptibly([=](const CancelFlag&) { return client.rename_table(name, new_name, if_exists); }));
 }
 
-Table create_snapshot(const Table& table, const std::string& name) {
-  return get_value(run_interruptibly([=](const CancelFlag&) { return table.create_snapshot(name); }));
+using SnapshotPairs = std::vector<std::pair<Table, std::string>>;
+
+std::vector<TableSnapshot> convert_snapshots(const SnapshotPairs& pairs) {
+  std::vector<TableSnapshot> snapshots;
+  for (const auto& [table, name] : pairs) snapshots.push_back({table, name});
+  return snapshots;
 }
 
-void restore_snapshot(const Table& table, const std::string& name) {
-  check_status(run_interruptibly([=](const CancelFlag&) { return table.restore_snapshot(name); }));
+std::vector<Table> create_snapshots(const Client& client, const SnapshotPairs& pairs) {
+  return get_value(run_interruptibly(
+      [=](const CancelFlag&) { return client.create_snapshots(convert_snapshots(pairs)); }));
+}
+
+void restore_snapshots(const Client& client, const SnapshotPairs& pairs) {
+  check_status(run_interruptibly(
+      [=](const CancelFlag&) { return client.restore_snapshots(convert_snapshots(pairs)); }));
 }
 
 void resize_table(const Table& table, uint64_t row_count) {
@@ -214,8 +226,6 @@ void bind_classes(nb::module_& module) {
   nb::class_<Table>(module, "Table")
       .def("get_info", [](const Table& table) { return convert_info(table.get_info()); })
       .def("refresh_info", &refresh_info)
-      .def("create_snapshot", &create_snapshot)
-      .def("restore_snapshot", &restore_snapshot)
       .def("is_snapshot", &Table::is_snapshot)
       .def("resize", &resize_table)
       .def("get_creation_id", &Table::get_creation_id)
@@ -232,6 +242,8 @@ void bind_classes(nb::module_& module) {
       .def("list_tables", &list_tables)
       .def("rename_table", &rename_table)
       .def("drop_table", &drop_table)
+      .def("create_snapshots", &create_snapshots)
+      .def("restore_snapshots", &restore_snapshots)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
            required, required, required, required, required)
       .def("flush", &flush_client)
@@ -247,4 +259,5 @@ NB_MODULE(_native, module) {
   batchstore::python::bind_enums(module);
   batchstore::python::bind_operation(module);
   batchstore::python::bind_classes(module);
+  module.def("fail_process_at_exit", &batchstore::client::fail_process_at_exit);
 }

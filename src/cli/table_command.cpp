@@ -1,4 +1,4 @@
-// batchstore table list, describe, create, resize, rename and drop.
+// batchstore table list, describe, create, resize, rename, snapshot, restore and drop.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -16,7 +16,7 @@ struct TableArguments {
   ConnectionArguments connection;
   std::string name;
   std::string new_name;
-  std::string snapshot_name;
+  std::vector<std::pair<std::string, std::string>> snapshot_names;  // Each with its table's name first.
   bool replaces_existing = false;
   TableOptions options;
   std::string data_type = "float32";
@@ -81,16 +81,25 @@ void run_drop(TableArguments& arguments) {
   fmt::print("Dropped {}\n", arguments.name);
 }
 
+std::vector<TableSnapshot> open_snapshot_tables(const Client& client, const TableArguments& arguments) {
+  std::vector<TableSnapshot> snapshots;
+  for (const auto& [table, snapshot] : arguments.snapshot_names)
+    snapshots.push_back({get_value_or_exit(client.open_table(table)), snapshot});
+  return snapshots;
+}
+
 void run_snapshot(TableArguments& arguments) {
-  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
-  get_value_or_exit(table.create_snapshot(arguments.snapshot_name));
-  fmt::print("Created snapshot {} of {}\n", arguments.snapshot_name, arguments.name);
+  const Client client = connect_or_exit(arguments.connection);
+  get_value_or_exit(client.create_snapshots(open_snapshot_tables(client, arguments)));
+  for (const auto& [table, snapshot] : arguments.snapshot_names)
+    fmt::print("Created snapshot {} of {}\n", snapshot, table);
 }
 
 void run_restore(TableArguments& arguments) {
-  const Table table = get_value_or_exit(connect_or_exit(arguments.connection).open_table(arguments.name));
-  exit_on_error(table.restore_snapshot(arguments.snapshot_name));
-  fmt::print("Restored {} from snapshot {}\n", arguments.name, arguments.snapshot_name);
+  const Client client = connect_or_exit(arguments.connection);
+  exit_on_error(client.restore_snapshots(open_snapshot_tables(client, arguments)));
+  for (const auto& [table, snapshot] : arguments.snapshot_names)
+    fmt::print("Restored {} from snapshot {}\n", table, snapshot);
 }
 
 void run_resize(TableArguments& arguments) {
@@ -143,9 +152,9 @@ void add_table_command(CLI::App& app) {
   CLI::App* resize = add_action("resize", "Add unwritten rows to a table", run_resize);
   CLI::App* rename = add_action("rename", "Give a table another name", run_rename);
   CLI::App* snapshot =
-      add_action("snapshot", "Create a read-only table with a table's current rows", run_snapshot);
-  CLI::App* restore = add_action("restore", "Return a table to its newest snapshot", run_restore);
-  for (CLI::App* command : {describe, create, drop, resize, rename, snapshot, restore}) {
+      add_action("snapshot", "Create read-only tables with the current rows of tables", run_snapshot);
+  CLI::App* restore = add_action("restore", "Return tables to their newest snapshots", run_restore);
+  for (CLI::App* command : {describe, create, drop, resize, rename}) {
     command->add_option("table", arguments->name, "The table's name")->required();
   }
   for (CLI::App* command : {list, describe})
@@ -156,7 +165,16 @@ void add_table_command(CLI::App& app) {
         ->check(make_range_validator(1, kMaxRowCount));
   }
   for (CLI::App* command : {snapshot, restore}) {
-    command->add_option("snapshot", arguments->snapshot_name, "The snapshot's name")->required();
+    const auto set_names = [arguments](const std::vector<std::string>& names) {
+      if (names.size() % 2 != 0)
+        throw CLI::ValidationError(fmt::format("table '{}' has no snapshot name", names.back()));
+      for (size_t index = 0; index < names.size(); index += 2)
+        arguments->snapshot_names.emplace_back(names[index], names[index + 1]);
+    };
+    command
+        ->add_option_function<std::vector<std::string>>(
+            "names", set_names, "TABLE SNAPSHOT [TABLE SNAPSHOT ...]; all tables share one instant")
+        ->required();
   }
   rename->add_option("new_name", arguments->new_name, "Its new name")->required();
   rename->add_flag("--replace", arguments->replaces_existing,

@@ -11,7 +11,7 @@ enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate };
 // What all writes of one call share.
 struct WriteOperation {
   TableId table = 0;
-  uint64_t creation_id = 0;  // TableSpec::creation_id. Table ids repeat after a cluster has been restored.
+  uint64_t creation_id = 0;  // See has_identity. Table ids repeat after a cluster has been restored.
   WriteKind kind = WriteKind::kPut;
   Version expected_version = 0;     // For kCompareAndSet.
   RowUpdate update;                 // For kUpdate.

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "client/api/catalog_access.h"
 #include "common/bytes.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/row_values.h"
@@ -20,37 +21,6 @@ struct PartProgress {
   uint64_t staging_id = 0;  // The creation id of the staging table that has these rows.
   uint64_t row_count = 0;
 };
-
-// Writes only unwritten rows, so a process that was paused until after the restore overwrites no update.
-Status put_unwritten_rows(const Table& table, std::span<const int64_t> ids, Bytes rows) {
-  const size_t row_bytes = get_row_bytes(table.get_info().options);
-  std::vector<Operation> writes;
-  for (const int64_t id : ids) {
-    writes.push_back(table.compare_and_set_async(id, 0, rows.subspan(writes.size() * row_bytes, row_bytes)));
-  }
-  Status result;
-  for (const Operation& write : writes) {
-    if (Status status = write.wait(); result.ok() && status.code != ErrorCode::kVersionMismatch)
-      result = std::move(status);
-  }
-  return result;
-}
-
-// An optimizer state has no compare-and-set, so the check and the write are separate calls.
-Status put_unwritten_states(const Table& state, std::span<const int64_t> ids, Bytes rows) {
-  const size_t row_bytes = get_row_bytes(state.get_info().options);
-  Buffer unwritten_rows(rows.size());
-  std::vector<uint64_t> versions(ids.size());
-  if (Status status = state.get(ids, unwritten_rows, {.versions = versions}); !status.ok()) return status;
-  unwritten_rows.clear();
-  std::vector<int64_t> unwritten_ids;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (versions[index] != 0) continue;
-    unwritten_ids.push_back(ids[index]);
-    std::ranges::copy(rows.subspan(index * row_bytes, row_bytes), std::back_inserter(unwritten_rows));
-  }
-  return state.put(unwritten_ids, unwritten_rows);
-}
 
 Result<Table> import_dense_rows(const Client& client, const std::string& name, Backup& backup,
                                 const ImportOptions& options) {
@@ -70,7 +40,8 @@ Result<Table> import_dense_rows(const Client& client, const std::string& name, B
 
 // Puts the rows and optimizer states into a staging table, which part 0 renames once the progress table shows
 // every part complete. Both tables have names that every part and every later attempt derives, so an attempt
-// resumes the last one.
+// resumes the last one. All attempts put the same values, and the rename ends their puts, so a process that
+// was paused until after it overwrites no update.
 class StagedRestore {
  public:
   StagedRestore(const Client& client, const std::string& name, Backup& backup, const ImportOptions& options)
@@ -94,16 +65,37 @@ class StagedRestore {
     Status status = open_sections();
     if (status.ok()) status = put_own_rows();
     if (status.ok()) status = wait_for_parts();
-    if (status.ok() && options_.part.index == 0) status = client_.drop_table(progress_name_);
-    if (status.ok() && options_.part.index == 0)
-      status = client_.rename_table(staging_name_, name_, options_.if_exists);
-    if (status.ok()) return client_.open_table(name_);
+    if (status.ok() && options_.part.index == 0) status = publish_table();
+    if (status.ok() || (status.code == ErrorCode::kNotFound && is_table_published())) {
+      std::ignore = staging_->refresh_info();  // For the new name. The import has succeeded in any case.
+      return *staging_;
+    }
     status.message += fmt::format("; repeat the import to resume it, or drop the tables {} and {}",
                                   staging_name_, progress_name_);
     return status;
   }
 
  private:
+  // Names the tables by identity, since a later attempt may have created others with their names.
+  Status publish_table() const {
+    const Client::State& client = client_.get_state();
+    const Status status =
+        client::update_catalog(client, DropTable{*progress_->get_state().binding->get_spec()}).get_status();
+    if (!status.ok()) return status;
+    const RenameTable command{*staging_->get_state().binding->get_spec(), name_,
+                              options_.if_exists == IfExists::kReplace};
+    return client::update_catalog(client, command).get_status();
+  }
+
+  Status check_name() const {
+    const Result<std::vector<TableSpec>> tables = client::update_catalog(client_.get_state(), ListTables{});
+    if (!tables.ok()) return tables.get_status();
+    if (options_.if_exists == IfExists::kFail && std::ranges::count(*tables, name_, &TableSpec::name) != 0)
+      return {ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name_)};
+    const std::optional<std::string> conflict = describe_replacement_conflict(*tables, name_);
+    return conflict ? Status{ErrorCode::kInvalidArgument, *conflict} : Status{};
+  }
+
   Status open_or_create_table(const std::string& name, const TableOptions& options,
                               std::optional<Table>& output) const {
     Result<Table> table = client_.create_table(name, options);
@@ -127,18 +119,17 @@ class StagedRestore {
           optimizer == OptimizerKind::kSgd ? *staging_ : staging_->open_optimizer_state(optimizer);
       if (!table.ok()) return table.get_status();
       max_row_bytes_ = std::max<size_t>(max_row_bytes_, get_row_bytes(table->get_info().options));
-      if (optimizer != OptimizerKind::kSgd || !is_dense_) targets_.emplace(optimizer, *table);
+      if (optimizer != OptimizerKind::kSgd || !is_dense_)
+        targets_.emplace(optimizer, client::bind_to_current_name(*table));
     }
-    return {};
+    // Opening a state reads the catalog, so the handles have the name from after a concurrent rename.
+    if (staging_->get_info().name == staging_name_) return {};
+    return {ErrorCode::kNotFound, fmt::format("another import has renamed table '{}'", staging_name_)};
   }
 
   Status open_tables() {
-    Status status = client_.open_table(name_).get_status();
-    if (status.ok() && options_.if_exists == IfExists::kFail) {
-      return {ErrorCode::kAlreadyExists, fmt::format("table \"{}\" already exists", name_)};
-    }
-    if (!status.ok() && status.code != ErrorCode::kNotFound) return status;
-    status = open_staging_table();
+    Status status = check_name();
+    if (status.ok()) status = open_staging_table();
     if (status.ok())
       status = open_or_create_table(progress_name_, {options_.part.count, 2, DataType::kInt64}, progress_);
     if (!status.ok() || progress_->get_info().options.row_count == options_.part.count) return status;
@@ -199,9 +190,7 @@ class StagedRestore {
         ids.push_back(static_cast<int64_t>(id));
         rows.insert(rows.end(), row.begin(), row.end());
       }
-      Status status = optimizer == OptimizerKind::kSgd ? put_unwritten_rows(table, ids, rows)
-                                                       : put_unwritten_states(table, ids, rows);
-      if (!status.ok()) return status;
+      if (Status status = table.put(ids, rows); !status.ok()) return status;
     }
     return {};
   }

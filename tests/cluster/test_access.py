@@ -20,7 +20,7 @@ IMPORT_REQUEST = 11
 STATUS_REQUEST = 13
 PROTOCOL_ERROR = 16
 DRAIN_REQUEST = 76
-DROP_ACTION = b"\x10\x03"
+DROP_COMMAND = b"\x12\x08\x08\x05\x12\x04\x00\x00\x00\x00"
 
 
 class Connection:
@@ -33,7 +33,7 @@ class Connection:
         secret = hmac.digest(secret, struct.pack("<I", len(cluster_id)) + cluster_id.encode(), "sha256")
         self.process = subprocess.Popen(
             [
-                *("timeout", "60", "openssl", "s_client", "-quiet", "-tls1_3", "-alpn", "batchstore/4"),
+                *("timeout", "60", "openssl", "s_client", "-quiet", "-tls1_3", "-alpn", "batchstore/5"),
                 *("-connect", node["address"], "-psk", hmac.digest(secret, bytes(32), "sha256").hex()),
                 *("-psk_identity", hmac.digest(secret, b"", "sha256")[:8].hex()),
                 *("-no-CAfile", "-no-CApath", "-no-CAstore"),
@@ -93,7 +93,7 @@ def test_bad_input_before_authentication_gets_an_error(node):
     ("role", "message", "required_role"),
     [
         ("reader", bytes([WRITE_REQUEST]), "writer"),
-        ("writer", bytes([CATALOG_REQUEST]) + struct.pack("<I", 2) + DROP_ACTION, "administrator"),
+        ("writer", bytes([CATALOG_REQUEST]) + struct.pack("<I", 10) + DROP_COMMAND, "administrator"),
         ("writer", bytes([IMPORT_REQUEST]), "administrator"),
         ("client", bytes([DRAIN_REQUEST]), "node"),
     ],

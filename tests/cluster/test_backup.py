@@ -139,15 +139,31 @@ def test_killed_import_can_be_repeated(source, target, tmp_path, drops_staging_t
     assert_only_table_equals(target, table)
 
 
-def test_repeated_part_overwrites_no_newer_row(source, target, tmp_path):
-    table = source.create_table("items", 4, 1)
-    table.put([0, 1], [[1], [2]])
+def test_a_paused_import_overwrites_no_newer_row_or_optimizer_state(source, target, tmp_path):
+    ids = np.arange(ROW_COUNT - 1)
+    table = source.create_table("items", ROW_COUNT, 1)
+    for section in (table, table.open_optimizer_state("adagrad")):
+        section.put(ids, np.ones((len(ids), 1)))
     paths = export_parts(table, tmp_path, 1)
-    get_error("import", "--cluster", target.cluster_file, "copy", *paths, "--part=0/2", "--timeout=3")
-    staging, progress = target.list_tables()
-    target.drop_table(progress.name)
-    target.open_table(staging.name).put([0], [[9]])
-    assert target.import_table("copy", paths).get([0, 1]).tolist() == [[9], [2]]
+    with subprocess.Popen(
+        [EXECUTABLE, "import", "--cluster", target.cluster_file, "copy", *paths]
+    ) as process:
+        while len(infos := target.list_tables()) != 2:
+            assert process.poll() is None
+        staging = target.open_table(infos[0].name)
+        while not staging.get(0).any():
+            assert process.poll() is None
+        process.send_signal(signal.SIGSTOP)
+        try:
+            copy = target.import_table("copy", paths)
+            sections = (copy, copy.open_optimizer_state("adagrad"))
+            for section in sections:
+                section.put(ids, np.full((len(ids), 1), 9))
+        finally:
+            process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0
+    assert all((section.get(ids) == 9).all() for section in sections)
+    assert [info.name for info in target.list_tables()] == ["copy"]
 
 
 def test_backup_options_are_checked(source, tmp_path):

@@ -2,7 +2,7 @@
 
 import batchstore
 import numpy as np
-from support.local_cluster import run_batchstore
+from support.local_cluster import get_error, run_batchstore
 
 
 def test_a_snapshot_is_restored_after_a_restart(cluster):
@@ -17,3 +17,18 @@ def test_a_snapshot_is_restored_after_a_restart(cluster):
         assert (table.get(ids) == 2).all()
         run_batchstore("table", "restore", "--cluster", cluster.cluster_file, "items", "saved")
         assert (table.get(ids) == 1).all()
+
+
+def test_one_command_covers_several_tables(cluster):
+    option = ("--cluster", cluster.cluster_file)
+    names = ("items", "items-1", "users", "users-1")
+    with batchstore.connect(cluster.cluster_file) as client:
+        tables = [client.create_table(name, 1, 1) for name in names[::2]]
+        assert "'users' has no snapshot name" in get_error("table", "snapshot", *option, *names[:3])
+        run_batchstore("table", "snapshot", *option, *names)
+        for table in tables:
+            table.put([0], [[1]])
+        run_batchstore("table", "restore", *option, *names)
+        for table in tables:
+            table.add([0], [[2]])
+        assert [table.get(0)[0] for table in tables] == [2, 2]

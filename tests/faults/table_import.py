@@ -77,7 +77,7 @@ class TableImport:
 
     def check_rows(self) -> None:
         output_file = self.cluster.directory / "output.npy"
-        run_batchstore("export", *self.target, output_file, "--timeout", 120)
+        run_batchstore("export", *self.target, output_file, "--no-snapshot", "--timeout", 120)
         assert np.array_equal(np.load(output_file), self.rows)
         output_file.unlink()
 

@@ -117,6 +117,23 @@ def test_queued_writes_survive_exit_and_garbage_collection(local_cluster, create
     assert table.get(0)[0] == 8
 
 
+def enqueue_failing_write(table, flushes):
+    table.client.enqueue_writes([Add(table, [0], ONES)])
+    if flushes:
+        with pytest.raises(batchstore.UnwrittenRowError):
+            table.client.flush()
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_an_error_that_nobody_receives_fails_the_process(create_table, method, flushes):
+    arguments = (create_table(unwritten_rows="error"), flushes)
+    process = multiprocessing.get_context(method).Process(target=enqueue_failing_write, args=arguments)
+    process.start()
+    process.join()
+    assert process.exitcode == (0 if flushes else 1)
+
+
 def test_futures_are_awaitable(client, create_table, pause_nodes):
     table = create_table()
 

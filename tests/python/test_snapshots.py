@@ -1,10 +1,13 @@
 """Snapshots of a table, and restores from them."""
 
 import pickle
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
 import numpy as np
 import pytest
+from support.local_cluster import wait_until
 
 IDS = np.arange(50)
 
@@ -86,3 +89,74 @@ def test_mistakes_are_refused_and_lose_nothing(client):
     assert (table.get(IDS) == 2).all()
     for name in ("newer", "older", "guarded", "unrelated"):
         client.drop_table(name)
+
+
+def test_several_tables_share_one_instant(client, create_table):
+    tables = [create_table(50) for _ in range(26)]
+    names = {table: f"{table.name}-saved" for table in tables}
+    is_finished = threading.Event()
+
+    def count_in_order():
+        while not is_finished.is_set():
+            for table in tables:
+                table.add([0], np.ones((1, 4)))
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(count_in_order)
+        try:
+            wait_until(lambda: tables[-1].get(0)[0] > 0, "each table has been written")
+            snapshots = client.create_snapshots(names)
+        finally:
+            is_finished.set()
+        writer.result()
+    counts = [snapshot.get(0)[0] for snapshot in snapshots]
+    assert [snapshot.name for snapshot in snapshots] == list(names.values())
+    assert counts == sorted(counts, reverse=True)
+    assert counts[0] - counts[-1] <= 1
+
+    for table in tables:
+        put_value(table, -1)
+    client.restore_snapshots(names.items())
+    client.write_many([batchstore.Add(table, [0], np.ones((1, 4))) for table in tables])
+    assert [table.get(0)[0] - 1 for table in tables] == counts
+
+
+def test_one_bad_pair_changes_no_table(client, local_cluster, create_table):
+    first, second = create_table(), create_table()
+    saved, new = f"{first.name}-saved", f"{first.name}-new"
+    first.create_snapshot(saved)
+    put_value(first, 1)
+    foreign = local_cluster.connect().open_table(second.name)
+    for call, snapshots, error, message in [
+        (client.restore_snapshots, {first: saved, second: new}, batchstore.NotFoundError, "does not exist"),
+        (client.create_snapshots, {first: new, second: saved}, batchstore.AlreadyExistsError, "exists"),
+        (client.create_snapshots, {first: new, second: new}, batchstore.InvalidArgumentError, "twice"),
+        (
+            client.create_snapshots,
+            {first: new, foreign: "x"},
+            batchstore.InvalidArgumentError,
+            "another client",
+        ),
+        (client.create_snapshots, {first.name: new}, TypeError, "Table"),
+        (client.restore_snapshots, [saved], TypeError, "pairs"),
+    ]:
+        with pytest.raises(error, match=message):
+            call(snapshots)
+    assert (first.get(IDS) == 1).all()
+    assert new not in [info.name for info in client.list_tables()]
+    assert client.create_snapshots({}) == []
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_the_replacement_of_a_table_with_a_snapshot_is_refused_before_the_transfer(
+    client, create_table, tmp_path, is_backup
+):
+    table = create_table()
+    put_value(table, 1)
+    path = tmp_path / ("backup.safetensors" if is_backup else "rows.npy")
+    table.create_snapshot(f"{table.name}-saved").export(path, written_only=is_backup)
+    infos, reports = client.list_tables(), []
+    with pytest.raises(batchstore.InvalidArgumentError, match="drop the snapshot first"):
+        client.import_table(table.name, path, replace=True, progress=lambda *counts: reports.append(counts))
+    assert not reports
+    assert client.list_tables() == infos

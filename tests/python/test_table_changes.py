@@ -102,6 +102,15 @@ def test_no_lookup_of_a_follower_fails_or_mixes_tables(
     assert [table.rows for table in client.list_tables() if table.name == name] == [105]
 
 
+def test_a_follower_waits_for_a_queued_write_to_the_new_table(client, create_table):
+    name = create_table(4096, 1024).name
+    follower = client.open_table(name, follow_name=True)
+    table = create_table(4096, 1024)
+    client.rename_table(table.name, name, replace=True)
+    client.enqueue_writes([batchstore.Put(table, range(4096), np.ones((4096, 1024), np.float32))])
+    assert follower.get(4095).all()
+
+
 def test_the_commands_resize_rename_and_replace(client, local_cluster, create_table, tmp_path):
     table, other = create_table(), create_table()
     cluster_option = ("--cluster", local_cluster.cluster_file)

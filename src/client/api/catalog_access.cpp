@@ -5,7 +5,8 @@ namespace batchstore::client {
 Result<CatalogReply> submit_command(const Client::State& client, const CatalogCommand& command,
                                     Duration timeout) {
   CatalogReply result;
-  const auto start_call = [&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+  const auto start_call = [&](ClientCore& core, const CallPart&, Duration deadline,
+                              StatusCallback on_complete) {
     return core.submit_command(
         command, deadline,
         [&result, on_complete = std::move(on_complete)](Result<CatalogReply> reply) mutable {
@@ -30,6 +31,15 @@ Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Res
   if (!spec.ok()) return spec.get_status();
   return Table(std::make_shared<Table::State>(
       Table::State{client, std::make_shared<client::TableBinding>(*spec, parent, follows_name)}));
+}
+
+Table bind_to_current_name(const Table& table) {
+  const Table::State& state = table.get_state();
+  const std::shared_ptr<const TableSpec> parent = state.binding->get_parent();
+  TableSpec named = parent ? *parent : *state.binding->get_spec();
+  named.creation_id = get_named_identity(named);
+  return parent ? *make_table(state.client, *state.binding->get_spec(), &named)
+                : *make_table(state.client, named);
 }
 
 Status wait_for_write_queue(const Client::State& client) {

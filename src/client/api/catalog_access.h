@@ -12,6 +12,9 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const
 // `parent` is null unless `spec` is an optimizer's state.
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
                          const TableSpec* parent = nullptr, bool follows_name = false);
+// Returns a handle of `table`, or of an optimizer state, whose writes end with kNotFound once the table has
+// been renamed.
+Table bind_to_current_name(const Table& table);
 // Waits for the client's queued writes, and leaves their errors to Client::flush.
 Status wait_for_write_queue(const Client::State& client);
 

@@ -28,8 +28,9 @@ Status update_binding(const Table::State& table, const CatalogCommand& command) 
 }
 
 // Also flushes the client's queued writes.
-Result<std::vector<NamedSnapshot>> prepare_snapshots(const Client& client, const Client::State& state,
+Result<std::vector<NamedSnapshot>> prepare_snapshots(const Client& client,
                                                      std::span<const TableSnapshot> snapshots) {
+  const Client::State& state = client.get_state();
   if (Status status = client::wait_for_write_queue(state); !status.ok()) return status;
   std::vector<NamedSnapshot> arguments;
   for (const auto& [table, name] : snapshots) {
@@ -114,7 +115,7 @@ Status Client::rename_table(const std::string& name, const std::string& new_name
 }
 
 Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapshot> snapshots) const {
-  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, *state_, snapshots);
+  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CreateSnapshots{*arguments});
   if (!tables.ok()) return tables.get_status();
@@ -128,7 +129,7 @@ Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapsho
 }
 
 Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const {
-  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, *state_, snapshots);
+  const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   return update_catalog(*state_, RestoreSnapshots{*arguments}).get_status();
 }
@@ -207,7 +208,8 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
 const ClientOptions& Client::get_options() const { return state_->options; }
 
 Status Client::open_connections(std::chrono::nanoseconds timeout) const {
-  const auto start_call = [](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+  const auto start_call = [](ClientCore& core, const client::CallPart&, Duration deadline,
+                             StatusCallback on_complete) {
     return core.open_connections(deadline, std::move(on_complete));
   };
   return state_->thread->run_call(timeout, start_call);

@@ -83,6 +83,17 @@ Status ClientThread::run_call(Duration timeout, CallStarter start_call) {
 void ClientThread::schedule_operation(const OperationPointer& operation) {
   if (operation->phase == Phase::kCompleted) return;
   operations_.insert(operation);
+  const bool is_waiting = wait_for_queued_writes(operation);
+  if (operation->request.is_queued_write) {
+    QueuedWrite& write = queued_writes_.emplace_back(QueuedWrite{operation.get()});
+    for (const CallPart& part : operation->request.parts) {
+      for (const int64_t id : part.ids) write.rows.emplace(part.table, id);
+    }
+  }
+  if (!is_waiting) start_operation(operation);
+}
+
+bool ClientThread::wait_for_queued_writes(const OperationPointer& operation) {
   const CallParts& parts = operation->request.parts;
   for (QueuedWrite& write : queued_writes_) {
     const auto shares_row = [&](const CallPart& part) {
@@ -92,18 +103,14 @@ void ClientThread::schedule_operation(const OperationPointer& operation) {
     write.dependents.push_back(operation);
     ++operation->pending_count;
   }
-  if (operation->request.is_queued_write) {
-    QueuedWrite& write = queued_writes_.emplace_back(QueuedWrite{operation.get()});
-    for (const CallPart& part : parts) {
-      for (const int64_t id : part.ids) write.rows.emplace(part.table, id);
-    }
-  }
-  if (operation->pending_count == 0) return start_operation(operation);
+  if (operation->pending_count == 0) return false;
+  operation->phase = Phase::kWaiting;
   operation->waiting_timer = engine_->loop->create_timer([this, waiting = std::weak_ptr(operation)] {
     complete_operation(waiting.lock(),
                        {ErrorCode::kTimeout, "timed out behind a queued write to the same rows"});
   });
   operation->waiting_timer->set_deadline(operation->deadline);
+  return true;
 }
 
 void ClientThread::start_operation(const OperationPointer& operation) {
@@ -130,11 +137,19 @@ void ClientThread::refresh_bindings(const OperationPointer& operation) {
 }
 
 void ClientThread::start_parts(const OperationPointer& operation) {
+  bool has_new_table = false;
+  for (CallPart& part : operation->request.parts) {
+    if (!part.binding) continue;
+    part.spec = part.binding->get_spec();
+    if (part.binding->follows_name())
+      has_new_table |= std::exchange(part.table, part.spec->id) != part.spec->id;
+  }
+  if (has_new_table && wait_for_queued_writes(operation)) return;
   operation->phase = Phase::kRunning;
   operation->pending_count = operation->request.parts.size();
   if (operation->pending_count == 0) return complete_operation(operation, {});
   for (CallPart& part : operation->request.parts) {
-    part.call = part.start_call(*engine_->core, operation->deadline, [this, operation](Status status) {
+    part.call = part.start_call(*engine_->core, part, operation->deadline, [this, operation](Status status) {
       merge_status(operation->status, std::move(status));
       if (--operation->pending_count == 0) finish_parts(operation);
     });

@@ -14,9 +14,11 @@
 namespace batchstore {
 namespace client {
 
-// Starts a call on the I/O thread. A lookup may be started again.
-using CallStarter =
-    absl::AnyInvocable<CallId(ClientCore& core, Duration deadline, StatusCallback on_complete)>;
+struct CallPart;
+
+// Starts the call of `part` on the I/O thread. A lookup may be started again.
+using CallStarter = absl::AnyInvocable<CallId(ClientCore& core, const CallPart& part, Duration deadline,
+                                              StatusCallback on_complete)>;
 
 // One call of the core. `table` and `ids` name the rows on which it must follow the queued writes.
 struct CallPart {
@@ -24,7 +26,9 @@ struct CallPart {
   TableId table = 0;
   std::span<const int64_t> ids;
   std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.
-  CallId call = 0;                        // Set when it starts.
+  // Set when it starts.
+  std::shared_ptr<const TableSpec> spec;  // The binding's.
+  CallId call = 0;
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
 
@@ -69,8 +73,10 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   };
 
   void run_loop();
-  // Starts `operation`, or makes it a dependent of the queued writes with which it shares a row.
   void schedule_operation(const OperationPointer& operation);
+  // Makes `operation` a dependent of the queued writes with which it shares a row. Returns whether there is
+  // one.
+  bool wait_for_queued_writes(const OperationPointer& operation);
   void start_operation(const OperationPointer& operation);
   void start_parts(const OperationPointer& operation);
   void finish_parts(const OperationPointer& operation);

@@ -53,12 +53,11 @@ Status check_writable(const TableBinding& binding) {
 
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
                           std::span<uint64_t> versions, bool is_background) {
-  return {
-      [=, binding = table.binding.get()](ClientCore& core, Duration deadline, StatusCallback on_complete) {
-        return core.get_rows(*binding->get_spec(), {ids, rows, versions, is_background}, deadline,
-                             std::move(on_complete));
-      },
-      get_written_table(*table.binding)->id, ids, table.binding};
+  return {[=](ClientCore& core, const CallPart& part, Duration deadline, StatusCallback on_complete) {
+            return core.get_rows(*part.spec, {ids, rows, versions, is_background}, deadline,
+                                 std::move(on_complete));
+          },
+          get_written_table(*table.binding)->id, ids, table.binding};
 }
 
 Status validate_write(const TableWrite& write) {
@@ -102,7 +101,8 @@ CallPart make_write_part(const TableWrite& write) {
   }
   const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
   return {[binding = table.binding.get(), update, kind, ids = write.ids, values = write.values,
-           versions = write.versions](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+           versions = write.versions](ClientCore& core, const CallPart&, Duration deadline,
+                                      StatusCallback on_complete) {
             const std::shared_ptr<const TableSpec> spec = get_written_table(*binding);
             if (update)
               return core.update_rows(*spec, *update, ids, values, versions, deadline,

@@ -45,8 +45,8 @@ Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, st
     return client::fail_operation(std::move(status), options.on_complete);
   const auto id_owner = std::make_shared<const int64_t>(id);
   auto start_call = [id_owner, expected_version, row, binding = state_->binding.get(),
-                     versions = options.versions](ClientCore& core, Duration deadline,
-                                                  StatusCallback on_complete) {
+                     versions = options.versions](ClientCore& core, const client::CallPart&,
+                                                  Duration deadline, StatusCallback on_complete) {
     return core.write_rows(*binding->get_spec(), WriteKind::kCompareAndSet, {id_owner.get(), 1}, row,
                            expected_version, versions, deadline, std::move(on_complete));
   };

@@ -1,8 +1,22 @@
 #include "client/api/write_queue.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
 
 namespace batchstore::client {
+
+void fail_process_at_exit() {
+  static std::atomic<pid_t> failed_process = 0;  // A forked child inherits the handler.
+  if (failed_process.exchange(getpid()) != 0) return;
+  const auto replace_status = [](int status, void*) {
+    // In glibc, a nested exit continues with the remaining handlers.
+    if (status == 0 && failed_process == getpid()) std::exit(EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
+  };
+  on_exit(replace_status, nullptr);
+}
 
 Status WriteQueue::check_calling_thread() const {
   if (!thread_.is_in_this_process()) return make_forked_client_status();
@@ -63,6 +77,7 @@ void WriteQueue::drain() {
   if (!check_calling_thread().ok()) return;
   if (const Status status = flush(); !status.ok()) {
     std::ignore = std::fputs(fmt::format("batchstore: {}\n", status.message).c_str(), stderr);
+    fail_process_at_exit();
   }
 }
 

@@ -5,6 +5,9 @@
 
 namespace batchstore::client {
 
+// Makes the exit status of this process 1 if it would be 0.
+void fail_process_at_exit();
+
 class WriteQueue {
  public:
   WriteQueue(ClientThread& thread, size_t capacity) : thread_(thread), capacity_(capacity) {}
@@ -13,7 +16,7 @@ class WriteQueue {
   Result<Operation> enqueue_writes(OperationRequest request);
   bool wait_for_writes(size_t max_count, Duration timeout) const;
   Status flush();
-  // Flushes, and logs an error that no caller can receive any more.
+  // Flushes. An error, which no caller can receive any more, is printed and fails the process at its exit.
   void drain();
 
  private:
