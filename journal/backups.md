@@ -35,7 +35,9 @@ table with one progress row per part is enough, and gives resumption too. Each r
 without it, dropping the staging table and repeating the command would have skipped rows.
 
 The first version used plain puts. A process that was paused, and continued after a second run had finished, could then overwrite
-newer updates with one batch. Each row is now a compare-and-set from version 0, and a mismatch means that it is already restored.
+newer updates with one batch. The second made each row a compare-and-set from version 0, but optimizer states have none, and reading their versions
+first left a gap between two calls. Now the puts name the staging table by its name as well as its identity, so the primaries refuse them after the
+rename. Before it, all attempts put the same values. That covers the states too, and puts whole batches again.
 
 ## The snapshot of an export
 
@@ -43,7 +45,8 @@ newer updates with one batch. Each row is now a compare-and-set from version 0, 
 |---|---|
 | The exporter alone | A SIGKILL leaves a snapshot that grows and blocks restores |
 | The import registry, by connection | Its state is lost with group 0's leader, and an export runs for hours |
-| **A lease in the catalog entry** | Chosen. A renewal names the entry's generation, so 512 parts cause about as many etcd writes as one |
+| A lease in the catalog entry | Release 0.4.0. Each renewal wrote a view in every group |
+| **A lease in the memory of group 0's leader** | Chosen. Each part repeats its whole state, and a successor starts every lease anew |
 
 Parts that join a shared snapshot whenever they start could all succeed with different snapshots, which the user would learn at the
 restore. So each part waits until all hold the same one.
@@ -62,9 +65,7 @@ Applying an increment to a table in place was rejected: readers would see half o
 base. The importer merges the chain by binary search instead, which keeps the bulk import for dense tables. A corrupt id could hide a
 changed row from that search, so a miss verifies the rows on both sides.
 
-Putting an optimizer state also writes its row, so a part puts a row before its states. States have no compare-and-set, so the part reads
-their versions first. A process that is paused between those two calls until a repeated import has finished can still overwrite one batch
-of states.
+Putting an optimizer state also writes its row, so a part puts a row before its states.
 
 ## Builds for the upgrade test
 

@@ -64,7 +64,7 @@ class GroupWriter {
   WriteWindow window_;
   Writes writes_;
   // During process_due_writes: the attempts of unsent_source_ that are not yet in a request.
-  const WriteSource* unsent_source_ = nullptr;
+  WriteSource* unsent_source_ = nullptr;
   absl::btree_map<ServerId, std::vector<RowWrite>> unsent_attempts_;
   // By Write::retry_count. Writes that fail together are retried together.
   absl::btree_map<uint32_t, Duration> retry_times_;

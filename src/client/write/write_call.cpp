@@ -64,12 +64,23 @@ void WriteCall::on_group_change() {
   }
 }
 
-// Unless something shows that the call preceded the restore, only its handle did, and it continues.
 void WriteCall::handle_restore(uint64_t restore_generation) {
   if (restore_generations_.size() > kMaxTableCount) restore_generations_.clear();
   restore_generations_[operation_.creation_id] = restore_generation;
-  if (completed_count_ == 0 && restore_generation <= observed_generation_)
-    operation_.restore_generation = std::max(operation_.restore_generation, restore_generation);
+  reported_generation_ = std::max(reported_generation_, restore_generation);
+}
+
+bool WriteCall::precedes_restore(uint64_t restore_generation) const {
+  return restore_generation > operation_.restore_generation &&
+         (completed_count_ != 0 || restore_generation > observed_generation_);
+}
+
+// If only the handle preceded a restore, the call continues. It decides that as late as possible, so that a
+// process that was paused first reads all the replies that have arrived.
+const WriteOperation& WriteCall::prepare_operation() {
+  if (!precedes_restore(reported_generation_))
+    operation_.restore_generation = std::max(operation_.restore_generation, reported_generation_);
+  return operation_;
 }
 
 size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
@@ -111,7 +122,7 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
     case ReplyCode::kOutdatedTable:
-      if (result.version <= operation_.restore_generation) return {};
+      if (!precedes_restore(result.version)) return {};
       [[fallthrough]];
     case ReplyCode::kRestored:
       return {ErrorCode::kCancelled, "a restore of a snapshot ended the write to " + row};

@@ -25,7 +25,7 @@ class WriteCall final : public Call, private WriteSource {
             StatusCallback on_complete);
 
  private:
-  const WriteOperation& get_operation() const override { return operation_; }
+  const WriteOperation& prepare_operation() override;
   const Call& get_call() const override { return *this; }
   size_t get_row_cost() const override;
   std::optional<Row> take_next_row(GroupId group) override;
@@ -42,6 +42,8 @@ class WriteCall final : public Call, private WriteSource {
   Status get_abort_status(Status cause) const override;
 
   Status validate_arguments() const;
+  // Returns whether the call is known to have begun before the end of that restore.
+  bool precedes_restore(uint64_t restore_generation) const;
 
   ClientContext& context_;
   const GroupClients& groups_;
@@ -57,6 +59,7 @@ class WriteCall final : public Call, private WriteSource {
   Duration last_completion_time_ = Duration::min();
   // The restores after this generation of the catalog are known to have ended after the call began.
   uint64_t observed_generation_ = UINT64_MAX;
+  uint64_t reported_generation_ = 0;  // Of the last restore that a primary has named.
   Status result_;
 };
 

@@ -18,7 +18,8 @@ class WriteSource {
 
   virtual ~WriteSource() = default;
   virtual const Call& get_call() const = 0;
-  virtual const WriteOperation& get_operation() const = 0;
+  // Is called for each request, just before it is sent.
+  virtual const WriteOperation& prepare_operation() = 0;
   // Returns what each row counts against a window.
   virtual size_t get_row_cost() const = 0;
   // Returns the next row of `group`, which must be passed to complete_row, or nullopt if none is left.
@@ -27,7 +28,7 @@ class WriteSource {
   virtual RowWrite make_row_write(uint32_t index) const = 0;
   // Returns the error for a result that no retry can change, or OK for any other result.
   virtual Status describe_rejection(uint32_t index, const WriteResult& result) const = 0;
-  // A primary knows of a later restore than get_operation() names.
+  // A primary knows of a later restore than a request named.
   virtual void handle_restore(uint64_t restore_generation) = 0;
   // After a row has failed, only the attempts that are in doubt are settled.
   virtual bool has_failed() const = 0;

@@ -136,6 +136,33 @@ INSTANTIATE_TEST_SUITE_P(, DelayedWrite,
                          testing::Combine(testing::Values(MessageType::kWriteRequest, MessageType::kPrepare),
                                           testing::Bool()));
 
+TEST_F(Operations, APausedClientDoesNotResumeAWriteOfWhichARestoreUndidAPart) {
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  const std::string host = cluster_->servers[0].get_name();
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const MessageType type = get_message_type(info.frame);
+    intercepted_count_ += type == MessageType::kWriteRequest ? 1 : 0;
+    const bool is_held = (type == MessageType::kWriteRequest && info.destination == host) ||
+                         (type == MessageType::kWriteReply && info.source != host);
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const PendingCall write = start_increment(0);
+  wait_for_interception();
+  get_client(0).pause();
+  EXPECT_EQ(wait_for_call(start_restore(1)), ErrorCode::kOk);
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const bool is_held = get_message_type(info.frame) == MessageType::kWriteReply && info.source != host;
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  cluster_->world.links.retry_held_frames();
+  run_for(100ms);  // The refusal arrives before the acknowledgements.
+  release_frames();
+  run_for(100ms);
+  get_client(0).resume();
+  EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_EQ(read_values(), zeros_);
+}
+
 TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
   ASSERT_TRUE(run_command(RenameTable{values_, "staging"}).ok());
   TableSpec staging = values_;
@@ -147,7 +174,7 @@ TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
   ASSERT_TRUE(run_command(RenameTable{staging, "published"}, 1).ok());
   run_for(100ms);
   release_frames();
-  EXPECT_EQ(wait_for_call(write), ErrorCode::kNotFound);
+  EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
   values_ = staging;
   EXPECT_EQ(read_values(), ones_);
 }
