@@ -62,6 +62,14 @@ add_model_instance(replication promotion_after_takeover
          "FIRST_VIEW_CONDITION=committed_version != 0"
   RULES PROMOTE_WITH_COMMITS PROMOTE_WITH_PENDING)
 
+add_model_instance(snapshots restore MACROS RESTORE EVICTIONS=1
+  RULES COPY_BEFORE_FOLD RESTORE_IF_STABLE RESTORE_PAUSES READ_AWAITS_RESTORE ERASE_ROLLED_BACK READ_RESTORED
+        REFUSE_SUPERSEDED)
+add_model_instance(snapshots snapshot_and_rebuilds MACROS EVICTIONS=2
+  RULES COPY_IF_CAUGHT_UP MARK_LOSS KEEP_LOSS COUNT_INCOMPLETE)
+add_model_instance(snapshots snapshot_and_repair MACROS REPAIRS=1 SKIP_LIMIT=1
+  RULES COPY_WITH_WHOLE_LOG COPY_BEFORE_REPAIR REPAIR_WITHIN_VIEW PUBLISH_IF_STABLE)
+
 add_model_instance(confirmation confirmation MACROS RESTARTS=1 VIEW_CHANGES
   RULES FRESH_REPLIES NEWEST_TERM WITNESSES_NEED_LEASE FENCE_POSITIONS FENCE_WITNESSES WAIT_AFTER_RESTART
         FENCE_AFTER_VIEW BOTH_QUORUMS DROP_REPLACED_SERVER)
@@ -79,3 +87,5 @@ add_model_instance(replication rebuild_before_takeover LARGE
 add_model_instance(replication rejoin_before_takeover LARGE
   MACROS EVICTED_HOLDER=1 "VIEWS=REJOIN(1),PROMOTE(1),TAKEOVER" OLD_LEADER)
 add_model_instance(confirmation stopped_clocks_and_views LARGE MACROS RESTARTS=1 VIEW_CHANGES STOPPED_CLOCKS)
+add_model_instance(snapshots restore_and_repair LARGE MACROS RESTORE REPAIRS=1 SKIP_LIMIT=1)
+add_model_instance(snapshots restore_and_rebuilds LARGE MACROS RESTORE EVICTIONS=2 WRITES=3)

@@ -1,4 +1,4 @@
-/* Macros that both models use. */
+/* Macros that all models use. */
 
 /* -DREMOVED_RULE=NAME removes one rule. Each model numbers its rules from 1. */
 #ifndef REMOVED_RULE
