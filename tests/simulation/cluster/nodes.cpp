@@ -78,6 +78,16 @@ void ServerNode::crash_during_recovery(uint64_t operation_count) {
   crash();
 }
 
+void ServerNode::set_disk_capacity(uint64_t capacity_bytes, bool must_keep_running) {
+  disk_.get_behavior().capacity_bytes = capacity_bytes;
+  must_keep_running_ = must_keep_running;
+}
+
+void ServerNode::check_stop_cause(const absl::Status& cause) {
+  if (must_keep_running_ && absl::IsResourceExhausted(cause))
+    get_context().monitor.report_violation(get_name() + " stopped on a full disk: " + cause.ToString());
+}
+
 absl::Status ServerNode::start_program(Process& process) {
   const NodeContext& context = get_context();
   files_ = disk_.open_file_system(process.get_runtime());
@@ -88,10 +98,12 @@ absl::Status ServerNode::start_program(Process& process) {
   };
   const auto exit_process = [this, &process](const absl::Status& cause) {
     spdlog::info("stopped: {}", cause.ToString());
+    check_stop_cause(cause);
     process.get_runtime().schedule_after({}, [this] { crash(); });
   };
   auto server = Server::start({get_config(), context.layout, id_, process.get_runtime(),
                                process.get_network(), *files_, check_token, exit_process});
+  check_stop_cause(server.status());
   if (!server.ok()) return server.status();
   server_ = *std::move(server);
   return absl::OkStatus();

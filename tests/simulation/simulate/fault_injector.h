@@ -74,6 +74,7 @@ class FaultInjector {
   void hold_message_type();
   // In disk_faults.cpp.
   void fill_disk();
+  void fill_all_disks();
   void stall_disk();
   void fail_disk_operations();
   void corrupt_symbols();

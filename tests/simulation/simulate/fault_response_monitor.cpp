@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/check.h"
+#include "config/cluster_layout.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -18,8 +19,13 @@ bool has_same_role(const Member& left, const Member& right) {
 
 FaultResponseMonitor::FaultResponseMonitor(SimulatedCluster& cluster)
     : cluster_(cluster), initial_failed_load_count_(count_failed_loads()) {
+  const Catalog catalog = cluster.get_catalog();
+  // No change has waited for a group that is not active, so it may have an older catalog.
+  const uint32_t active_count =
+      get_active_group_count(cluster.config, cluster.layout->get_parameters(), catalog.group_count);
   for (GroupId group = 0; group < cluster.config.group_count; ++group)
-    last_fences_.push_back({.view = cluster.get_view(group), .catalog = cluster.get_catalog()});
+    last_fences_.push_back(
+        {.view = cluster.get_view(group), .catalog = group < active_count ? catalog : Catalog{}});
   cluster.set_frame_hook([this](const FrameInfo& info) {
     if (Fence fence; decode_message(info.frame, fence)) check_fence(fence);
     return FrameAction::kDeliver;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "simulation/cluster/final_checks.h"
+#include "simulation/simulate/cluster_expansion.h"
 #include "simulation/simulate/fault_response_monitor.h"
 #include "simulation/simulate/random_options.h"
 
@@ -33,7 +34,8 @@ void run_faults(SimulatedCluster& cluster, Duration duration) {
   }
 }
 
-bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archive, FaultMode mode) {
+bool run_phase(SimulatedCluster& cluster, Workload& workload, ClusterExpansion& expansion,
+               DiskArchive& archive, FaultMode mode) {
   static constexpr std::array kModeNames = {"unlimited", "rollback", "survivable", "outage"};
   spdlog::info("phase with {} faults", kModeNames.at(static_cast<size_t>(mode)));
   Random& random = cluster.world.events.get_random();
@@ -48,13 +50,15 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, DiskArchive& archi
     run_faults(cluster, random.draw_duration(1s, 3s));
     workload.stop_workers();  // Before the faults end.
   } else {
+    expansion.start_steps();
     workload.start_workers({random.draw_element({10ms, 500ms}), 5s});
     run_faults(cluster, random.draw_duration(1s, 5s) * (mode == FaultMode::kOutage ? 2 : 1));
   }
   check_histories(cluster);
   spdlog::info("ending all faults");
   // Members must return while the workload still runs.
-  if (!faults.end_faults() || !cluster.wait_until_in_sync(kRecoveryTimeout) || !workload.stop_workers()) {
+  if (!faults.end_faults() || !expansion.wait_for_started_steps() ||
+      !cluster.wait_until_in_sync(kRecoveryTimeout) || !workload.stop_workers()) {
     return false;
   }
   spdlog::info("checking rows and symbols");
@@ -128,16 +132,18 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   draw_environment(cluster);
   Random& random = cluster.world.events.get_random();
   Workload workload(cluster);
+  ClusterExpansion expansion(cluster);
   DiskArchive archive;
   using enum FaultMode;
-  bool is_passing = options.mode.value_or(kOutage) == kOutage && random.draw_boolean(0.15)
-                        ? start_degraded(cluster, workload) && run_phase(cluster, workload, archive, kOutage)
-                        : start_in_sync(cluster, workload) &&
-                              (!random.draw_boolean(0.25) || run_fault_free_phase(cluster, workload));
+  bool is_passing =
+      options.mode.value_or(kOutage) == kOutage && random.draw_boolean(0.15)
+          ? start_degraded(cluster, workload) && run_phase(cluster, workload, expansion, archive, kOutage)
+          : start_in_sync(cluster, workload) &&
+                (!random.draw_boolean(0.25) || run_fault_free_phase(cluster, workload));
   for (uint64_t count = random.draw_integer(1, 3); count > 0 && is_passing; --count) {
     const FaultMode mode =
         random.draw_element({kUnlimited, kUnlimited, kUnlimited, kRollback, kSurvivable, kOutage});
-    is_passing = run_phase(cluster, workload, archive, options.mode.value_or(mode));
+    is_passing = run_phase(cluster, workload, expansion, archive, options.mode.value_or(mode));
   }
   return {cluster.monitor.get_violation().value_or(""), cluster.world.events.get_digest(),
           count_successful_operations(cluster), cluster.world.events.get_time()};

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/cluster_layout.h"
 #include "placement/placement.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/simulate/random_options.h"
@@ -25,7 +26,11 @@ Workload::Workload(SimulatedCluster& cluster)
       workers_.push_back({&client, false, write_probability, max_think_time});
     }
   }
-  if (random_.draw_boolean(0.5)) workers_.push_back({&cluster.clients.front(), true, 0, 1s});
+  // Only new tables and added rows use an added group.
+  const bool has_added_group = get_active_group_count(cluster.config, cluster.layout->get_parameters(), 0) <
+                               cluster.config.group_count;
+  if (has_added_group || random_.draw_boolean(0.5))
+    workers_.push_back({&cluster.clients.front(), true, 0, 1s});
   if (cluster.config.read_budget != 0 && random_.draw_boolean(0.3)) {
     const Duration think_time = cluster.config.read_budget > 1000 ? 100ms : 40ms;
     workers_.push_back({.client = &cluster.add_client({.cache_bytes = 0}),
