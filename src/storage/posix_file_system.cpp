@@ -2,8 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -135,6 +139,19 @@ class PosixFileSystem final : public FileSystem {
   std::optional<storage::DirectWriter> direct_writer_;
 };
 
+// Btrfs frees an extent only once all of it is overwritten, so overwrites would double a symbol file's space.
+// New files inherit the directory's flag.
+void disable_copy_on_write(int descriptor, const std::filesystem::path& path) {
+  struct statfs file_system {};
+  if (::fstatfs(descriptor, &file_system) != 0 || file_system.f_type != BTRFS_SUPER_MAGIC) return;
+  int flags = 0;
+  if (::ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0) {
+    flags |= FS_NOCOW_FL;
+    if (::ioctl(descriptor, FS_IOC_SETFLAGS, &flags) == 0) return;
+  }
+  spdlog::warn("{}", std::string(make_errno_status("disable copy-on-write for", path).message()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
@@ -146,6 +163,7 @@ absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::fi
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return make_errno_status("open the data directory", path);
   auto files = std::make_unique<PosixFileSystem>(path, descriptor, loop);
+  disable_copy_on_write(descriptor, path);
   if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return files;
   if (errno != EWOULDBLOCK) return make_errno_status("lock", path);
   return absl::FailedPreconditionError(
