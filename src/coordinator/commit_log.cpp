@@ -14,13 +14,13 @@ void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables)
     if (view.members[position].reachable_epoch == view.epoch) activated.insert(position);
   }
   for (const Entry& entry : std::exchange(blocked_entries_, {})) {
-    const auto is_voided_by = [&commit = entry.commit](const RestoreCut& cut) {
+    const auto is_rolled_back_by = [&commit = entry.commit](const RestoreCut& cut) {
       const Epoch epoch = get_stamp_epoch(commit.version);
       return cut.is_final && cut.table == commit.row.table && epoch >= cut.first_epoch &&
              epoch < cut.end_epoch;
     };
     if (tables.find_table(entry.commit.row.table) == nullptr ||
-        std::ranges::any_of(view.restore_cuts, is_voided_by))
+        std::ranges::any_of(view.restore_cuts, is_rolled_back_by))
       continue;
     if (entry.holders.intersects(activated)) {
       BATCHSTORE_PROBE("leader.blocked_commit_announced");

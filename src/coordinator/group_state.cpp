@@ -159,7 +159,7 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
       inherited_index = commits.get_commit_index();
     } else if (unit.is_roll_forward) {
       BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
-      recovery.add_copies(entry.row, unit.copies);
+      recovery.add_synced_holders(entry.row, unit.copies);
     }
   }
   return has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;

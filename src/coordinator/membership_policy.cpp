@@ -62,7 +62,7 @@ void MembershipPolicy::demote_old_disks(GroupView& view) const {
 PositionSet MembershipPolicy::list_eviction_candidates(const GroupView& view,
                                                        const MembershipInput& input) const {
   PositionSet candidates;
-  for (const Position position : view.get_copy_positions()) {
+  for (const Position position : view.get_up_to_date_positions()) {
     const Member& member = view.members[position];
     const DiskCheck check = group_.recovery.get_disk_check(position);
     // Such a member waits for others. Its report is needed to cover its rows.

@@ -39,7 +39,7 @@ Recovery RecoveryRule::compute_recovery() const {
     }
     if (newest == nullptr) continue;
     inherited.insert({row, newest->report.version});
-    recovery.roll_forwards[row] = {.version = newest->report.version, .copies = newest->sources};
+    recovery.roll_forwards[row] = {.version = newest->report.version, .synced_holders = newest->sources};
   }
   return recovery;
 }

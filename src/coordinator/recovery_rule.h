@@ -12,7 +12,7 @@ namespace batchstore {
 // A pending delta that may have been acknowledged. Its row is undecided until the delta commits again.
 struct RollForward {
   Version version = 0;
-  PositionSet copies;              // The members that have the delta, in their current sessions.
+  PositionSet synced_holders;      // The members that have the delta, in their current sessions.
   std::optional<Position> source;  // The one of them that prepares it again.
 };
 

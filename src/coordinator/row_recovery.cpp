@@ -24,7 +24,7 @@ void RowRecovery::add_report(const GroupView& view, Position position, FenceRepl
     if (is_catching_up && delta.prepare_epoch < view.term) continue;
     const auto undecided = roll_forwards_.find(delta.row);
     if (undecided != roll_forwards_.end() && undecided->second.version == delta.version && delta.has_bytes) {
-      undecided->second.copies.insert(position);
+      undecided->second.synced_holders.insert(position);
     }
   }
   members_[position].check = DiskCheck::kUndecided;
@@ -34,7 +34,7 @@ void RowRecovery::add_report(const GroupView& view, Position position, FenceRepl
 void RowRecovery::remove_report(Position position) {
   members_[position].check = DiskCheck::kNoReport;
   members_[position].report = {};
-  for (auto& [row, roll_forward] : roll_forwards_) roll_forward.copies.erase(position);
+  for (auto& [row, roll_forward] : roll_forwards_) roll_forward.synced_holders.erase(position);
 }
 
 void RowRecovery::raise_required_index(Position position, CommitIndex index) {
@@ -56,7 +56,7 @@ void RowRecovery::mark_old_disks(const GroupView& view) {
 
 RowRecovery::Reporters RowRecovery::classify_reporters(const GroupView& view) const {
   Reporters reporters;
-  for (const Position position : view.get_copy_positions()) {
+  for (const Position position : view.get_up_to_date_positions()) {
     const MemberReport& member = members_[position];
     if (member.check == DiskCheck::kNoReport) {
       reporters.silent.insert(position);
@@ -123,7 +123,8 @@ std::vector<CommitEntry> RowRecovery::decide_rows(std::span<const RowClass> cove
 
 bool RowRecovery::is_lost(const RollForward& roll_forward, const PositionSet& holders,
                           const Reporters& reporters, uint32_t skip_limit) const {
-  return !roll_forward.copies.intersects(reporters.current) && is_covered(holders, reporters, skip_limit);
+  return !roll_forward.synced_holders.intersects(reporters.current) &&
+         is_covered(holders, reporters, skip_limit);
 }
 
 bool RowRecovery::has_lost_deltas(const GroupView& view, const TableDirectory& tables) const {
@@ -149,7 +150,7 @@ void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirector
 void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& lagging,
                                  const TableDirectory& tables) {
   for (auto& [row, roll_forward] : roll_forwards_) {
-    const PositionSet candidates = roll_forward.copies & joined;
+    const PositionSet candidates = roll_forward.synced_holders & joined;
     if (roll_forward.source && (candidates - lagging).contains(*roll_forward.source)) continue;
     const Pattern pattern = tables.find_table(row.table)->placement.get_pattern(row.stripe);
     roll_forward.source =
@@ -157,9 +158,10 @@ void RowRecovery::assign_sources(const PositionSet& joined, const PositionSet& l
   }
 }
 
-void RowRecovery::add_copies(const RowKey& row, const PositionSet& copies) {
-  for (const Position position : copies) {
-    if (members_[position].check != DiskCheck::kNoReport) roll_forwards_.at(row).copies.insert(position);
+void RowRecovery::add_synced_holders(const RowKey& row, const PositionSet& synced_holders) {
+  for (const Position position : synced_holders) {
+    if (members_[position].check != DiskCheck::kNoReport)
+      roll_forwards_.at(row).synced_holders.insert(position);
   }
 }
 
@@ -186,7 +188,7 @@ bool RowRecovery::awaits_active_holders(const PositionSet& unreachable, const Ta
 
 bool RowRecovery::may_lack_delta(Position position, const TableDirectory& tables) const {
   return uncovered_holders_.contains(position) || std::ranges::any_of(roll_forwards_, [&](const auto& entry) {
-           return (tables.get_holders(entry.first) - entry.second.copies).contains(position);
+           return (tables.get_holders(entry.first) - entry.second.synced_holders).contains(position);
          });
 }
 

@@ -34,7 +34,7 @@ class RowRecovery {
   bool has_lost_deltas(const GroupView& view, const TableDirectory& tables) const;
   // Gives each roll-forward a source among `joined`, outside `lagging` if possible.
   void assign_sources(const PositionSet& joined, const PositionSet& lagging, const TableDirectory& tables);
-  void add_copies(const RowKey& row, const PositionSet& copies);
+  void add_synced_holders(const RowKey& row, const PositionSet& synced_holders);
   void finish_roll_forward(const RowKey& row) { roll_forwards_.erase(row); }
 
   DiskCheck get_disk_check(Position position) const { return members_[position].check; }

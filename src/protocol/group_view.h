@@ -82,7 +82,7 @@ struct GroupView {
     return std::ranges::any_of(restore_cuts,
                                [&](const RestoreCut& cut) { return cut.table == table && !cut.is_final; });
   }
-  // Returns the epoch before which every committed version of `table` is stable or void.
+  // Returns the epoch before which every committed version of `table` is stable or rolled back.
   Epoch get_final_epoch(TableId table) const {
     Epoch final_epoch = 0;
     for (const SnapshotCut& cut : snapshot_cuts) {
@@ -105,7 +105,7 @@ struct GroupView {
     return get_positions(MemberState::kInSync) | get_positions(MemberState::kCatchingUp);
   }
   // Returns the positions that have every stable commit.
-  PositionSet get_copy_positions() const {
+  PositionSet get_up_to_date_positions() const {
     return get_positions(MemberState::kInSync) | get_positions(MemberState::kUnreachable);
   }
   PositionSet get_lagging_positions() const {

@@ -18,8 +18,8 @@ struct SnapshotCut {
 };
 BATCHSTORE_DECLARE_PROTOBUF(SnapshotCut);
 
-// Once it is final, the versions of `table` from the epochs in [first_epoch, end_epoch) are void: a symbol
-// that contains one stands for the snapshot's symbol. Until then, `table` takes no writes.
+// Once it is final, the versions of `table` from the epochs in [first_epoch, end_epoch) are rolled back: a
+// symbol that contains one stands for the snapshot's symbol. Until then, `table` takes no writes.
 struct RestoreCut {
   TableId snapshot = 0;
   TableId table = 0;

@@ -249,8 +249,8 @@ void GroupWriter::on_server_failure(ServerId server) {
 void GroupWriter::on_view_change() {
   const GroupView& view = leader_.get_view();
   const bool has_changed =
-      primary_candidates_ != view.get_copy_positions() || lagging_ != view.get_lagging_positions();
-  primary_candidates_ = view.get_copy_positions();
+      primary_candidates_ != view.get_up_to_date_positions() || lagging_ != view.get_lagging_positions();
+  primary_candidates_ = view.get_up_to_date_positions();
   lagging_ = view.get_lagging_positions();
   for (auto& [request_id, write] : writes_) {
     if (write.server) {

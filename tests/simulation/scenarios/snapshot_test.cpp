@@ -230,7 +230,7 @@ TEST_P(HealthySnapshots, PauseWritesBrieflyAndStoreOnlyChangedSymbols) {
   EXPECT_GE(count_symbols(), symbol_count);
 }
 
-TEST_P(HealthySnapshots, AnOldDiskFoldsNoDeltaThatTheFirstOfTwoRestoresVoided) {
+TEST_P(HealthySnapshots, AnOldDiskFoldsNoDeltaThatTheFirstOfTwoRestoresRolledBack) {
   const auto create_snapshot = [&] { snapshots_.emplace_back(*take_snapshot("empty"), Rows(kRowCount)); };
   ServerNode& server = cluster_.servers[0];
   create_snapshot();

@@ -25,7 +25,7 @@ TEST(RecoveryRule, RollsForwardADeltaThatOneHolderHas) {
   rule.add_report(9, {kRow, 0, kFirst, 5, false});
   const Recovery recovery = rule.compute_recovery();
   EXPECT_THAT(recovery.commits, IsEmpty());
-  EXPECT_TRUE(recovery.roll_forwards.at(kRow).copies.contains(9));
+  EXPECT_TRUE(recovery.roll_forwards.at(kRow).synced_holders.contains(9));
   EXPECT_EQ(recovery.roll_forwards.at(kRow).version, kFirst);
 }
 
