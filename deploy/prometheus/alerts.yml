@@ -16,9 +16,7 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has no leader that plans reads. Check its coordinators and etcd."
       - alert: BatchstoreWritesBlocked
-        expr: >-
-          batchstore_group_accepts_writes == 0
-          or ignoring (state) batchstore_group_members{state="unreachable"} > 0
+        expr: batchstore_group_accepts_writes == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -87,12 +87,14 @@ struct NodeProcess {
   }
 
   // Returns when the loop is stopped. The metrics endpoint stays up until this object is destroyed.
-  absl::Status run_loop(std::function<MetricFamilies()> collect_metrics) {
+  absl::Status run_loop(const std::function<MetricFamilies()>& collect_metrics) {
     if (!node.config->metrics_address.empty()) {
       BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> addresses,
                                   list_bind_addresses(config, *node.config, node.config->metrics_address));
-      BATCHSTORE_ASSIGN_OR_RETURN(metrics, MetricsEndpoint::start(fmt::to_string(fmt::join(addresses, ",")),
-                                                                  *loop, std::move(collect_metrics)));
+      for (const std::string& address : addresses) {
+        BATCHSTORE_ASSIGN_OR_RETURN(metrics.emplace_back(),
+                                    MetricsEndpoint::start(address, *loop, collect_metrics));
+      }
     }
     spdlog::info("batchstore {} {}{} listens on {}", BATCHSTORE_VERSION, get_role_name(node.role),
                  has_group(node.role) ? fmt::format(" of group {}", node.config->group) : "",
@@ -107,7 +109,7 @@ struct NodeProcess {
   std::vector<std::string> bind_addresses;
   std::shared_ptr<const Layout> layout;
   std::unique_ptr<EventLoop> loop;
-  std::unique_ptr<MetricsEndpoint> metrics;
+  std::vector<std::unique_ptr<MetricsEndpoint>> metrics;
   std::unique_ptr<Network> network;
 };
 
@@ -179,10 +181,7 @@ absl::Status run_gateway(const NodeOptions& options) {
 absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
-  BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, *node.config));
-  BATCHSTORE_RETURN_IF_ERROR(rejoin_if_empty(config.etcd, *node.config, command));
-  BATCHSTORE_ASSIGN_OR_RETURN(command.front(), find_etcd_executable());
-  return execute_command(command);
+  return execute_etcd_member(config, *node.config);
 }
 
 void add_node_command(CLI::App& app, NodeRole role, const char* description,

@@ -1,5 +1,7 @@
 #include "cluster/admin_client.h"
 
+#include <absl/strings/match.h>
+
 #include "common/errors.h"
 #include "etcd/etcd_store.h"
 #include "io/tcp_network.h"
@@ -19,6 +21,12 @@ bool matches_role(const NodeReply& reply, NodeRole role) {
 }
 
 }  // namespace
+
+// The code is also that of this process's own lack of descriptors.
+bool is_at_client_limit(const NodeReply& reply) {
+  return absl::IsResourceExhausted(reply.status()) &&
+         absl::StrContains(reply.status().message(), "client connections");
+}
 
 AdminClient::AdminClient(const ClusterConfig& config, Duration reply_timeout)
     : config_(config), reply_timeout_(reply_timeout) {}
@@ -40,12 +48,29 @@ absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::create(const ClusterCo
 
 std::vector<NodeReply> AdminClient::query_status(const std::vector<Node>& nodes) {
   std::vector<NodeReply> replies = exchange_messages(nodes, StatusRequest{});
+  repeat_refused_queries(nodes, replies);
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (replies[index].ok() && !matches_role(replies[index], nodes[index].role)) {
       replies[index] = absl::UnavailableError("a node of another role listens on its address");
     }
   }
   return replies;
+}
+
+// A node's limit on client connections does not apply to the holder of the node secret.
+void AdminClient::repeat_refused_queries(const std::vector<Node>& nodes, std::vector<NodeReply>& replies) {
+  std::vector<Node> full_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (is_at_client_limit(replies[index])) full_nodes.push_back(nodes[index]);
+  }
+  if (full_nodes.empty()) return;
+  const auto client = create(config_, Role::kNode, reply_timeout_);
+  if (!client.ok()) return;
+  std::vector<NodeReply> node_replies = (*client)->exchange_messages(full_nodes, StatusRequest{});
+  auto node_reply = node_replies.begin();
+  for (NodeReply& reply : replies) {
+    if (is_at_client_limit(reply)) reply = std::move(*node_reply++);
+  }
 }
 
 absl::Status AdminClient::activate_groups(const Node& leader) {

@@ -17,6 +17,9 @@ namespace batchstore {
 using NodeReply = absl::StatusOr<std::variant<std::monostate, ServerStatus, CoordinatorStatus, GatewayStatus,
                                               DrainReply, MetadataReply, CatalogReply>>;
 
+// Returns whether the node runs, but has refused one more client.
+bool is_at_client_limit(const NodeReply& reply);
+
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds(2);
 
 // Keeps its connections open between calls. `config` must outlive it.
@@ -44,6 +47,7 @@ class AdminClient : private NetworkHandler {
 
   template <typename Request>
   std::vector<NodeReply> exchange_messages(const std::vector<Node>& nodes, const Request& request);
+  void repeat_refused_queries(const std::vector<Node>& nodes, std::vector<NodeReply>& replies);
   void finish_request(size_t index, NodeReply reply);
   void close_connection(ConnectionId connection);
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;

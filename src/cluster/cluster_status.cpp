@@ -41,21 +41,25 @@ void assign_positions(const ClusterConfig& config, const LayoutParameters& param
 }
 
 // The server must agree with the view, which lags behind a restart and does not show repairs.
-bool is_in_sync(const ServerStatus& server, Position position, const GroupStatus& group) {
-  if (!server.is_serving || server.unscanned_buckets != 0 || server.pending_repairs != 0) return false;
+bool is_in_sync(const ServerStatus* server, Position position, const GroupStatus& group) {
+  if (server != nullptr &&
+      (!server->is_serving || server->unscanned_buckets != 0 || server->pending_repairs != 0))
+    return false;
   return !group.leader || (group.leader_status.view.members[position].state == MemberState::kInSync &&
                            group.leader_status.readable.contains(position));
 }
 
 NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
-  if (!node.reply.ok()) return NodeState::kDown;
+  if (!node.reply.ok() && !is_at_client_limit(node.reply)) return NodeState::kDown;
   if (!has_group(node.node.role)) return NodeState::kUp;
+  if (!node.reply.ok() && (node.node.role == NodeRole::kCoordinator || !group.leader))
+    return NodeState::kUnknown;
   if (node.node.role == NodeRole::kCoordinator) {
     return group.leader && group.leader->index == node.node.index ? NodeState::kLeader : NodeState::kStandby;
   }
   if (!node.position) return NodeState::kSpare;
-  return is_in_sync(*node.get_server_status(), *node.position, group) ? NodeState::kInSync
-                                                                      : NodeState::kCatchingUp;
+  return is_in_sync(node.get_server_status(), *node.position, group) ? NodeState::kInSync
+                                                                     : NodeState::kCatchingUp;
 }
 
 void summarize_groups(const LayoutParameters& parameters, ClusterStatus& status) {

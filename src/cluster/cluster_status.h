@@ -6,7 +6,8 @@
 
 namespace batchstore {
 
-// kUnknown is an etcd member that cannot be queried, because the caller has no etcd client key.
+// kUnknown is a node that the caller cannot query: an etcd member without etcd's client key, or a node at its
+// client limit without the node secret.
 enum class NodeState : uint8_t { kDown, kInSync, kCatchingUp, kSpare, kLeader, kStandby, kUp, kUnknown };
 
 const char* get_state_name(NodeState state);
@@ -36,13 +37,8 @@ struct GroupStatus {
   GroupTolerance tolerance;
   std::string metadata_error;  // Why no standby leads, if the cause is etcd's content.
 
-  // The rows that an unreachable member holds accept no writes.
-  bool is_serving() const {
-    return leader_status.accepts_reads && leader_status.accepts_writes && !leader_status.has_closed_rows &&
-           !leader_status.awaits_silent_holders &&
-           leader_status.view.get_positions(MemberState::kUnreachable).empty();
-  }
-  bool accepts_all_writes() const { return is_serving() && leader_status.full_disks.empty(); }
+  bool is_serving() const { return leader_status.can_commit_every_row(); }
+  bool accepts_all_writes() const { return leader_status.accepts_all_writes(); }
 };
 
 struct ClusterStatus {

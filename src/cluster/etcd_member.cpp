@@ -3,15 +3,28 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
+#include <thread>
 
+#include "cluster/etcd_rendezvous.h"
 #include "cluster/listen_address.h"
-#include "cluster/polling.h"
+#include "cluster/process.h"
 #include "common/errors.h"
 #include "etcd/etcd_maintenance.h"
 
 namespace batchstore {
+namespace {
+
+constexpr Duration kJoinRetryInterval = std::chrono::milliseconds(100);
+
+// etcd 3.7 removed the flags with the prefix "experimental".
+absl::StatusOr<bool> has_experimental_flags(const std::filesystem::path& executable) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_command_output({executable, "--version"}));
+  return std::regex_search(text, std::regex(R"(etcd Version: 3\.[0-6]\.)"));
+}
 
 absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::filesystem::path executable, find_etcd_executable());
   BATCHSTORE_ASSIGN_OR_RETURN(const auto client_addresses,
                               list_bind_addresses(config, member, member.address));
   BATCHSTORE_ASSIGN_OR_RETURN(const auto peer_addresses,
@@ -19,7 +32,7 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
   const EtcdConfig& etcd = config.etcd;
   std::vector<std::string> peers;
   for (const NodeConfig& peer : etcd.members) peers.push_back(peer.name + "=https://" + peer.peer_address);
-  Command command = {"etcd", "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
+  Command command = {executable, "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
                      fmt::format("--listen-client-urls=https://{}", fmt::join(client_addresses, ",https://")),
                      "--advertise-client-urls=https://" + member.address,
                      fmt::format("--listen-peer-urls=https://{}", fmt::join(peer_addresses, ",https://")),
@@ -44,23 +57,50 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
     command.push_back(prefix + "cert-file=" + etcd.member_certificate_file.string());
     command.push_back(prefix + "key-file=" + etcd.member_key_file.string());
   }
+  if (etcd.members.size() == 1) return command;
   // A dual-stack or multi-homed peer connects from an address that the host list, and so its certificate,
   // does not name. The certificate must still come from this cluster's own authority.
-  if (etcd.members.size() > 1) command.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  BATCHSTORE_ASSIGN_OR_RETURN(const bool is_experimental, has_experimental_flags(executable));
+  command.push_back(
+      fmt::format("--{}peer-skip-client-san-verification=true", is_experimental ? "experimental-" : ""));
   return command;
 }
 
-absl::Status rejoin_if_empty(const EtcdConfig& etcd, const NodeConfig& member, Command& command) {
+bool has_waiting_majority(const EtcdConfig& etcd, const NodeConfig& member) {
+  const auto is_waiting = [&](const NodeConfig& peer) {
+    return peer.name == member.name || is_member_waiting(peer);
+  };
+  return 2 * std::ranges::count_if(etcd.members, is_waiting) > std::ssize(etcd.members);
+}
+
+absl::StatusOr<EtcdStartMode> wait_for_start_mode(const ClusterConfig& config, const NodeConfig& member) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const EtcdRendezvous rendezvous, EtcdRendezvous::start(config, member));
+  for (absl::StatusCode logged_code = absl::StatusCode::kOk;;
+       std::this_thread::sleep_for(kJoinRetryInterval)) {
+    absl::StatusOr<EtcdStartMode> mode = register_etcd_member(config.etcd, member);
+    if (mode.ok()) return mode;
+    if (absl::IsNotFound(mode.status()) && has_waiting_majority(config.etcd, member))
+      return EtcdStartMode::kNewCluster;
+    if (std::exchange(logged_code, mode.status().code()) == mode.status().code()) continue;
+    fmt::print(stderr, "{} has no data, and waits for the other members: {}\n", member.name,
+               std::string(mode.status().message()));
+  }
+}
+
+}  // namespace
+
+absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& member) {
+  // etcd would send the traffic between its members through a proxy.
+  for (const char* name : {"HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"})
+    unsetenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet.
+  BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, member));
   std::error_code error;
-  if (std::filesystem::exists(member.data_directory / "member" / "wal", error) || error)
-    return absl::OkStatus();
-  // etcd refuses membership changes until its members have been connected for 5 s.
-  const absl::Status status = wait_until(std::chrono::seconds(30), [&] {
-    const absl::StatusOr<bool> is_joining = reregister_etcd_member(etcd, member);
-    if (is_joining.value_or(false)) command.emplace_back("--initial-cluster-state=existing");
-    return is_joining.status();
-  });
-  return add_error_context(member.name + " has no data and cannot rejoin the other members", status);
+  const bool has_data = std::filesystem::exists(member.data_directory / "member" / "wal", error) || error;
+  if (!has_data && config.etcd.members.size() > 1) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const EtcdStartMode mode, wait_for_start_mode(config, member));
+    if (mode == EtcdStartMode::kExistingCluster) command.emplace_back("--initial-cluster-state=existing");
+  }
+  return execute_command(command);
 }
 
 }  // namespace batchstore

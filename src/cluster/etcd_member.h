@@ -1,16 +1,15 @@
 // Running one of the etcd members in cluster.toml.
 #pragma once
 
-#include "cluster/process.h"
+#include <absl/status/status.h>
+
 #include "config/cluster_config.h"
 
 namespace batchstore {
 
-// Returns the etcd command line. Both ports require a certificate from the cluster's authority.
-absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member);
-
-// If `member` has lost its data while the others run, registers it with them again and extends `command` to
-// join them.
-absl::Status rejoin_if_empty(const EtcdConfig& etcd, const NodeConfig& member, Command& command);
+// Replaces this process with etcd, and returns only on failure. Both ports require a certificate from the
+// cluster's authority. A member without data first waits until it can join the others, or until most members
+// have no data either.
+absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& member);
 
 }  // namespace batchstore

@@ -4,15 +4,20 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
 
+#include "config/text_file.h"
 #include "io/file_descriptor.h"
 
 namespace batchstore {
 namespace {
+
+constexpr int kSshFailureStatus = 255;
+constexpr size_t kMaxOutputBytes = size_t{1} << 20U;
 
 std::vector<char*> make_argument_vector(const Command& command) {
   std::vector<char*> arguments;
@@ -49,11 +54,11 @@ struct flock make_write_lock() {
   _exit(write(kErrorDescriptor, &error, sizeof error) < 0 ? 2 : 1);
 }
 
-absl::StatusOr<pid_t> spawn_command(const Command& command) {
+absl::StatusOr<pid_t> spawn_command(const Command& command, int output_descriptor = STDERR_FILENO) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
   pid_t pid = 0;
   const int error = posix_spawnp(&pid, command.front().c_str(), &actions, nullptr,
                                  make_argument_vector(command).data(), environ);
@@ -67,9 +72,11 @@ absl::Status wait_for_exit(const absl::StatusOr<pid_t>& pid) {
   int status = 0;
   if (waitpid(*pid, &status, 0) < 0) return absl::ErrnoToStatus(errno, "waitpid");
   if (status == 0) return absl::OkStatus();
-  return absl::UnknownError(WIFEXITED(status)
-                                ? fmt::format("the command exited with status {}", WEXITSTATUS(status))
-                                : fmt::format("the command received signal {}", WTERMSIG(status)));
+  if (!WIFEXITED(status))
+    return absl::UnknownError(fmt::format("the command received signal {}", WTERMSIG(status)));
+  return {
+      WEXITSTATUS(status) == kSshFailureStatus ? absl::StatusCode::kUnavailable : absl::StatusCode::kUnknown,
+      fmt::format("the command exited with status {}", WEXITSTATUS(status))};
 }
 
 }  // namespace
@@ -105,6 +112,14 @@ std::optional<pid_t> find_lock_owner(const std::filesystem::path& lock_file) {
 absl::Status execute_command(const Command& command) {
   execvp(command.front().c_str(), make_argument_vector(command).data());
   return absl::ErrnoToStatus(errno, "cannot run " + command.front());
+}
+
+absl::StatusOr<std::string> read_command_output(const Command& command) {
+  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!output.is_open()) return absl::ErrnoToStatus(errno, "memfd_create");
+  BATCHSTORE_RETURN_IF_ERROR(
+      add_error_context(command.front(), wait_for_exit(spawn_command(command, output.get()))));
+  return read_text_file(fmt::format("/proc/self/fd/{}", output.get()), kMaxOutputBytes);
 }
 
 std::vector<absl::Status> run_commands(const std::vector<Command>& commands, size_t max_concurrency) {

@@ -30,8 +30,11 @@ std::optional<pid_t> find_lock_owner(const std::filesystem::path& lock_file);
 // Replaces this process with `command`, searching PATH. Returns only on failure.
 absl::Status execute_command(const Command& command);
 
+// Runs `command`, and returns its standard output.
+absl::StatusOr<std::string> read_command_output(const Command& command);
+
 // Runs the commands, at most `max_concurrency` at a time, with their output on standard error. Returns one
-// status per command.
+// status per command, which is Unavailable for the exit status with which ssh reports its own failure.
 std::vector<absl::Status> run_commands(const std::vector<Command>& commands, size_t max_concurrency);
 
 // Collects the exit status of every child that has exited, so that none stays a zombie.

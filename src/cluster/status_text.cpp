@@ -74,7 +74,9 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
   for (const NodeStatus& node : status.nodes) {
     const ServerStatus* server = node.get_server_status();
     const bool lacks_space = server != nullptr && server->disk_state != DiskState::kNormal;
-    if (!lists_all_nodes && check_node_ready(node).ok() && !node.is_drained && !lacks_space) continue;
+    if (!lists_all_nodes && check_node_ready(node).ok() && !node.is_drained && !lacks_space &&
+        !is_at_client_limit(node.reply))
+      continue;
     if (!lists_all_nodes && rows.size() > kMaxListedProblems && node.node.role == NodeRole::kServer) {
       ++omitted_count;
       continue;

@@ -7,6 +7,7 @@
 #include "config/config_file.h"
 #include "config/config_schema.h"
 #include "config/config_validation.h"
+#include "config/earlier_defaults.h"
 #include "config/text_file.h"
 
 namespace batchstore {
@@ -150,6 +151,7 @@ absl::StatusOr<ClusterConfig> parse_config(std::string_view text, const std::fil
                                                   kConfigFormatVersion));
   }
   table->erase("format_version");
+  erase_earlier_defaults(*table);
 
   ClusterConfig config;
   absl::Status status;

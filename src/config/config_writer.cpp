@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -52,6 +53,21 @@ class TableWriter {
     }
   }
 
+  // Omits the keys that have their default, so that a later release's default applies.
+  template <typename Values>
+  void write_overrides(std::string_view key, const Values& values, const auto& visit_keys) {
+    const auto list_lines = [&](const Values& source) -> std::vector<std::string> {
+      TableWriter writer(base_directory_);
+      visit_keys(writer, source);
+      return absl::StrSplit(writer.get_text(), '\n');
+    };
+    write_line(fmt::format("\n[{}]", key));
+    const std::vector<std::string> default_lines = list_lines(Values{});
+    for (const std::string& line : list_lines(values)) {
+      if (std::ranges::count(default_lines, line) == 0) write_line(line);
+    }
+  }
+
   std::string get_text() const { return output_.str(); }
 
  private:
@@ -69,10 +85,8 @@ std::string format_cluster_config(const ClusterConfig& config, const std::filesy
   TableWriter writer(base_directory);
   writer.write_line(fmt::format("format_version = {}", kConfigFormatVersion));
   visit_cluster_keys(writer, config);
-  writer.write_line("\n[timing]");
-  visit_timing_keys(writer, config.timing);
-  writer.write_line("\n[limits]");
-  visit_limit_keys(writer, config.limits);
+  writer.write_overrides("timing", config.timing, visit_timing_keys<TableWriter, const Timing>);
+  writer.write_overrides("limits", config.limits, visit_limit_keys<TableWriter, const Limits>);
   writer.write_line("\n[etcd]");
   visit_etcd_keys(writer, config.etcd);
   writer.write_nodes("etcd.members", NodeRole::kEtcd, config.etcd.members);

@@ -39,6 +39,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (is_leader()) leader_->fill_status(status);
     if (status.has_closed_rows || !can_decode_every_row(*environment_.layout, status.readable))
       status.accepts_reads = status.accepts_writes = false;
+    status.server_count = environment_.config.servers.size();
     status.topology_hash = links_.get_topology().get_hash();
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
     return status;

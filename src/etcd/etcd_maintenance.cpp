@@ -1,5 +1,6 @@
 #include "etcd/etcd_maintenance.h"
 
+#include <algorithm>
 #include <future>
 
 #include "common/errors.h"
@@ -18,7 +19,22 @@ EtcdConfig select_endpoints(EtcdConfig config, std::vector<std::string> endpoint
   return config;
 }
 
-// A request without `timeout` must be idempotent.
+// Uses the members' key, because a host without a coordinator may have no other.
+EtcdConfig select_other_members(const EtcdConfig& config, const NodeConfig& member,
+                                std::string NodeConfig::*address) {
+  EtcdConfig peers{.ca_file = config.ca_file,
+                   .certificate_file = config.member_certificate_file,
+                   .key_file = config.member_key_file};
+  for (const NodeConfig& peer : config.members) {
+    if (peer.name != member.name) peers.endpoints.push_back("https://" + peer.*address);
+  }
+  return peers;
+}
+
+// A member publishes its client URLs when it first runs.
+bool has_run(const GatewayJson& member) { return !find_member(member, "/clientURLs").is_null(); }
+
+// A request without `timeout` must be idempotent. A null `body` makes it a GET request.
 absl::StatusOr<GatewayJson> call_gateway(const EtcdConfig& config, const char* path,
                                          const GatewayJson& body = GatewayJson::object(),
                                          std::optional<Duration> timeout = std::nullopt) {
@@ -27,7 +43,7 @@ absl::StatusOr<GatewayJson> call_gateway(const EtcdConfig& config, const char* p
   GatewayClient client(config, /*requires_leader=*/true);
   client.send_request(
       {.path = path,
-       .body = body.dump(),
+       .body = body.is_null() ? "" : body.dump(),
        .is_idempotent = !timeout,
        .on_response = [&](absl::StatusOr<std::string> result) { promise.set_value(std::move(result)); },
        .attempt_timeout = timeout});
@@ -94,23 +110,32 @@ EtcdHealth EtcdMonitor::get_health() const {
   return health;
 }
 
-absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const NodeConfig& member) {
-  // A host without a coordinator has only the members' key.
-  EtcdConfig peers{.ca_file = config.ca_file,
-                   .certificate_file = config.member_certificate_file,
-                   .key_file = config.member_key_file};
-  for (const NodeConfig& peer : config.members) {
-    if (peer.name != member.name) peers.endpoints.push_back("https://" + peer.address);
-  }
-  if (peers.endpoints.empty()) return false;
+absl::StatusOr<EtcdStartMode> register_etcd_member(const EtcdConfig& config, const NodeConfig& member) {
+  const EtcdConfig peers = select_other_members(config, member, &NodeConfig::address);
   const absl::StatusOr<GatewayJson> list = call_gateway(peers, "/v3/cluster/member/list");
-  if (!list.ok()) return false;
+  if (!list.ok()) {
+    // The peer port answers without a quorum, which a new cluster may lack until this member starts.
+    const absl::StatusOr<GatewayJson> members =
+        call_gateway(select_other_members(config, member, &NodeConfig::peer_address), "/members", nullptr);
+    if (!members.ok()) return absl::NotFoundError(members.status().message());
+    const auto is_new_member = [&](const GatewayJson& entry) {
+      return find_member(entry, "/name") == member.name && !has_run(entry);
+    };
+    if (std::any_of(members->begin(), members->end(), is_new_member)) return EtcdStartMode::kNewCluster;
+    return list.status();
+  }
   const GatewayJson peer_urls = GatewayJson::array({"https://" + member.peer_address});
   for (const GatewayJson& entry : find_member(*list, "/members")) {
     const GatewayJson& name = find_member(entry, "/name");
-    if (name != member.name && find_member(entry, "/peerURLs") != peer_urls) continue;
-    // A member publishes its client URLs when it first runs. Until then, only an initial member has a name.
-    if (find_member(entry, "/clientURLs").is_null()) return name.is_null();
+    const bool has_same_address = find_member(entry, "/peerURLs") == peer_urls;
+    const auto is_configured = [&](const NodeConfig& node) {
+      return find_member(entry, "/peerURLs/0") == "https://" + node.peer_address;
+    };
+    // A member that was added has no name until it runs, and its host may have been replaced meanwhile.
+    const bool is_abandoned = name.is_null() && std::ranges::none_of(config.members, is_configured);
+    if (name != member.name && !has_same_address && !is_abandoned) continue;
+    if (has_same_address && !has_run(entry))
+      return name.is_null() ? EtcdStartMode::kExistingCluster : EtcdStartMode::kNewCluster;
     BATCHSTORE_RETURN_IF_ERROR(call_gateway(peers, "/v3/cluster/member/remove",
                                             {{"ID", find_member(entry, "/ID")}}, kMembershipChangeTimeout)
                                    .status());
@@ -118,7 +143,7 @@ absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const Node
   BATCHSTORE_RETURN_IF_ERROR(
       call_gateway(peers, "/v3/cluster/member/add", {{"peerURLs", peer_urls}}, kMembershipChangeTimeout)
           .status());
-  return true;
+  return EtcdStartMode::kExistingCluster;
 }
 
 absl::Status compact_etcd(const EtcdConfig& config) {

@@ -29,11 +29,13 @@ class EtcdMonitor {
   std::unique_ptr<Timer> timer_;
 };
 
-// For a member without data. Returns false if no other member answers or `member` has never run, in which
-// case it starts as part of a new cluster. Otherwise gives it a new identity in the running cluster, since
-// Raft must not count on the votes and entries of its old one, and returns true. Blocks, and can be repeated
-// after Unavailable.
-absl::StatusOr<bool> reregister_etcd_member(const EtcdConfig& config, const NodeConfig& member);
+enum class EtcdStartMode : uint8_t { kNewCluster, kExistingCluster };
+
+// For a member without data, of a cluster with several members. If it has run before, gives it a new identity
+// in the running cluster, since Raft must not count on the votes and entries of its old one. Returns NotFound
+// if no other member runs, and Unavailable if they cannot change the membership now. Blocks, and can be
+// repeated.
+absl::StatusOr<EtcdStartMode> register_etcd_member(const EtcdConfig& config, const NodeConfig& member);
 
 // Discards all old revisions, returns their space to the file system, and clears the NOSPACE alarms. Blocks.
 absl::Status compact_etcd(const EtcdConfig& config);

@@ -158,7 +158,7 @@ void GatewayClient::start_attempt(Transfer& transfer) {
 void GatewayClient::configure_attempt(Attempt& attempt, const GatewayRequest& request) const {
   CURL* handle = attempt.handle.get();
   set_option(handle, CURLOPT_URL, (config_.endpoints[attempt.endpoint] + request.path).c_str());
-  set_option(handle, CURLOPT_POSTFIELDS, request.body.c_str());
+  if (!request.body.empty()) set_option(handle, CURLOPT_POSTFIELDS, request.body.c_str());
   set_option(handle, CURLOPT_HTTPHEADER, headers_);
   set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
   set_option(handle, CURLOPT_PROXY, "");  // Overrides http_proxy and its relatives.

@@ -1,4 +1,4 @@
-// HTTP POST requests to the members of an etcd cluster, with failover, on a thread of their own.
+// HTTP requests to the members of an etcd cluster, with failover, on a thread of their own.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -17,7 +17,7 @@ namespace batchstore {
 
 struct GatewayRequest {
   std::string path;
-  std::string body;
+  std::string body;  // Empty for a GET request.
   // Any other request moves on to the next endpoint only if none of it was sent.
   bool is_idempotent = false;
   // Receives the body of a 200 response, or else Unavailable. Runs on the client's thread.

@@ -55,7 +55,7 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
                        const LayoutParameters& parameters, const CoordinatorStatus& status) {
   builder.add_gauge("group_epoch", "Epoch of the current view.", status.view.epoch);
   builder.add_gauge("group_accepts_reads", "1 if the leader plans reads.", status.accepts_reads);
-  builder.add_gauge("group_accepts_writes", "1 if no view change is in progress.", status.accepts_writes);
+  builder.add_gauge("group_accepts_writes", "1 if every row can be written.", status.accepts_all_writes());
   builder.add_gauge("group_batch_size", "Current t': t minus the positions that are down or slow.",
                     get_current_batch_size(parameters, (status.readable - status.slow).size()));
   builder.add_gauge("group_fault_limit", "f: the server losses that the code is designed for.",

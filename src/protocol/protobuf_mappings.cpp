@@ -59,7 +59,7 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget,
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads)
 
-BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, is_leader, accepts_reads, accepts_writes, view, readable, slow,
+BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view, readable, slow,
                            unstable_commits, backlog_rounds, plan_requests, plan_request_batches,
                            plan_batches, term_probes, direct_reads, coded_reads, granted_tokens, busy_replies,
                            commits, view_changes, evictions, metadata_errors, planning_time, metadata_error,

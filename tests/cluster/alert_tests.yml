@@ -44,7 +44,7 @@ tests:
     input_series:
       - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 0x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 0x40}
-      - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
+      - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="out"}', values: 20x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="unreachable"}', values: 5x40}

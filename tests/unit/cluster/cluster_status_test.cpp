@@ -60,6 +60,14 @@ TEST_F(ClusterStatusTest, ASlowServerLowersTheBatchSizeOnce) {
   EXPECT_EQ(status.groups[0].current_batch_size, 6);
 }
 
+TEST_F(ClusterStatusTest, WritesAreBlockedUntilAViewReplacesASilentPrimary) {
+  EXPECT_TRUE(check_cluster_serving(derive_status()).ok());
+  leader.readable.erase(3);
+  EXPECT_THAT(check_cluster_serving(derive_status()).ToString(), testing::HasSubstr("accepts no writes"));
+  leader.view.members[3].is_lagging = true;
+  EXPECT_TRUE(check_cluster_serving(derive_status()).ok());
+}
+
 TEST_F(ClusterStatusTest, TheHighestEpochDecidesBetweenTwoLeaders) {
   standby = leader;
   standby.view.epoch = 6;

@@ -73,6 +73,24 @@ TEST(ConfigFile, GatewaysAreOptionalAndHaveNoGroup) {
               HasSubstr("unknown key 'group'"));
 }
 
+TEST(ConfigFile, WritesOnlyTheValuesThatDifferFromTheirDefaults) {
+  EXPECT_THAT(format_cluster_config(parse_cluster_config(kConfigText, "/").value(), "/"),
+              HasSubstr("[timing]\neviction_timeout_ms = 700\n\n[limits]\n\n"));
+}
+
+TEST(ConfigFile, ReplacesTheDefaultsThatAnEarlierReleaseWrote) {
+  const auto parse_timing = [](const char* keys) {
+    const std::string text = absl::StrReplaceAll(kConfigText, {{"eviction_timeout_ms = 700", keys}});
+    return parse_cluster_config(text, "/").value().timing;
+  };
+  const Timing timing = parse_timing(
+      "heartbeat_interval_ms = 50\neviction_timeout_ms = 250\nlease_duration_ms = 900\n"
+      "delta_retention_ms = 1000\nreplacement_delay_ms = 60000\nscrub_period_ms = 604800000");
+  EXPECT_EQ(timing.eviction_timeout, Timing{}.eviction_timeout);
+  EXPECT_EQ(timing.lease_duration, std::chrono::milliseconds(900));
+  EXPECT_EQ(parse_timing("eviction_timeout_ms = 250").eviction_timeout, std::chrono::milliseconds(250));
+}
+
 TEST(ConfigFile, NamesTheCauseOfEachError) {
   const std::vector<std::array<const char*, 3>> cases = {
       {"format_version = 1", "format_version = 2", "format_version is 2"},
