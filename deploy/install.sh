@@ -8,10 +8,7 @@ program_directory=${DESTDIR:-}/opt/batchstore
 config_directory=${DESTDIR:-}/etc/batchstore
 unit_directory=${DESTDIR:-}/etc/systemd/system
 
-if [ -f "$config_directory/cluster-id" ] && ! cmp -s cluster-id "$config_directory/cluster-id"; then
-  echo "$(uname -n): $config_directory belongs to cluster $(cat "$config_directory/cluster-id"); nothing was changed" >&2
-  exit 1
-fi
+sh check.sh
 id batchstore >/dev/null 2>&1 ||
   useradd --system --user-group --no-create-home --shell /usr/sbin/nologin batchstore
 
@@ -32,7 +29,7 @@ install_files() {
 install_files 644 root "$program_directory/lib" lib/*
 install_files 755 root "$program_directory/bin" bin/*
 install_files 600 batchstore "$config_directory/secrets" secrets/*
-install_files 644 root "$config_directory" cluster.toml cluster-id
+install_files 644 root "$config_directory" cluster.toml cluster-id plan-history
 install_files 644 root "$unit_directory" systemd/*.service
 for drop_in in drop-ins/*; do
   [ ! -d "$drop_in" ] || install_files 644 root "$unit_directory/${drop_in#*/}" "$drop_in"/*

@@ -9,7 +9,7 @@ groups:
           summary: "{{ $labels.node }} does not answer scrapes. Read its log."
       - alert: BatchstoreGroupUnavailable
         expr: >-
-          count by (cluster, group) (up{job="batchstore"})
+          count by (cluster, group) (up{job="batchstore", group!=""})
           unless on (cluster, group) batchstore_group_accepts_reads == 1
         for: 30s
         labels: {severity: critical}

@@ -27,6 +27,27 @@ void add_duration_option(CLI::App& command, const char* name, Duration& duration
       ->default_str(CLI::detail::to_string(Seconds(duration).count()));
 }
 
+void add_gateway_count_option(CLI::App& command, GatewayOptions& options) {
+  command
+      .add_option(
+          "--gateways", options.count,
+          "Number of gateways, or 0 to let clients ask the leaders (default: by the number of servers)")
+      ->check(CLI::Range(0U, kMaxGatewayCount));
+}
+
+void add_gateway_hosts_option(CLI::App& command, GatewayOptions& options) {
+  const auto read_hosts = [&options](const std::string& path) {
+    const absl::StatusOr<std::vector<Host>> hosts = read_host_list(path, 1);
+    exit_on_error(hosts.status());
+    options.hosts = *hosts;
+  };
+  command
+      .add_option_function<std::string>(
+          "--gateway-hosts", read_hosts,
+          "A list of the machines, such as the trainers', that each run one gateway")
+      ->excludes("--gateways");
+}
+
 void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--code", options.code,
                      "Code or replication spec (default: the best proven code that fits)");
@@ -36,9 +57,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--coordinators", options.coordinators_per_group, "Coordinators per group")
       ->check(CLI::Range(1, 9))
       ->default_str(std::to_string(TopologyOptions{}.coordinators_per_group));
-  command
-      .add_option("--gateways", options.gateway_count, "Number of gateways; with 0, clients ask the leaders")
-      ->check(CLI::Range(0U, kMaxGatewayCount));
+  add_gateway_count_option(command, options.gateways);
   // Gains a checkable record of the read budget. Off because it grows by about 40 bytes per symbol, without a
   // bound. Turn it on for acceptance tests. See journal/operations.md.
   command.add_flag("--audit-log", options.audit_log, "Record every symbol served, for `cluster audit`");

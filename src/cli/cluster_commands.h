@@ -22,6 +22,9 @@ void add_directory_option(CLI::App& command, std::string& directory);
 CLI::App* add_location_options(CLI::App& command, ClusterLocation& location);
 // The option is in seconds, and `duration` holds its default.
 void add_duration_option(CLI::App& command, const char* name, Duration& duration, const char* description);
+void add_gateway_count_option(CLI::App& command, GatewayOptions& options);
+// Requires that option in `command`.
+void add_gateway_hosts_option(CLI::App& command, GatewayOptions& options);
 void add_cluster_options(CLI::App& command, ClusterOptions& options);
 void add_ssh_option(CLI::App& command, std::vector<std::string>& ssh_command);
 

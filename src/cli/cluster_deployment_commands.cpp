@@ -3,8 +3,8 @@
 
 #include "cli/cluster_commands.h"
 #include "cluster/deployment_plan.h"
+#include "cluster/maintenance.h"
 #include "cluster/polling.h"
-#include "cluster/remote_hosts.h"
 #include "cluster/status_format.h"
 #include "config/text_file.h"
 
@@ -13,22 +13,27 @@ namespace {
 
 constexpr size_t kMaxHostListBytes = size_t{4} << 20U;
 
-struct DeployOptions {
+struct DeployArguments : DeployOptions {
   ClusterLocation location;
-  Command ssh_command;
-  Duration timeout = std::chrono::minutes(5);
 };
 
-void add_deploy_options(CLI::App& command, DeployOptions& options) {
+void add_remote_options(CLI::App& command, DeployArguments& options) {
   add_directory_option(command, options.location.directory);
   add_ssh_option(command, options.ssh_command);
   add_duration_option(command, "--timeout", options.timeout, "Limit for each wait for the nodes");
 }
 
-absl::Status run_deploy(const DeployOptions& options) {
+void add_deploy_options(CLI::App& command, DeployArguments& options) {
+  add_remote_options(command, options);
+  // Off because the cluster does not serve meanwhile. A new wire version and a change of [timing] need it.
+  command.add_flag("--full-stop", options.stops_all_nodes,
+                   "Stop all nodes after the installation, and start them again");
+}
+
+absl::Status run_deploy(const DeployArguments& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
                               ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
-  BATCHSTORE_RETURN_IF_ERROR(deploy_cluster(*session, options.ssh_command, options.timeout));
+  BATCHSTORE_RETURN_IF_ERROR(deploy_cluster(*session, options));
   fmt::print(stderr, "ready: {}\n", options.location.get_cluster_file().string());
   return absl::OkStatus();
 }
@@ -37,7 +42,7 @@ struct PlanRequest {
   std::string host_file;
   std::optional<uint32_t> servers_per_host;
   PlanOptions plan;
-  DeployOptions deploy;
+  DeployArguments deploy;
   bool deploys = false;
   bool prints_json = false;
 };
@@ -53,10 +58,11 @@ CLI::Option* add_path_option(CLI::App& command, const char* name, std::filesyste
 void add_plan_options(CLI::App& command, PlanRequest& options) {
   command.add_option("HOST_FILE", options.host_file, "One line per machine: HOST [SERVERS [RACK]]")
       ->required();
-  add_deploy_options(command, options.deploy);
+  add_remote_options(command, options.deploy);
   command.add_option("--servers-per-host", options.servers_per_host, "For lines without a count")
       ->check(CLI::Range(1, 4096));
   add_cluster_options(command, options.plan.cluster);
+  add_gateway_hosts_option(command, options.plan.cluster.gateways);
   add_path_option(command, "--data-root", options.plan.data_root,
                   "A node stores its data in DATA_ROOT/NAME/data");
   command.add_option("--first-port", options.plan.first_port, "Each host uses two ports per node from here")
@@ -90,6 +96,7 @@ std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
   }
   Json json = {{"code", plan.config.code},
                {"servers", plan.config.servers.size()},
+               {"gateways", plan.config.gateways.size()},
                {"hosts", list_hosts(plan.config)}};
   for (const GroupTolerance& tolerance : plan.tolerances)
     json["groups"].push_back(convert_tolerance_to_json(tolerance));

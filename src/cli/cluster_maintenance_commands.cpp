@@ -36,6 +36,7 @@ absl::Status run_server_change(const ServerSelection& options) {
 struct RestartSelection {
   ClusterLocation location;
   std::string host;
+  Command ssh_command;
   RestartOptions restart{.timeout = kDefaultStepTimeout};
 };
 
@@ -49,7 +50,7 @@ void add_restart_options(CLI::App& command, RestartSelection& options) {
                   "Servers of a group to restart at a time, at most f")
       ->check(CLI::Range(1, static_cast<int>(kMaxPositions)))
       ->capture_default_str();
-  add_ssh_option(command, options.restart.ssh_command);
+  add_ssh_option(command, options.ssh_command);
   add_duration_option(command, "--timeout", options.restart.timeout, "Limit for each step");
 }
 
@@ -57,11 +58,12 @@ absl::Status run_restart(const RestartSelection& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
                               ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
   RestartOptions restart = options.restart;
-  restart.nodes = list_nodes(session->get_config());
+  restart.nodes = list_deployed_nodes(session->get_config());
   if (!options.host.empty()) {
     BATCHSTORE_ASSIGN_OR_RETURN(restart.nodes, find_host_nodes(session->get_config(), options.host));
   }
-  return restart_nodes(*session, restart);
+  RemoteHosts hosts(options.ssh_command, session->get_directory());
+  return restart_nodes(*session, hosts, restart);
 }
 
 struct BackupSelection {

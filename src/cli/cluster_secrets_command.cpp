@@ -2,6 +2,7 @@
 #include "cli/cluster_commands.h"
 #include "cluster/cluster_secrets.h"
 #include "cluster/node_supervisor.h"
+#include "cluster/plan_history.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
 
@@ -29,7 +30,10 @@ absl::Status run_secrets_step(const SecretsOptions& options,
   BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(options.location.directory));
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config,
                               load_cluster_config(options.location.get_cluster_file()));
+  const std::filesystem::path directory = get_parent_directory(options.location.get_cluster_file());
+  BATCHSTORE_RETURN_IF_ERROR(record_plan_files(directory, config));
   BATCHSTORE_RETURN_IF_ERROR(run_step(config));
+  BATCHSTORE_RETURN_IF_ERROR(record_plan_files(directory, config));
   fmt::print("next: {}\n", next_step);
   return absl::OkStatus();
 }

@@ -1,108 +1,145 @@
-// `cluster expand` and `set-read-budget`.
+// `cluster expand`, `replace-host`, `remove-host` and `set-read-budget`.
 #include "cli/cluster_commands.h"
 #include "cluster/deployment_plan.h"
-#include "cluster/maintenance.h"
+#include "cluster/expansion.h"
+#include "cluster/host_change.h"
 #include "cluster/status_format.h"
 #include "common/errors.h"
-#include "config/config_file.h"
 #include "config/config_schema.h"
 
 namespace batchstore {
 namespace {
 
-struct TopologyChange {
-  ClusterLocation location;
-  Command ssh_command;
-  Duration timeout = std::chrono::minutes(5);
-  bool is_plan_only = false;
+struct ChangeArguments {
+  std::string directory;
+  ChangeOptions change;
   bool allows_data_loss = false;
   std::string host_file;
   std::optional<uint32_t> servers_per_host;
   uint32_t server_count = 0;
+  GatewayOptions gateways;
+  std::string host;
+  Host replacement;
   uint32_t read_budget = 0;
 };
 
-void add_change_options(CLI::App& command, TopologyChange& options) {
-  add_directory_option(command, options.location.directory);
-  add_ssh_option(command, options.ssh_command);
-  add_duration_option(command, "--timeout", options.timeout, "Limit for each wait for the nodes");
-}
-
-void add_expand_options(CLI::App& command, TopologyChange& options) {
-  add_change_options(command, options);
-  CLI::App* size = command.add_option_group("size")->require_option(1);
-  size->add_option("--hosts", options.host_file, "The longer host list, with the existing machines too");
-  size->add_option("--servers", options.server_count, "The new total of a local cluster's servers")
-      ->check(CLI::Range(1U, kMaxServerCount));
-  command.add_option("--servers-per-host", options.servers_per_host, "For lines without a count")
-      ->check(CLI::Range(1, 4096));
-  command.add_flag("--allow-data-loss", options.allows_data_loss,
-                   "Accept new groups in which losing one host loses rows");
-  command.add_flag("--plan-only", options.is_plan_only,
+void add_change_options(CLI::App& command, ChangeArguments& arguments) {
+  add_directory_option(command, arguments.directory);
+  add_ssh_option(command, arguments.change.ssh_command);
+  add_duration_option(command, "--timeout", arguments.change.timeout, "Limit for each wait for the nodes");
+  command.add_flag("--plan-only", arguments.change.is_plan_only,
                    "Only rewrite the directory's files; repeat the command to apply them");
 }
 
-void add_budget_options(CLI::App& command, TopologyChange& options) {
-  add_change_options(command, options);
-  command.add_option("BUDGET", options.read_budget, "Symbols per second and server; 0 means no limit")
+void add_expand_options(CLI::App& command, ChangeArguments& arguments) {
+  add_change_options(command, arguments);
+  CLI::App& size = *command.add_option_group("size")->require_option(1, 2);
+  CLI::Option* hosts =
+      size.add_option("--hosts", arguments.host_file, "The longer host list, with the existing machines too");
+  size.add_option("--servers", arguments.server_count, "The new total of a local cluster's servers")
+      ->check(CLI::Range(1U, kMaxServerCount))
+      ->excludes(hosts);
+  add_gateway_count_option(size, arguments.gateways);
+  add_gateway_hosts_option(size, arguments.gateways);
+  command.add_option("--servers-per-host", arguments.servers_per_host, "For lines without a count")
+      ->check(CLI::Range(1, 4096));
+  command.add_flag("--allow-data-loss", arguments.allows_data_loss,
+                   "Accept new groups in which losing one host loses rows");
+}
+
+void add_remove_options(CLI::App& command, ChangeArguments& arguments) {
+  add_change_options(command, arguments);
+  arguments.change.repairs_cluster = true;
+  command.add_option("HOST", arguments.host, "The machine that leaves the cluster")
+      ->required()
+      ->transform(normalize_host);
+}
+
+void add_replace_options(CLI::App& command, ChangeArguments& arguments) {
+  add_remove_options(command, arguments);
+  command.add_option("NEW_HOST", arguments.replacement.name, "The machine that takes its nodes")
+      ->required()
+      ->transform(normalize_host);
+  command.add_option("--rack", arguments.replacement.rack, "The rack of NEW_HOST; default: that of HOST");
+}
+
+void add_budget_options(CLI::App& command, ChangeArguments& arguments) {
+  add_change_options(command, arguments);
+  command.add_option("BUDGET", arguments.read_budget, "Symbols per second and server; 0 means no limit")
       ->required()
       ->check(CLI::Range(0U, kMaxReadBudget));
 }
 
-absl::Status change_topology(const TopologyChange& options,
-                             absl::FunctionRef<absl::Status(const ClusterSession&)> rewrite_files) {
-  const std::filesystem::path cluster_file = options.location.get_cluster_file();
-  {
-    BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock,
-                                lock_cluster_directory(options.location.directory));
-    BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(cluster_file, Role::kClient));
-    if (!options.is_plan_only && !session->query_status().groups.front().leader) {
-      return make_failed_precondition("group 0 has no leader; start the cluster first");
-    }
-    BATCHSTORE_RETURN_IF_ERROR(rewrite_files(*session));
-  }
-  if (options.is_plan_only) return absl::OkStatus();
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(cluster_file, Role::kClient));
-  BATCHSTORE_RETURN_IF_ERROR(apply_topology(*session, options.ssh_command, options.timeout));
-  fmt::print("ready: {}\n", cluster_file.string());
+absl::Status run_change(const ChangeArguments& arguments, EditFunction edit_config,
+                        Role role = Role::kClient) {
+  ChangeOptions options = arguments.change;
+  options.directory = arguments.directory;
+  options.departing_host = arguments.host;
+  options.role = role;
+  BATCHSTORE_RETURN_IF_ERROR(change_topology(options, edit_config));
+  if (!options.is_plan_only) fmt::print("ready: {}\n", (options.directory / kClusterFileName).string());
   return absl::OkStatus();
 }
 
-absl::Status run_expand(const TopologyChange& options) {
-  std::vector<Host> hosts = {{kLoopbackHost, options.server_count}};
-  if (options.server_count == 0) {
-    BATCHSTORE_ASSIGN_OR_RETURN(hosts, read_host_list(options.host_file, options.servers_per_host));
+absl::Status run_expand(const ChangeArguments& arguments) {
+  ExpansionOptions expansion{.gateways = arguments.gateways};
+  if (arguments.server_count != 0) expansion.hosts = {{kLoopbackHost, arguments.server_count}};
+  if (!arguments.host_file.empty()) {
+    BATCHSTORE_ASSIGN_OR_RETURN(expansion.hosts,
+                                read_host_list(arguments.host_file, arguments.servers_per_host));
   }
   PortReservation ports;
-  return change_topology(options, [&](const ClusterSession& session) {
-    if (options.server_count != 0 && !is_local_cluster(session.get_config())) {
-      return make_invalid_argument("--servers applies to a cluster made by `cluster up`; use --hosts");
-    }
-    const PlanOptions plan_options{.directory = session.get_directory(),
-                                   .allows_data_loss = options.allows_data_loss};
-    BATCHSTORE_ASSIGN_OR_RETURN(const DeploymentPlan plan,
-                                extend_deployment_plan(session.get_config(), hosts, plan_options, ports));
-    fmt::print("{}{}", describe_layout(plan.config, plan.parameters),
-               plan.tolerances.empty() ? "" : format_tolerance_table(plan.tolerances));
-    std::fflush(stdout);
-    print_warnings(plan.warnings);
-    return absl::OkStatus();
+  return run_change(
+      arguments, [&](ClusterSession& session, const ClusterStatus& status) -> absl::StatusOr<TopologyEdit> {
+        const ClusterConfig& config = session.get_config();
+        if (arguments.server_count != 0 && !is_local_cluster(config))
+          return make_invalid_argument("--servers applies to a cluster made by `cluster up`; use --hosts");
+        BATCHSTORE_ASSIGN_OR_RETURN(
+            TopologyEdit edit, expand_cluster(config, session.get_parameters(), status, expansion, ports));
+        DeploymentPlan plan{edit.config, session.get_parameters()};
+        if (!is_local_cluster(config)) {
+          BATCHSTORE_RETURN_IF_ERROR(
+              assess_plan(plan, arguments.allows_data_loss, count_known_groups(config, status)));
+        }
+        fmt::print("{}{}", describe_layout(plan.config, plan.parameters),
+                   plan.tolerances.empty() ? "" : format_tolerance_table(plan.tolerances));
+        std::fflush(stdout);
+        print_warnings(plan.warnings);
+        return edit;
+      });
+}
+
+absl::Status run_replace_host(const ChangeArguments& arguments) {
+  return run_change(arguments, [&](ClusterSession& session, const ClusterStatus& status) {
+    return replace_host(session.get_config(), status, arguments.host, arguments.replacement);
   });
 }
 
-absl::Status run_set_read_budget(const TopologyChange& options) {
-  return change_topology(options, [&](const ClusterSession& session) {
-    ClusterConfig config = session.get_config();
-    config.read_budget = options.read_budget;
-    return save_cluster_config(config, session.get_directory() / kClusterFileName);
+absl::Status run_remove_host(const ChangeArguments& arguments) {
+  const auto edit_config = [&](ClusterSession& session, const ClusterStatus& status) {
+    return remove_host(session, status, arguments.host, arguments.change.timeout);
+  };
+  return run_change(arguments, edit_config, Role::kNode);
+}
+
+absl::Status run_set_read_budget(const ChangeArguments& arguments) {
+  return run_change(arguments, [&](ClusterSession& session, const ClusterStatus& /*status*/) {
+    TopologyEdit edit{session.get_config()};
+    edit.config.read_budget = arguments.read_budget;
+    return edit;
   });
 }
 
 }  // namespace
 
 void add_topology_commands(CLI::App& cluster) {
-  add_subcommand(cluster, "expand", "Add servers and groups while the cluster serves", add_expand_options,
-                 run_expand);
+  add_subcommand(cluster, "expand", "Add servers, groups or gateways while the cluster serves",
+                 add_expand_options, run_expand);
+  add_subcommand(cluster, "replace-host", "Move the nodes of a dead machine to a new one",
+                 add_replace_options, run_replace_host);
+  add_subcommand(cluster, "remove-host",
+                 "Move a machine's positions to spares, and its other nodes to other hosts",
+                 add_remove_options, run_remove_host);
   add_subcommand(cluster, "set-read-budget", "Change the read budget while the cluster serves",
                  add_budget_options, run_set_read_budget);
 }

@@ -110,6 +110,10 @@ std::vector<NodeReply> AdminClient::exchange_messages(const std::vector<Node>& n
   std::vector<std::unique_ptr<MetadataStore>> etcd_stores;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const std::string& address = nodes[index].config->address;
+    if (nodes[index].config->is_removed) {
+      finish_request(index, absl::NotFoundError("it has been removed"));
+      continue;
+    }
     if (nodes[index].role != NodeRole::kEtcd) {
       ConnectionId& connection = connections_[address];
       if (connection == 0) connection = network_->connect(address, *this);

@@ -54,7 +54,8 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
   }
   topology.position_count = layout->get_parameters().position_count;
   topology.coordinators_per_group = options.coordinators_per_group.value_or(topology.coordinators_per_group);
-  topology.gateway_count = options.gateway_count.value_or(0);
+  topology.gateways = options.gateways;
+  if (!topology.gateways.count) topology.gateways.count = choose_gateway_count(server_count);
   BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, config));
   if (options.encrypts || !is_local_cluster(config)) {
     config.encryption = "always";
@@ -75,13 +76,13 @@ absl::Status write_cluster_directory(const std::filesystem::path& directory, con
 }
 
 std::string describe_layout(const ClusterConfig& config, const LayoutParameters& parameters) {
+  const size_t server_count = std::ranges::count(config.servers, false, &NodeConfig::is_removed);
   return fmt::format(
       "code {}: n = {}, k = {}, t = {}, f = {}, t' = {}, storage {:.2f}x\n"
       "servers {}, groups {}, spares {}, coordinators {}, gateways {}, read budget {}\n",
       parameters.spec, parameters.position_count, parameters.slot_count, parameters.batch_size,
-      parameters.fault_limit, parameters.degraded_batch_size, parameters.storage_overhead,
-      config.servers.size(), config.group_count,
-      config.servers.size() - size_t{config.group_count} * parameters.position_count,
+      parameters.fault_limit, parameters.degraded_batch_size, parameters.storage_overhead, server_count,
+      config.group_count, server_count - size_t{config.group_count} * parameters.position_count,
       config.coordinators.size(), config.gateways.size(),
       config.read_budget == 0 ? "unlimited" : fmt::format("{} symbols/s per server", config.read_budget));
 }

@@ -17,14 +17,14 @@ struct ClusterOptions {
   std::optional<std::string> code;
   std::optional<uint32_t> read_budget;
   std::optional<uint32_t> coordinators_per_group;
-  std::optional<uint32_t> gateway_count;
+  GatewayOptions gateways;
   bool audit_log = false;
   bool encrypts = false;               // Implied by any host other than 127.0.0.1.
   std::vector<std::string> overrides;  // See apply_config_override.
 };
 
 // Builds the configuration of a new cluster in `directory`, which must be absolute. Writes nothing.
-// `topology` needs no position_count or coordinators_per_group.
+// `topology` needs no position_count, coordinators_per_group or gateways.
 absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& directory,
                                                   const std::vector<Host>& hosts,
                                                   const ClusterOptions& options, TopologyOptions topology);

@@ -17,7 +17,7 @@ void find_leaders(const ClusterConfig& config, const LayoutParameters& parameter
       continue;
     GroupStatus& group = status.groups[node.node.config->group];
     if (!std::ranges::all_of(reply->view.members, is_known_server)) {
-      node.reply = make_failed_precondition("its view names a server that is not in this cluster.toml");
+      node.reply = absl::OutOfRangeError("its view names a server that is not in this cluster.toml");
     } else if (!group.leader || reply->view.epoch > group.leader_status.view.epoch) {
       group.leader = node.node;
       group.leader_status = *reply;
@@ -96,6 +96,14 @@ void summarize_metadata(ClusterStatus& status) {
   }
 }
 
+// Returns the number of groups that the first `server_count` servers form.
+GroupId count_groups(const ClusterConfig& config, size_t server_count) {
+  GroupId group_count = 0;
+  for (const NodeConfig& server : std::span(config.servers).first(server_count))
+    group_count = std::max(group_count, server.group + 1);
+  return group_count;
+}
+
 }  // namespace
 
 const char* get_state_name(NodeState state) {
@@ -121,6 +129,39 @@ ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutPar
   summarize_groups(parameters, status);
   summarize_metadata(status);
   return status;
+}
+
+absl::Status check_file_current(const ClusterConfig& config, const ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (absl::IsOutOfRange(node.reply.status()) ||
+        (reply != nullptr && reply->server_count > config.servers.size())) {
+      return make_failed_precondition(
+          "cluster.toml is outdated: {} has more than its {} servers; use the current directory",
+          node.node.get_name(), config.servers.size());
+    }
+  }
+  return absl::OkStatus();
+}
+
+size_t count_known_servers(const ClusterConfig& config, const ClusterStatus& status) {
+  size_t lowest_count = config.servers.size();
+  for (const NodeStatus& node : status.nodes) {
+    if (const auto* reply = node.get_coordinator_status())
+      lowest_count = std::min<size_t>(lowest_count, reply->server_count);
+  }
+  size_t known_count = lowest_count;
+  const GroupId group_count = count_groups(config, lowest_count);
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply != nullptr && node.node.config->group < group_count)
+      known_count = std::max<size_t>(known_count, reply->server_count);
+  }
+  return std::min(known_count, config.servers.size());
+}
+
+GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& status) {
+  return count_groups(config, count_known_servers(config, status));
 }
 
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {

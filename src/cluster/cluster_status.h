@@ -20,6 +20,14 @@ struct NodeStatus {
   bool is_drained = false;
   std::optional<pid_t> pid;  // Known only for a node that was started from a cluster directory.
 
+  // The node has no wire version in common with this release.
+  bool is_incompatible() const {
+    return absl::IsFailedPrecondition(reply.status()) && node.role != NodeRole::kEtcd;
+  }
+  bool is_running() const {
+    return reply.ok() || is_at_client_limit(reply) || is_incompatible() ||
+           absl::IsPermissionDenied(reply.status());
+  }
   const ServerStatus* get_server_status() const {
     return reply.ok() ? std::get_if<ServerStatus>(&*reply) : nullptr;
   }
@@ -52,6 +60,13 @@ struct ClusterStatus {
 // `replies` follows the order of list_nodes.
 ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
                                     std::vector<NodeReply> replies);
+
+// Fails if a coordinator has more servers than `config`.
+absl::Status check_file_current(const ClusterConfig& config, const ClusterStatus& status);
+
+// These omit an expansion that no coordinator of the earlier groups has in its file yet.
+size_t count_known_servers(const ClusterConfig& config, const ClusterStatus& status);
+GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& status);
 
 // Returns Unavailable, with the cause, unless the group accepts reads and writes.
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group);

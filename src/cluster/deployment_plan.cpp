@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "cluster/deploy_files.h"
+#include "cluster/etcd_certificates.h"
 #include "cluster/node.h"
+#include "cluster/plan_history.h"
+#include "cluster/support_files.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
 #include "config/config_validation.h"
@@ -12,24 +14,7 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxPemBytes = size_t{1} << 20U;
-
 using FileContents = std::vector<std::pair<std::filesystem::path, std::string>>;
-
-// Addresses and identifiers are validated, so they need no escaping.
-std::string format_scrape_config(const ClusterConfig& config) {
-  std::string text =
-      "global:\n  scrape_interval: 15s\n  evaluation_interval: 15s\nrule_files:\n  - "
-      "alerts.yml\nscrape_configs:\n";
-  text += "  - job_name: batchstore\n    honor_labels: true\n    static_configs:\n";
-  for (const Node& node : list_nodes(config)) {
-    if (node.config->metrics_address.empty()) continue;
-    text += fmt::format(
-        "      - targets: [\"{}\"]\n        labels: {{cluster: \"{}\", group: \"{}\", node: \"{}\"}}\n",
-        node.config->metrics_address, config.cluster_id, node.config->group, node.get_name());
-  }
-  return text;
-}
 
 // Points `etcd` at copies in the secrets directory, and returns their contents.
 absl::StatusOr<FileContents> adopt_etcd_files(const std::filesystem::path& secrets, EtcdConfig& etcd) {
@@ -45,7 +30,7 @@ absl::StatusOr<FileContents> adopt_etcd_files(const std::filesystem::path& secre
   return contents;
 }
 
-void assess_plan(DeploymentPlan& plan) {
+void compute_tolerances(DeploymentPlan& plan) {
   const ClusterConfig& config = plan.config;
   for (GroupId group = 0; group < config.group_count; ++group) {
     NodeConfigs members;
@@ -92,57 +77,19 @@ absl::Status check_etcd_security(const DeploymentPlan& plan, const PlanOptions& 
   return absl::OkStatus();
 }
 
-absl::Status check_host_losses(const DeploymentPlan& plan, const PlanOptions& options, GroupId first_group) {
+}  // namespace
+
+absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group) {
+  compute_tolerances(plan);
   const auto group = std::ranges::find(plan.tolerances.begin() + first_group, plan.tolerances.end(), 0U,
                                        [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
-  if (group == plan.tolerances.end() || options.allows_data_loss) return absl::OkStatus();
+  if (group == plan.tolerances.end() || allows_data_loss) return absl::OkStatus();
   return make_invalid_argument(
       "the loss of one host could lose data: a host holds more than {} of the {} servers of group {} ({}); "
       "spread the servers over more hosts, or pass --allow-data-loss",
       plan.parameters.distance - 1, plan.parameters.position_count, group - plan.tolerances.begin(),
       plan.parameters.spec);
 }
-
-absl::Status write_support_files(const std::filesystem::path& directory, const ClusterConfig& config) {
-  for (const DeployFile& file : kDeployFiles) {
-    if (file.name == kInstallerName) continue;
-    BATCHSTORE_RETURN_IF_ERROR(create_directory_tree((directory / file.name).parent_path()));
-    BATCHSTORE_RETURN_IF_ERROR(write_text_file(directory / file.name, file.content));
-  }
-  return write_text_file(directory / "prometheus/prometheus.yml", format_scrape_config(config));
-}
-
-absl::Status subtract_existing_servers(const ClusterConfig& config, std::vector<Host>& hosts) {
-  for (const NodeConfig& server : config.servers) {
-    const auto host = std::ranges::find(hosts, get_host(server), &Host::name);
-    if (host == hosts.end() || host->server_count == 0) {
-      return make_invalid_argument(
-          "{} on host {} would be removed; give the cluster's {} servers as well as the new ones",
-          server.name, get_host(server), config.servers.size());
-    }
-    if (host->rack != server.rack)
-      return make_invalid_argument("host {} is in rack '{}', not '{}'", host->name, server.rack, host->rack);
-    --host->server_count;
-  }
-  return absl::OkStatus();
-}
-
-// Returns the options with which `config` was planned.
-TopologyOptions infer_topology_options(const ClusterConfig& config, const LayoutParameters& parameters) {
-  const NodeConfig& server = config.servers.front();
-  TopologyOptions options{
-      .position_count = parameters.position_count,
-      .coordinators_per_group = static_cast<uint32_t>(config.coordinators.size() / config.group_count),
-      .has_metrics = !server.metrics_address.empty(),
-      .first_port = UINT16_MAX,
-      .data_root = server.data_directory.parent_path().parent_path()};
-  for (const Node& node : list_nodes(config)) {
-    options.first_port = std::min(options.first_port, parse_node_address(node.config->address).value().port);
-  }
-  return options;
-}
-
-}  // namespace
 
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
                                                      const PlanOptions& options) {
@@ -169,46 +116,16 @@ absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& ho
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
   plan.parameters = layout->get_parameters();
-  assess_plan(plan);
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(plan.config));
   BATCHSTORE_RETURN_IF_ERROR(check_etcd_security(plan, options));
-  BATCHSTORE_RETURN_IF_ERROR(check_host_losses(plan, options, 0));
+  BATCHSTORE_RETURN_IF_ERROR(assess_plan(plan, options.allows_data_loss, 0));
 
   BATCHSTORE_RETURN_IF_ERROR(write_cluster_directory(directory, plan.config));
   for (const auto& [file, text] : etcd_files)
     BATCHSTORE_RETURN_IF_ERROR(write_text_file(file, text, kPrivateFileMode));
-  BATCHSTORE_RETURN_IF_ERROR(write_support_files(directory, plan.config));
-  return plan;
-}
-
-absl::StatusOr<DeploymentPlan> extend_deployment_plan(const ClusterConfig& config, std::vector<Host> hosts,
-                                                      const PlanOptions& options, PortReservation& ports) {
-  BATCHSTORE_RETURN_IF_ERROR(subtract_existing_servers(config, hosts));
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(config));
-  DeploymentPlan plan{config, layout->get_parameters()};
-  TopologyOptions topology = infer_topology_options(config, plan.parameters);
-  const uint32_t added_count = count_servers(hosts);
-  const bool is_local = is_local_cluster(config);
-  if (is_local && hosts.size() > 1)
-    return make_invalid_argument("the cluster's nodes listen on {}, so other hosts cannot join it",
-                                 kLoopbackHost);
-  if (is_local && added_count != 0) {
-    const size_t node_count =
-        added_count + added_count / topology.position_count * topology.coordinators_per_group;
-    BATCHSTORE_ASSIGN_OR_RETURN(topology.first_port, ports.reserve_port_range(2 * node_count));
-    topology.has_reserved_ports = true;
-  }
-  BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, plan.config));
-  if (!is_local) {
-    assess_plan(plan);
-    BATCHSTORE_RETURN_IF_ERROR(check_host_losses(plan, options, config.group_count));
-    BATCHSTORE_RETURN_IF_ERROR(create_directory_tree(options.directory / "prometheus"));
-    BATCHSTORE_RETURN_IF_ERROR(
-        write_text_file(options.directory / "prometheus/prometheus.yml", format_scrape_config(plan.config)));
-  }
-  if (added_count != 0) {
-    BATCHSTORE_RETURN_IF_ERROR(save_cluster_config(plan.config, options.directory / kClusterFileName));
-  }
+  BATCHSTORE_RETURN_IF_ERROR(record_plan_files(directory, plan.config));
+  BATCHSTORE_RETURN_IF_ERROR(write_support_files(directory));
+  BATCHSTORE_RETURN_IF_ERROR(write_scrape_config(directory, plan.config));
   return plan;
 }
 

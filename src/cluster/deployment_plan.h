@@ -3,7 +3,6 @@
 
 #include "cluster/cluster_creation.h"
 #include "cluster/fault_tolerance.h"
-#include "cluster/port_reservation.h"
 
 namespace batchstore {
 
@@ -29,10 +28,8 @@ struct DeploymentPlan {
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
                                                      const PlanOptions& options);
 
-// Appends the servers that `hosts` has beyond those of `config`, and rewrites the directory's files. Of
-// `options`, uses the directory and allows_data_loss. Fails if `hosts` lacks a server. Changes nothing if it
-// adds none.
-absl::StatusOr<DeploymentPlan> extend_deployment_plan(const ClusterConfig& config, std::vector<Host> hosts,
-                                                      const PlanOptions& options, PortReservation& ports);
+// Fills in the tolerances and warnings. Unless `allows_data_loss` is set, fails if the loss of one host could
+// lose rows of a group from `first_group` on.
+absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group);
 
 }  // namespace batchstore

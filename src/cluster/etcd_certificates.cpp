@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <memory>
+#include <random>
 
 #include "cluster/node.h"
 #include "config/config_validation.h"
@@ -85,30 +86,52 @@ std::string format_alternative_names(const EtcdConfig& etcd) {
   return names;
 }
 
+bool sign_authority(const Identity& authority) {
+  const std::string unit = fmt::format("batchstore etcd authority {:08x}", std::random_device()());
+  return sign_certificate(authority, authority, 1, unit.c_str(),
+                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                           {NID_key_usage, "critical,keyCertSign"},
+                           {NID_subject_key_identifier, "hash"}});
+}
+
+// Writes `authority` after `earlier_authorities`, and the members' identity.
+absl::Status write_member_files(const EtcdConfig& etcd, const Identity& authority,
+                                const std::string& earlier_authorities) {
+  const Identity member;
+  // A member is also a TLS client: of its peers, and of itself through the gateway.
+  if (!sign_authority(authority) ||
+      !sign_certificate(member, authority, 2, "batchstore etcd member",
+                        {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                         {NID_authority_key_identifier, "keyid"},
+                         {NID_subject_alt_name, format_alternative_names(etcd)}})) {
+    return get_openssl_error();
+  }
+  BATCHSTORE_RETURN_IF_ERROR(write_pem_file(etcd.ca_file, kPublicFileMode, [&](BIO* buffer) {
+    return BIO_puts(buffer, earlier_authorities.c_str()) < 0
+               ? 0
+               : PEM_write_bio_X509(buffer, authority.certificate.get());
+  }));
+  BATCHSTORE_RETURN_IF_ERROR(write_certificate(member, etcd.member_certificate_file));
+  return write_key(member, etcd.member_key_file);
+}
+
 }  // namespace
 
 absl::Status write_etcd_certificates(const EtcdConfig& etcd) {
   const Identity authority;
-  const Identity member;
   const Identity client;
-  // A member is also a TLS client: of its peers, and of itself through the gateway.
-  if (!sign_certificate(authority, authority, 1, "batchstore etcd authority",
-                        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                         {NID_key_usage, "critical,keyCertSign"},
-                         {NID_subject_key_identifier, "hash"}}) ||
-      !sign_certificate(member, authority, 2, "batchstore etcd member",
-                        {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                         {NID_authority_key_identifier, "keyid"},
-                         {NID_subject_alt_name, format_alternative_names(etcd)}}) ||
-      !sign_certificate(client, authority, 3, "batchstore etcd client",
+  BATCHSTORE_RETURN_IF_ERROR(write_member_files(etcd, authority, ""));
+  if (!sign_certificate(client, authority, 3, "batchstore etcd client",
                         {{NID_ext_key_usage, "clientAuth"}, {NID_authority_key_identifier, "keyid"}})) {
     return get_openssl_error();
   }
-  BATCHSTORE_RETURN_IF_ERROR(write_certificate(authority, etcd.ca_file));
-  BATCHSTORE_RETURN_IF_ERROR(write_certificate(member, etcd.member_certificate_file));
-  BATCHSTORE_RETURN_IF_ERROR(write_key(member, etcd.member_key_file));
   BATCHSTORE_RETURN_IF_ERROR(write_certificate(client, etcd.certificate_file));
   return write_key(client, etcd.key_file);
+}
+
+absl::Status renew_member_certificate(const EtcdConfig& etcd) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string authorities, read_text_file(etcd.ca_file, kMaxPemBytes));
+  return write_member_files(etcd, Identity(), authorities);
 }
 
 }  // namespace batchstore

@@ -7,8 +7,14 @@
 
 namespace batchstore {
 
+inline constexpr size_t kMaxPemBytes = size_t{1} << 20U;
+
 // Writes the five files that `etcd` names: a new certificate authority, a certificate for the hosts of
 // etcd.members, and a client certificate. The authority's key is discarded, so nobody can issue another.
 absl::Status write_etcd_certificates(const EtcdConfig& etcd);
+
+// Issues a certificate for the members' current hosts. No authority's key is kept, so a new authority signs
+// it, and is appended to ca_file.
+absl::Status renew_member_certificate(const EtcdConfig& etcd);
 
 }  // namespace batchstore

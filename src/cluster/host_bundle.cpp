@@ -9,6 +9,7 @@
 #include "cluster/cluster_creation.h"
 #include "cluster/deploy_files.h"
 #include "cluster/node.h"
+#include "cluster/plan_history.h"
 #include "cluster/process.h"
 #include "config/text_file.h"
 
@@ -90,13 +91,23 @@ std::string get_unit_name(const Node& node) {
   return fmt::format("batchstore-{}@{}.service", get_role_name(node.role), node.get_name());
 }
 
+absl::Status stage_check_bundle(const path& cluster_directory, const ClusterConfig& config,
+                                const std::string& /*host*/, const path& output_directory) {
+  for (const char* name : {kClusterFileName, kPlanHistoryName})
+    BATCHSTORE_RETURN_IF_ERROR(create_link(cluster_directory / name, output_directory / name));
+  for (const DeployFile& file : kDeployFiles) {
+    if (file.is_host_script())
+      BATCHSTORE_RETURN_IF_ERROR(write_text_file(output_directory / file.name, file.content));
+  }
+  return write_text_file(output_directory / "cluster-id", config.cluster_id + "\n");
+}
+
 absl::Status stage_host_bundle(const path& cluster_directory, const ClusterConfig& config,
                                const std::string& host, const path& output_directory) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes, find_host_nodes(config, host));
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string data_directories,
                               format_data_directories(cluster_directory, nodes));
-  Links links = {{"bin/batchstore", get_executable_path()}};
-  for (const char* name : {kClusterFileName, "systemd"}) links[name] = cluster_directory / name;
+  Links links = {{"bin/batchstore", get_executable_path()}, {"systemd", cluster_directory / "systemd"}};
   add_shared_libraries(links);
   if (std::ranges::count(nodes, NodeRole::kEtcd, &Node::role) != 0) {
     BATCHSTORE_ASSIGN_OR_RETURN(links["bin/etcd"], find_etcd_executable());
@@ -111,9 +122,7 @@ absl::Status stage_host_bundle(const path& cluster_directory, const ClusterConfi
   for (const Node& node : nodes) {
     BATCHSTORE_RETURN_IF_ERROR(write_mount_requirement(node, output_directory / "drop-ins"));
   }
-  const DeployFile& installer = *std::ranges::find(kDeployFiles, kInstallerName, &DeployFile::name);
-  BATCHSTORE_RETURN_IF_ERROR(write_text_file(output_directory / installer.name, installer.content));
-  BATCHSTORE_RETURN_IF_ERROR(write_text_file(output_directory / "cluster-id", config.cluster_id + "\n"));
+  BATCHSTORE_RETURN_IF_ERROR(stage_check_bundle(cluster_directory, config, host, output_directory));
   return write_text_file(output_directory / "data-directories", data_directories);
 }
 

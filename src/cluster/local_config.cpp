@@ -45,7 +45,7 @@ absl::Status check_options(const LocalClusterOptions& options, const ClusterConf
   status.Update(check_option("--read-budget", options.cluster.read_budget, config.read_budget));
   status.Update(check_option("--coordinators", options.cluster.coordinators_per_group,
                              static_cast<uint32_t>(config.coordinators.size() / config.group_count)));
-  status.Update(check_option("--gateways", options.cluster.gateway_count,
+  status.Update(check_option("--gateways", options.cluster.gateways.count,
                              static_cast<uint32_t>(config.gateways.size())));
   if (options.cluster.audit_log)
     status.Update(check_option("--audit-log", std::optional(true), config.audit_log));

@@ -64,7 +64,7 @@ absl::Status check_nodes(const ClusterStatus& status, const Backup& backup) {
 // After `cluster down`, this lets one command repair a local cluster. A node that fails to start counts as
 // silent.
 void start_local_storage_nodes(ClusterSession& session, Duration timeout) {
-  std::vector<Node> nodes = list_nodes(session.get_config());
+  std::vector<Node> nodes = list_deployed_nodes(session.get_config());
   const bool is_local = is_local_cluster(session.get_config());
   std::erase_if(nodes, [&](const Node& node) {
     return node.role == NodeRole::kCoordinator || !(is_local || session.get_supervisor().has_started(node));

@@ -17,6 +17,10 @@ const char* get_role_name(NodeRole role) {
 
 std::string get_host(const NodeConfig& node) { return parse_node_address(node.address).value().host; }
 
+bool is_on_host(const NodeConfig& node, const std::string& host) {
+  return normalize_host(get_host(node)) == normalize_host(host);
+}
+
 std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
   const std::vector<NodeConfig>* configs = &config.servers;
   if (role == NodeRole::kCoordinator) configs = &config.coordinators;
@@ -38,9 +42,21 @@ std::vector<Node> list_nodes(const ClusterConfig& config) {
   return nodes;
 }
 
+std::vector<Node> list_deployed_nodes(const ClusterConfig& config) {
+  std::vector<Node> nodes = list_nodes(config);
+  std::erase_if(nodes, [](const Node& node) { return node.config->is_removed; });
+  return nodes;
+}
+
+std::array<std::vector<Node>, 2> split_off_coordinators(const std::vector<Node>& nodes) {
+  std::array<std::vector<Node>, 2> parts;
+  for (const Node& node : nodes) parts[node.role == NodeRole::kCoordinator ? 0 : 1].push_back(node);
+  return parts;
+}
+
 std::vector<std::string> list_hosts(const ClusterConfig& config) {
   std::set<std::string> hosts;
-  for (const Node& node : list_nodes(config)) hosts.insert(get_host(*node.config));
+  for (const Node& node : list_deployed_nodes(config)) hosts.insert(get_host(*node.config));
   return {hosts.begin(), hosts.end()};
 }
 
@@ -49,10 +65,8 @@ bool is_local_cluster(const ClusterConfig& config) {
 }
 
 absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, std::string_view host) {
-  std::vector<Node> nodes = list_nodes(config);
-  const std::string normal_host = normalize_host(std::string(host));
-  std::erase_if(nodes,
-                [&](const Node& node) { return normalize_host(get_host(*node.config)) != normal_host; });
+  std::vector<Node> nodes = list_deployed_nodes(config);
+  std::erase_if(nodes, [&](const Node& node) { return !is_on_host(*node.config, std::string(host)); });
   if (!nodes.empty()) return nodes;
   return make_invalid_argument("the cluster has no host '{}'; its first host is '{}'", host,
                                list_hosts(config).front());
@@ -60,7 +74,10 @@ absl::StatusOr<std::vector<Node>> find_host_nodes(const ClusterConfig& config, s
 
 absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view name) {
   for (const Node& node : list_nodes(config)) {
-    if (node.get_name() == name) return node;
+    if (node.get_name() != name) continue;
+    if (node.config->is_removed)
+      return make_invalid_argument("node '{}' has been removed from the cluster", name);
+    return node;
   }
   return make_invalid_argument("the cluster has no node named '{}'; names look like '{}' or '{}'", name,
                                config.servers.front().name, config.coordinators.front().name);

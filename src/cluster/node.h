@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <string_view>
 
 #include "config/cluster_config.h"
@@ -23,11 +24,17 @@ const char* get_role_name(NodeRole role);
 
 // Returns the host part of the node's address. Nodes with equal hosts count as one machine.
 std::string get_host(const NodeConfig& node);
+// Accepts any spelling of `host`.
+bool is_on_host(const NodeConfig& node, const std::string& host);
 
 std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role);
 // Returns the servers, then the coordinators, the gateways and the etcd members.
 std::vector<Node> list_nodes(const ClusterConfig& config);
-// Returns the distinct hosts, sorted.
+// Omits the removed servers.
+std::vector<Node> list_deployed_nodes(const ClusterConfig& config);
+// Returns the coordinators among `nodes`, and the others.
+std::array<std::vector<Node>, 2> split_off_coordinators(const std::vector<Node>& nodes);
+// Returns the distinct hosts of the deployed nodes, sorted.
 std::vector<std::string> list_hosts(const ClusterConfig& config);
 
 // Returns whether all nodes are on 127.0.0.1, as `cluster up` places them.

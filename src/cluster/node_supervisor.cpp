@@ -156,10 +156,7 @@ bool NodeSupervisor::signal_and_wait(const std::vector<Node>& nodes, int signal_
 }
 
 absl::Status NodeSupervisor::stop_nodes(const std::vector<Node>& nodes) const {
-  std::vector<Node> coordinators;
-  std::ranges::copy_if(nodes, std::back_inserter(coordinators),
-                       [](const Node& node) { return node.role == NodeRole::kCoordinator; });
-  for (const std::vector<Node>& batch : {coordinators, nodes}) {
+  for (const std::vector<Node>& batch : split_off_coordinators(nodes)) {
     if (!signal_and_wait(batch, SIGTERM)) signal_and_wait(batch, SIGKILL);
   }
   for (const Node& node : nodes) {

@@ -39,6 +39,25 @@ absl::Status undrain_server(ClusterSession& session, const Node& server, Duratio
   });
 }
 
+absl::Status release_positions(ClusterSession& session, const std::vector<Node>& servers, Duration timeout) {
+  // A spare that is not drained yet could take the position of another of these servers.
+  std::vector<Node> ordered_servers = servers;
+  const ClusterStatus initial_status = session.query_status();
+  std::ranges::stable_partition(
+      ordered_servers, [&](const Node& server) { return !initial_status.get_node(server).position; });
+  for (const Node& server : ordered_servers)
+    BATCHSTORE_RETURN_IF_ERROR(set_drained(session, server, true, timeout));
+  return session.wait_for_status(timeout, [&](const ClusterStatus& status) {
+    for (const Node& server : servers) {
+      if (!status.groups[server.config->group].leader)
+        return check_group_serving(status, server.config->group);
+      if (status.get_node(server).position)
+        return absl::UnavailableError("no spare has taken the position of " + server.get_name());
+    }
+    return absl::OkStatus();
+  });
+}
+
 absl::Status replace_server(ClusterSession& session, const Node& server, Duration timeout) {
   const GroupId group = server.config->group;
   std::optional<Position> position;

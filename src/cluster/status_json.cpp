@@ -92,7 +92,9 @@ Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters&
   json["etcd"] = {{"failed_endpoints", status.etcd.failed_endpoints}, {"alarms", status.etcd.alarms}};
   for (GroupId id = 0; id < status.groups.size(); ++id)
     json["groups"].push_back(convert_group(id, status.groups[id]));
-  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(convert_node(node));
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.node.config->is_removed) json["nodes"].push_back(convert_node(node));
+  }
   return json;
 }
 

@@ -40,7 +40,8 @@ const char* describe_service(const GroupStatus& group) {
 std::string format_group_table(const ClusterStatus& status) {
   std::map<std::pair<GroupId, NodeState>, size_t> counts;
   for (const NodeStatus& node : status.nodes) {
-    if (node.node.role == NodeRole::kServer) ++counts[{node.node.config->group, node.state}];
+    if (node.node.role == NodeRole::kServer && !node.node.config->is_removed)
+      ++counts[{node.node.config->group, node.state}];
   }
   Table rows = {
       {"GROUP", "SERVICE", "LEADER", "EPOCH", "IN SYNC", "CATCHING UP", "DOWN", "SPARE", "CURRENT T'"}};
@@ -72,6 +73,7 @@ std::string format_node_table(const ClusterStatus& status, bool lists_all_nodes)
   Table rows = {{"NODE", "STATE", "GROUP", "POSITION", "ADDRESS", "PID", "DETAIL"}};
   size_t omitted_count = 0;
   for (const NodeStatus& node : status.nodes) {
+    if (node.node.config->is_removed) continue;
     const ServerStatus* server = node.get_server_status();
     const bool lacks_space = server != nullptr && server->disk_state != DiskState::kNormal;
     if (!lists_all_nodes && check_node_ready(node).ok() && !node.is_drained && !lacks_space &&

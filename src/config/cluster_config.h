@@ -28,6 +28,7 @@ struct NodeConfig {
   std::string rack;                      // Optional failure domain above the host.
   std::string peer_address;              // etcd members only.
   std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
+  bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.
 };
 
 struct EtcdConfig {
@@ -93,6 +94,7 @@ struct ClusterConfig {
   uint32_t group_count = 0;
   std::vector<NodeConfig> coordinators;
   std::vector<NodeConfig> gateways;  // Without any, clients ask the leaders.
+  uint32_t address_revision = 0;     // Increases when nodes move to other hosts.
   EtcdConfig etcd;
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;

@@ -24,6 +24,7 @@ void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_number("layout_server_count", config.layout_server_count, {1, kMaxServerCount},
                        Presence::kRequired);
   visitor.visit_number("group_count", config.group_count, {1, kMaxGroupCount}, Presence::kRequired);
+  visitor.visit_number("address_revision", config.address_revision, {0, UINT32_MAX});
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);
   visitor.visit_value("encryption", config.encryption, Presence::kOptional);
@@ -83,6 +84,7 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
     visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);
+  if (role == NodeRole::kServer) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
 }
 
 }  // namespace batchstore

@@ -31,6 +31,7 @@ class NodeChecker {
   absl::Status check_node(const NodeConfig& node) {
     if (!is_valid_name(node.name)) return make_invalid_argument("the name must be {}", kNameRule);
     BATCHSTORE_RETURN_IF_ERROR(claim_resource("name " + node.name, node));
+    if (node.is_removed) return parse_node_address(node.address).status();
     for (const std::string& address : {node.address, node.metrics_address, node.peer_address}) {
       if (address.empty()) continue;
       BATCHSTORE_RETURN_IF_ERROR(parse_node_address(address).status());

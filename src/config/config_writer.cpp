@@ -19,7 +19,7 @@ class TableWriter {
   void write_line(std::string_view line) { output_ << line << '\n'; }
 
   void visit_value(std::string_view key, bool value, Presence /*presence*/) {
-    write_line(fmt::format("{} = {}", key, value));
+    if (value) write_line(fmt::format("{} = true", key));
   }
 
   void visit_value(std::string_view key, const std::string& value, Presence /*presence*/) {

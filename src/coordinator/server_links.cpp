@@ -36,7 +36,8 @@ bool ServerLinks::prepare_link(ServerId server) {
     close_link(server);
   }
   if (link.connection == 0) {
-    if (now - link.connect_time < timing.heartbeat_interval) return false;
+    if (now - link.connect_time < timing.heartbeat_interval || environment_.config.servers[server].is_removed)
+      return false;
     link.connection = environment_.network.connect(environment_.config.servers[server].address, handler_);
     environment_.network.prioritize_connection(link.connection);
     link.connect_time = now;

@@ -44,7 +44,7 @@ BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 BATCHSTORE_DEFINE_PROTOBUF(TopologyNode, name, address, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
-                           servers, coordinators, queued_reads, datagram_bytes, gateways)
+                           servers, coordinators, queued_reads, datagram_bytes, gateways, address_revision)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained)
 
@@ -59,12 +59,12 @@ BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, main
                            unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget,
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads)
 
-BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view, readable, slow,
-                           unstable_commits, backlog_rounds, plan_requests, plan_request_batches,
-                           plan_batches, term_probes, direct_reads, coded_reads, granted_tokens, busy_replies,
-                           commits, view_changes, evictions, metadata_errors, planning_time, metadata_error,
-                           etcd, has_closed_rows, topology_hash, full_disks, awaits_silent_holders,
-                           hot_copies, copy_reads, copy_loads, lent_rounds)
+BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view,
+                           readable, slow, unstable_commits, backlog_rounds, plan_requests,
+                           plan_request_batches, plan_batches, term_probes, direct_reads, coded_reads,
+                           granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
+                           planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
+                           awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency)

@@ -22,7 +22,8 @@ Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
                     .coordinators = convert_nodes(config.coordinators),
                     .queued_reads = config.limits.queued_reads,
                     .datagram_bytes = config.limits.datagram_bytes,
-                    .gateways = convert_nodes(config.gateways)};
+                    .gateways = convert_nodes(config.gateways),
+                    .address_revision = config.address_revision};
   topology.hash = hash_bytes(encode_protobuf(topology)) | 1U;
   topology.sender_group = sender_group;
   return topology;

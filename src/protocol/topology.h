@@ -31,6 +31,7 @@ struct Topology {
   uint32_t queued_reads = 0;
   uint32_t datagram_bytes = 0;
   std::vector<TopologyNode> gateways;
+  uint32_t address_revision = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(Topology);
 

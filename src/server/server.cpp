@@ -54,8 +54,7 @@ class ServerProcess final : public Server, private NetworkHandler {
         return true;
       });
     }
-    topology_.adopt_read_budget(connection, frame);
-    return follower_->dispatch_frame(connection, frame);
+    return topology_.admit_frame(connection, frame) && follower_->dispatch_frame(connection, frame);
   }
 
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {

@@ -15,18 +15,23 @@ ServerEnvironment ServerTopology::rebind_environment(ServerEnvironment environme
 bool ServerTopology::handle_topology(ConnectionId connection, const Topology& topology) {
   const absl::Status status = tracker_.merge_nodes(topology);
   if (status.ok()) {
-    read_budgets_[connection] = topology.read_budget;
+    senders_[connection] = {topology.read_budget, topology.address_revision};
   } else if (std::exchange(last_refusal_, status) != status) {
     spdlog::error("refusing a coordinator with another cluster file: {}", std::string(status.message()));
   }
   return status.ok();
 }
 
-void ServerTopology::adopt_read_budget(ConnectionId connection, Bytes frame) {
-  if (!requires_node_role(get_message_type(frame))) return;
-  if (LeaderProbe probe; decode_message(frame, probe) && probe.stamp.term == 0) return;  // From a standby.
-  if (const auto entry = read_budgets_.find(connection); entry != read_budgets_.end())
-    tracker_.set_read_budget(entry->second);
+bool ServerTopology::admit_frame(ConnectionId connection, Bytes frame) {
+  if (!requires_node_role(get_message_type(frame))) return true;
+  const auto sender = senders_.find(connection);
+  if (sender == senders_.end()) return true;
+  if (sender->second.address_revision < leader_revision_) return false;
+  if (LeaderProbe probe; decode_message(frame, probe) && probe.stamp.term == 0)
+    return true;  // From a standby.
+  tracker_.set_read_budget(sender->second.read_budget);
+  leader_revision_ = sender->second.address_revision;
+  return true;
 }
 
 }  // namespace batchstore

@@ -20,12 +20,20 @@ class ServerTopology {
   // Returns false for a coordinator whose file has another layout, which therefore never leads.
   bool handle_topology(ConnectionId connection, const Topology& topology);
   // Must precede the handling of a frame, since the rounds in it are those of its sender's read budget.
-  void adopt_read_budget(ConnectionId connection, Bytes frame);
-  void handle_disconnect(ConnectionId connection) { read_budgets_.erase(connection); }
+  // Returns false for a coordinator that has missed a move of nodes, and so may run on a host that has been
+  // replaced.
+  bool admit_frame(ConnectionId connection, Bytes frame);
+  void handle_disconnect(ConnectionId connection) { senders_.erase(connection); }
 
  private:
+  struct Sender {
+    uint32_t read_budget = 0;
+    uint32_t address_revision = 0;
+  };
+
   client::TopologyTracker tracker_;
-  absl::flat_hash_map<ConnectionId, uint32_t> read_budgets_;
+  absl::flat_hash_map<ConnectionId, Sender> senders_;
+  uint32_t leader_revision_ = 0;  // The highest address revision that a leader has had.
   absl::Status last_refusal_;
 };
 

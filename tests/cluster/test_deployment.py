@@ -2,31 +2,13 @@
 
 import json
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 from support.local_cluster import EXECUTABLE, Cluster, get_error, run_batchstore, wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
-from support.ssh_server import run_ssh_server
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
-
-
-@pytest.fixture
-def hosts():
-    return choose_loopback_hosts(4)
-
-
-@pytest.fixture
-def ssh_option(tmp_path, hosts):
-    """Installs into tmp_path/hosts/HOST, and afterwards stops what was started there."""
-    root = tmp_path / "hosts"
-    with run_ssh_server(tmp_path, hosts, root) as ssh_command:
-        yield "--ssh", ssh_command
-    for cluster_file in root.glob("*/etc/batchstore/cluster.toml"):
-        Cluster(cluster_file.parent).run_command("down")
-    shutil.rmtree(root, ignore_errors=True)
 
 
 def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
@@ -37,6 +19,7 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     arguments = ("cluster", "plan", host_file, "--dir", tmp_path / "plan", "--coordinators", 3, "--json")
     plan = json.loads(run_batchstore(*arguments).stdout)
     assert (plan["code"], plan["servers"], len(plan["groups"])) == ("simplex15,simplex15", 480, 2)
+    assert plan["gateways"] == 8
     for group in plan["groups"]:
         assert group["host_losses"] == {"survived": 2, "servers": 6, "coordinators": 2, "data": 15}
         assert group["rack_losses"] == {"survived": 1, "servers": 1, "coordinators": 2, "data": 2}
@@ -89,7 +72,7 @@ def test_plan_never_replaces_a_secret(tmp_path):
 def test_systemd_accepts_the_units(tmp_path):
     cluster = plan_cluster(tmp_path, "a 3\n")
     units = sorted((cluster.directory / "systemd").iterdir())
-    assert len(units) == 3
+    assert len(units) == 4
     for unit in units:
         # systemd-analyze checks that the executable exists.
         unit.write_text(unit.read_text().replace("/opt/batchstore/bin/batchstore", f'"{EXECUTABLE}"'))
@@ -159,8 +142,8 @@ def test_deploy_names_the_hosts_that_failed(tmp_path, hosts, ssh_option, option,
     cluster = plan_cluster(tmp_path, f"{hosts[0]} 2\n{hosts[1]} 1\n")
     error = cluster.get_error("deploy", "--ssh", f"{ssh_option[1]} -o {option}")
     assert expected_message in error
-    assert "failed on 2 of 2 hosts" in error
-    assert f"{hosts[1]}: the command exited with status 255" in error
+    assert "failed on all 2 hosts" in error
+    assert f"ssh failed on {hosts[1]}" in error
     assert list(cluster.directory.glob("staging-*")) == []
 
 

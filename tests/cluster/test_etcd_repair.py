@@ -6,11 +6,12 @@ import json
 import os
 import shutil
 import ssl
+from pathlib import Path
 
 import batchstore
 import pytest
 import tomllib
-from support.local_cluster import wait_until
+from support.local_cluster import run_batchstore, wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
 from support.workload import assert_table_equals, import_random_table
 
@@ -119,6 +120,32 @@ def test_a_member_without_its_data_rejoins(cluster):
     cluster.run_command("start-node", "--wait", replaced["name"])
     cluster.signal_node(other["name"])  # The quorum now needs the replaced member.
     assert_new_table_is_empty(cluster)
+
+
+def test_a_member_without_its_data_waits_for_the_others(cluster):
+    members = cluster.list_nodes(role="etcd")
+    replaced, *others = (member["name"] for member in members)
+    cluster.run_command("stop-node", replaced, *others)
+    shutil.rmtree(members[0]["data_dir"])
+    environment = {**os.environ, "HTTPS_PROXY": "http://127.0.0.1:1"}
+    cluster.run_command("start-node", replaced, env=environment)
+    cluster.run_command("start-node", *others)
+    pid = cluster.wait_for_state(replaced, "up")["pid"]
+    assert b"HTTPS_PROXY" not in Path(f"/proc/{pid}/environ").read_bytes()
+    cluster.signal_node(others[0])
+    assert_new_table_is_empty(cluster)
+
+
+@pytest.mark.parametrize(
+    ("version", "prefix"), [("3.4.23", "--experimental-"), ("3.7.0", "--"), ("3.10.1", "--")]
+)
+def test_the_flags_follow_the_version_of_etcd(tmp_path, version, prefix):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in choose_loopback_hosts(3)))
+    (tmp_path / "etcd").write_text(f'#!/bin/sh\necho "etcd Version: {version}" "$@"\n')
+    (tmp_path / "etcd").chmod(0o755)
+    (Path(cluster.get_node("etcd-0")["data_dir"]) / "member/wal").mkdir(parents=True)
+    command = ("etcd", "--cluster", cluster.cluster_file, "--name", "etcd-0")
+    assert f" {prefix}peer-skip-client" in run_batchstore(*command, env={"PATH": str(tmp_path)}).stdout
 
 
 def fill_etcd(cluster):

@@ -68,6 +68,18 @@ def query_prometheus(planned_cluster, tmp_path):
         process.terminate()
 
 
+def test_writes_that_wait_for_etcd_show_in_the_status_and_the_metrics(start_cluster):
+    cluster = start_cluster(7, "--metrics")
+    (leader,) = cluster.list_nodes(state="leader")
+    cluster.run_command("stop-node", "etcd-0")
+    cluster.signal_node("server-3")
+    wait_until(
+        lambda: re.search(r"^batchstore_group_accepts_writes\S* 0", scrape_node(leader), re.M),
+        "the metric is 0",
+    )
+    assert "read-only" in cluster.run_command("status", check=False).stdout
+
+
 def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):
     for state in ("in_sync", "leader", "standby"):
         text = scrape_node(planned_cluster.list_nodes(state=state)[0])

@@ -37,6 +37,7 @@ def test_nodes_keep_descriptors_for_their_files_and_peers(tmp_path):
 
             with pytest.raises(batchstore.Error, match=r"client connections; .*\(ulimit -Hn\) is 288"):
                 connect_workers()
+            assert cluster.list_nodes(state="down") == []
             host, port = nodes[0]["address"].split(":")
             for _ in range(400):
                 crowd.enter_context(socket.create_connection((host, int(port))))

@@ -2,6 +2,7 @@
 
 The commands that would change this machine are replaced: systemctl starts the installed executable with
 the installed unit's environment, and the others only log their arguments to ROOT/HOST/commands.log.
+While ROOT/HOST.down exists, the command fails as if ssh had not connected.
 """
 
 import os
@@ -24,12 +25,15 @@ def run_systemctl(host_root, arguments):
     assignments = (assignment.split("=") for assignment in settings["Environment"].split())
     environment = {name: f"{host_root}{path}" for name, path in assignments}
     directory = Path(f"{host_root}{cluster_file}").parent
-    for action in ["stop-node", "start-node"] if arguments[0] == "restart" else ["start-node"]:
+    actions = {"enable": ["start-node"], "restart": ["stop-node", "start-node"]}
+    for action in actions.get(arguments[0], ["stop-node"]):
         command = [f"{host_root}{executable}", "cluster", action, "--dir", directory]
         subprocess.run(command + [unit[2] for unit in units], env=environment, check=True)
 
 
 def run_remote_command(host_root, command):
+    if host_root.with_name(f"{host_root.name}.down").exists():
+        sys.exit(255)
     mock_directory = host_root / "mocks"
     mock_directory.mkdir(parents=True, exist_ok=True)
     scripts = {name: f'echo {name} "$@" >>"$DESTDIR/commands.log"' for name in ("useradd", "chown", "sync")}

@@ -23,7 +23,7 @@ def import_random_table(cluster_file: Path, name: str = "items", row_count: int 
 def assert_table_equals(cluster_file: Path, expected_rows: np.ndarray, name: str = "items") -> None:
     path = cluster_file.parent / f"{name}-exported.npy"
     path.unlink(missing_ok=True)
-    run_batchstore("export", "--cluster", cluster_file, name, path)
+    run_batchstore("export", "--cluster", cluster_file, name, path, "--no-snapshot")
     np.testing.assert_array_equal(np.load(path), expected_rows)
 
 

@@ -33,13 +33,12 @@ absl::Status check_same_cluster(const ClusterConfig& config, const Topology& top
                                   known->group);
 }
 
-// While a new file is being distributed, coordinators differ. Each decides the addresses of its own group.
-void merge_node(const TopologyNode& node, size_t index, GroupId sender_group,
+void merge_node(const TopologyNode& node, size_t index, bool decides_address,
                 std::vector<NodeConfig>& nodes) {
   const NodeConfig config{.name = node.name, .address = node.address, .group = node.group};
   if (index == nodes.size()) {
     nodes.push_back(config);
-  } else if (node.group == sender_group) {
+  } else if (decides_address) {
     nodes[index] = config;
   }
 }
@@ -74,6 +73,13 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
   BATCHSTORE_RETURN_IF_ERROR(
       check_group_sizes(topology.servers, topology.group_count, layout->get_parameters().position_count));
   BATCHSTORE_RETURN_IF_ERROR(check_group_sizes(topology.coordinators, topology.group_count, 1));
+  // While a new file is being distributed, coordinators differ. The latest revision decides the addresses,
+  // and within one revision each coordinator decides those of its own group.
+  const auto decides_address = [&, revision = config_.address_revision](const TopologyNode& node) {
+    return topology.address_revision > revision ||
+           (topology.address_revision == revision && node.group == topology.sender_group);
+  };
+  config_.address_revision = std::max(layout_ ? config_.address_revision : 0, topology.address_revision);
   if (!layout_) {
     config_.coordinators.clear();
     first_hash_ = topology.hash;
@@ -83,7 +89,7 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
   config_.layout_server_count = topology.layout_server_count;
   config_.group_count = std::max(config_.group_count, topology.group_count);
   for (size_t server = 0; server < topology.servers.size(); ++server) {
-    merge_node(topology.servers[server], server, topology.sender_group, config_.servers);
+    merge_node(topology.servers[server], server, decides_address(topology.servers[server]), config_.servers);
   }
   std::vector<NodeConfig>& coordinators = config_.coordinators;
   for (const TopologyNode& node : topology.coordinators) {
@@ -91,12 +97,12 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
       return known.name == node.name && known.group == node.group;
     };
     merge_node(node, std::ranges::find_if(coordinators, is_same) - coordinators.begin(),
-               topology.sender_group, coordinators);
+               decides_address(node), coordinators);
   }
   std::vector<NodeConfig>& gateways = config_.gateways;
   for (const TopologyNode& node : topology.gateways) {
-    merge_node(node, std::ranges::find(gateways, node.name, &NodeConfig::name) - gateways.begin(), node.group,
-               gateways);
+    merge_node(node, std::ranges::find(gateways, node.name, &NodeConfig::name) - gateways.begin(),
+               topology.address_revision == config_.address_revision, gateways);
   }
   return absl::OkStatus();
 }

@@ -48,6 +48,32 @@ TEST(Topology, SpreadsEachGroupOverHostsAndRacks) {
   EXPECT_EQ(std::set({etcd[0].rack, etcd[1].rack, etcd[2].rack}).size(), 3);
 }
 
+TEST(Topology, OnlyLargeClustersGetGatewaysAndTheyAvoidTheCoordinators) {
+  EXPECT_TRUE(make_cluster_config("/", {{"a", 105}}, {}, {}).value().gateways.empty());
+  std::vector<Host> hosts(66);
+  for (size_t i = 0; i < hosts.size(); ++i) hosts[i] = {"h" + std::to_string(i), i < 60 ? 8U : 0U};
+  const ClusterConfig config = make_cluster_config("/", hosts, {}, {}).value();
+  std::set<std::string> used_hosts;
+  for (const NodeConfig& node : config.coordinators) used_hosts.insert(get_host(node));
+  for (const NodeConfig& node : config.gateways) used_hosts.insert(get_host(node));
+  EXPECT_EQ(config.gateways.size(), 8);
+  EXPECT_EQ(used_hosts.size(), 12);
+  EXPECT_TRUE(used_hosts.contains("h64") && used_hosts.contains("h65"));
+}
+
+TEST(Topology, AListOfGatewayHostsKeepsTheGatewaysThatItNames) {
+  ClusterConfig config = make_cluster_config("/", {{"a", 7}}, {.gateways = {.hosts = {{"t0"}, {"t1"}}}},
+                                             {.etcd_member_count = 1})
+                             .value();
+  const NodeConfig kept = config.gateways[1];
+  ASSERT_TRUE(
+      place_nodes({{"a", 0}}, {.position_count = 7, .gateways = {.hosts = {{"a"}, {"t1"}}}}, config).ok());
+  ASSERT_EQ(config.gateways.size(), 2);
+  EXPECT_EQ(config.gateways[0].name + config.gateways[0].address, kept.name + kept.address);
+  EXPECT_EQ(get_host(config.gateways[1]), "a");
+  EXPECT_EQ(parse_cluster_config(format_cluster_config(config, "/"), "/").status(), absl::OkStatus());
+}
+
 TEST(Topology, LeavesTheSparesOnTheLargestHost) {
   const ClusterConfig config =
       make_cluster_config("/", {{"large", 6}, {"a", 2}, {"b", 2}}, {.code = "simplex7"}, {}).value();
