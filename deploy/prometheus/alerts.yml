@@ -48,6 +48,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} refuses more than 1% of plan requests with BUSY."
+      - alert: BatchstoreGatewayBypassed
+        expr: batchstore_gateway_unserved_groups > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} reaches no leader of {{ $value }} groups, so its clients bypass it."
+      - alert: BatchstoreNoGateway
+        expr: max by (cluster) (up{job="batchstore", group=""}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is running, so every lookup asks the leaders."
+      - alert: BatchstoreGatewayOverloaded
+        expr: >-
+          rate(batchstore_gateway_dropped_requests_total[5m])
+          > 0.01 * rate(batchstore_gateway_plan_requests_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} drops more than 1% of plan requests. Check the leaders, or add gateways."
       - alert: BatchstoreCorruptSymbols
         expr: increase(batchstore_server_corrupt_symbols_total[1h]) > 0
         labels: {severity: warning}

@@ -175,7 +175,8 @@ absl::Status run_gateway(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(
       const auto gateway,
       Gateway::start({process.config, process.layout, process.node.index, *process.loop, *process.network}));
-  return process.run_loop([] { return MetricFamilies(); });
+  return process.run_loop(
+      [&] { return make_gateway_metrics(process.config, *process.node.config, gateway->get_status()); });
 }
 
 absl::Status run_etcd(const NodeOptions& options) {

@@ -181,6 +181,11 @@ absl::Status check_node_ready(const NodeStatus& node) {
     return absl::UnavailableError(
         add_error_context(node.node.get_name() + " is down", node.reply.status()).message());
   }
+  if (const GatewayStatus* gateway = node.get_gateway_status();
+      gateway != nullptr && !gateway->unserved_groups.empty()) {
+    return absl::UnavailableError(fmt::format("{} reaches no leader of group {}", node.node.get_name(),
+                                              fmt::join(gateway->unserved_groups, ", ")));
+  }
   if (node.state != NodeState::kCatchingUp || node.is_drained) return absl::OkStatus();
   return absl::UnavailableError(node.node.get_name() + " is catching up");
 }

@@ -31,6 +31,9 @@ struct NodeStatus {
   const ServerStatus* get_server_status() const {
     return reply.ok() ? std::get_if<ServerStatus>(&*reply) : nullptr;
   }
+  const GatewayStatus* get_gateway_status() const {
+    return reply.ok() ? std::get_if<GatewayStatus>(&*reply) : nullptr;
+  }
   const CoordinatorStatus* get_coordinator_status() const {
     return reply.ok() ? std::get_if<CoordinatorStatus>(&*reply) : nullptr;
   }
@@ -71,7 +74,8 @@ GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& sta
 // Returns Unavailable, with the cause, unless the group accepts reads and writes.
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group);
 
-// Returns Unavailable unless the node replies and, if it is a server that is not drained, has caught up.
+// Returns Unavailable unless the node replies and, if it is a server that is not drained, has caught up. A
+// gateway must reach every leader.
 absl::Status check_node_ready(const NodeStatus& node);
 
 // Checks that every group serves and that each of `nodes` is ready.

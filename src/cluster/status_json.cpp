@@ -25,6 +25,12 @@ Json convert_node(const NodeStatus& node) {
   if (node.node.role == NodeRole::kServer) {
     json.update({{"position", convert_optional(node.position)}, {"drained", node.is_drained}});
   }
+  if (const GatewayStatus* gateway = node.get_gateway_status()) {
+    json.update({{"client_count", gateway->client_count},
+                 {"plan_requests", gateway->plan_requests},
+                 {"leader_messages", gateway->leader_messages},
+                 {"unserved_groups", gateway->unserved_groups}});
+  }
   if (server != nullptr) {
     json.update({{"maintenance_tokens", server->maintenance_tokens},
                  {"busy_replies", server->busy_replies},

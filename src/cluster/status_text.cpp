@@ -59,6 +59,11 @@ std::string format_group_table(const ClusterStatus& status) {
 
 std::string describe_node(const NodeStatus& node) {
   if (!node.reply.ok()) return std::string(node.reply.status().message());
+  if (const GatewayStatus* gateway = node.get_gateway_status()) {
+    if (!gateway->unserved_groups.empty())
+      return fmt::format("reaches no leader of group {}", fmt::join(gateway->unserved_groups, ", "));
+    return fmt::format("{} clients, {} plan requests", gateway->client_count, gateway->plan_requests);
+  }
   const ServerStatus* server = node.get_server_status();
   if (server == nullptr) return "";
   if (server->disk_state == DiskState::kFull) return "its disk is full";

@@ -49,9 +49,12 @@ class TopologyChange {
     for (const NodeRole role : {NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
       start_stopped_nodes(role);
     BATCHSTORE_RETURN_IF_ERROR(restart_outdated_coordinators());
-    return session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
-      BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, started_gateways_));
+    BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
       return session_->get_client().activate_groups(*status.groups.front().leader);
+    }));
+    return session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      return check_cluster_ready(status, started_gateways_);
     });
   }
 

@@ -13,8 +13,10 @@ using prometheus::MetricType;
 
 class MetricsBuilder {
  public:
-  MetricsBuilder(const ClusterConfig& config, const NodeConfig& node)
-      : labels_{{"cluster", config.cluster_id}, {"group", std::to_string(node.group)}, {"node", node.name}} {}
+  MetricsBuilder(const ClusterConfig& config, const NodeConfig& node, NodeRole role)
+      : labels_{{"cluster", config.cluster_id}, {"node", node.name}} {
+    if (has_group(role)) labels_.insert(labels_.begin() + 1, {"group", std::to_string(node.group)});
+  }
 
   void add_counter(const std::string& name, const char* help, uint64_t value) {
     add_sample(name + "_total", help, MetricType::Counter).counter.value = static_cast<double>(value);
@@ -86,7 +88,7 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
 
 MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig& node,
                                    const ServerStatus& status) {
-  MetricsBuilder builder(config, node);
+  MetricsBuilder builder(config, node, NodeRole::kServer);
   builder.add_gauge("server_serving", "1 if the server is in sync and serves reads.", status.is_serving);
   builder.add_gauge("server_read_budget", "Tokens per second; 0 means no limit.", status.read_budget);
   builder.add_counter("server_symbols_served", "Tokens spent on read requests.", status.symbols_served);
@@ -126,9 +128,11 @@ MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig
 
 MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeConfig& node,
                                         const LayoutParameters& parameters, const CoordinatorStatus& status) {
-  MetricsBuilder builder(config, node);
+  MetricsBuilder builder(config, node, NodeRole::kCoordinator);
   builder.add_gauge("coordinator_leader", "1 on a leader and 0 on a standby.", status.is_leader);
   builder.add_counter("coordinator_plan_requests", "Plan requests received.", status.plan_requests);
+  builder.add_counter("coordinator_plan_messages", "Messages that carried the plan requests.",
+                      status.plan_request_batches);
   builder.add_counter("coordinator_direct_reads", "Reads planned on one server.", status.direct_reads);
   builder.add_counter("coordinator_coded_reads", "Reads planned on several servers.", status.coded_reads);
   builder.add_counter("coordinator_copy_reads", "Reads planned on a hot copy.", status.copy_reads);
@@ -151,6 +155,26 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
                     !status.metadata_error.empty());
   builder.add_histogram("coordinator_planning", "Time to plan one round's requests.", status.planning_time);
   if (status.is_leader) add_group_metrics(builder, config, parameters, status);
+  return builder.take_families();
+}
+
+MetricFamilies make_gateway_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                    const GatewayStatus& status) {
+  MetricsBuilder builder(config, node, NodeRole::kGateway);
+  builder.add_gauge("gateway_clients", "Connected clients.", status.client_count);
+  builder.add_gauge("gateway_unserved_groups", "Groups whose leader it does not reach.",
+                    status.unserved_groups.size());
+  builder.add_gauge("gateway_tick_seconds", "Interval of its messages to a leader.",
+                    static_cast<double>(status.tick_nanoseconds) / 1e9);
+  builder.add_gauge("gateway_queued_requests", "Plan requests that wait for a tick or a leader.",
+                    status.queued_requests);
+  builder.add_counter("gateway_plan_requests", "Plan requests received.", status.plan_requests);
+  builder.add_counter("gateway_leader_messages", "Messages that carried them to the leaders.",
+                      status.leader_messages);
+  builder.add_counter("gateway_resent_requests", "Plan requests sent again, to a new leader.",
+                      status.resent_requests);
+  builder.add_counter("gateway_dropped_requests", "Plan requests dropped.", status.dropped_requests);
+  builder.add_histogram("gateway_leader_latency", "Time from a message to its plans.", status.leader_latency);
   return builder.take_families();
 }
 

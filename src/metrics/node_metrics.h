@@ -11,12 +11,15 @@ namespace batchstore {
 
 using MetricFamilies = std::vector<prometheus::MetricFamily>;
 
-// Every sample has the labels cluster, group and node.
+// Every sample has the labels cluster and node, and except on a gateway, group.
 MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig& node,
                                    const ServerStatus& status);
 
 // The metrics named batchstore_group_* come from a leader only.
 MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeConfig& node,
                                         const LayoutParameters& parameters, const CoordinatorStatus& status);
+
+MetricFamilies make_gateway_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                    const GatewayStatus& status);
 
 }  // namespace batchstore

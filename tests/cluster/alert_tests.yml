@@ -15,6 +15,10 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 1x40}
+      - {series: 'up{cluster="c", node="g", job="batchstore"}', values: 1x40}
+      - {series: 'batchstore_gateway_unserved_groups{cluster="c", node="g"}', values: 0x40}
+      - {series: 'batchstore_gateway_plan_requests_total{cluster="c", node="g"}', values: 0+1000x40}
+      - {series: 'batchstore_gateway_dropped_requests_total{cluster="c", node="g"}', values: 0+5x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 1x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
@@ -43,6 +47,10 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{cluster="c", group="0", job="batchstore"}', values: 0x40}
+      - {series: 'up{cluster="c", node="g", job="batchstore"}', values: 0x40}
+      - {series: 'batchstore_gateway_unserved_groups{cluster="c", node="g"}', values: 1x40}
+      - {series: 'batchstore_gateway_plan_requests_total{cluster="c", node="g"}', values: 0+1000x40}
+      - {series: 'batchstore_gateway_dropped_requests_total{cluster="c", node="g"}', values: 0+20x40}
       - {series: 'batchstore_group_accepts_reads{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_accepts_writes{cluster="c", group="0"}', values: 0x40}
       - {series: 'batchstore_group_members{cluster="c", group="0", state="in_sync"}', values: 200x40}
@@ -66,7 +74,10 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
-          - {labels: '{alertname="BatchstoreNodeDown"}', value: 1}
+          - {labels: '{alertname="BatchstoreNodeDown"}', value: 2}
+          - {labels: '{alertname="BatchstoreGatewayBypassed"}', value: 1}
+          - {labels: '{alertname="BatchstoreNoGateway"}', value: 1}
+          - {labels: '{alertname="BatchstoreGatewayOverloaded"}', value: 1}
           - {labels: '{alertname="BatchstoreGroupUnavailable"}', value: 1}
           - {labels: '{alertname="BatchstoreWritesBlocked"}', value: 1}
           - {labels: '{alertname="BatchstoreGroupDegraded"}', value: 1}

@@ -2,6 +2,7 @@
 
 import batchstore
 import numpy as np
+from support.local_cluster import wait_until
 from support.planned_cluster import plan_cluster
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
@@ -46,6 +47,34 @@ def test_the_read_budget_changes_without_a_restart_of_any_server(start_cluster):
     assert "round_ns=100000 " in audit_log
     cluster.run_command("audit")
     assert "start the cluster first" in cluster.get_error("set-read-budget", 1)
+
+
+def test_gateways_are_added_restarted_and_removed_under_load(start_cluster):
+    cluster = start_cluster(7)
+    rows = import_random_table(cluster.cluster_file)
+    server_pids = list_server_pids(cluster)
+
+    def wait_for_requests():
+        wait_until(
+            lambda: any(node["plan_requests"] for node in cluster.list_nodes(role="gateway")),
+            "a gateway is used",
+        )
+
+    with assert_no_failed_lookup(cluster.cluster_file):
+        cluster.run_command("expand", "--gateways", 2)
+        assert list_server_pids(cluster) == server_pids
+        wait_for_requests()
+        gateway_pids = {node["pid"] for node in cluster.list_nodes(role="gateway")}
+        for step in ("add", "switch", "retire"):
+            cluster.run_command(f"secrets {step}")
+        cluster.run_command("restart")
+        assert (
+            len(gateway_pids | {node["pid"] for node in cluster.list_nodes(role="gateway", state="up")}) == 4
+        )
+        wait_for_requests()
+        cluster.run_command("expand", "--gateways", 0)
+    assert cluster.list_nodes(role="gateway") == []
+    assert_table_equals(cluster.cluster_file, rows)
 
 
 def test_expand_refuses_a_bad_host_list_and_changes_nothing(tmp_path):

@@ -146,6 +146,18 @@ def test_a_host_is_removed_while_the_cluster_serves(tmp_path, hosts, ssh_option,
     assert_table_equals(cluster.cluster_file, rows)
 
 
+def test_a_trainer_gets_a_gateway_and_no_etcd_key(cluster, tmp_path, hosts, ssh_option):
+    (tmp_path / "trainers.txt").write_text(f"{hosts[3]} slots=8\n{hosts[4]} slots=8\n")
+    cluster.run_command("expand", "--gateway-hosts", tmp_path / "trainers.txt", *ssh_option)
+    assert [node["state"] for node in list_host_nodes(cluster, hosts[3])] == ["up"]
+    secrets = (open_host(tmp_path, hosts[3]).directory / "secrets").iterdir()
+    assert {path.name for path in secrets} == {"client.secret", "node.secret"}
+    assert_table_equals(cluster.cluster_file, import_random_table(cluster.cluster_file))
+    assert sum(node["plan_requests"] for node in cluster.list_nodes(role="gateway")) > 0
+    cluster.run_command("remove-host", hosts[3], *ssh_option)
+    assert [node["name"] for node in cluster.list_nodes(role="gateway")] == ["gateway-1"]
+
+
 def test_another_wire_version_needs_a_full_stop(cluster, tmp_path, hosts, ssh_option):
     next_release = EXECUTABLE.with_name("batchstore_incompatible")
     rows = import_random_table(cluster.cluster_file)

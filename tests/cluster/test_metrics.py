@@ -15,7 +15,7 @@ from support.workload import run_bench
 
 DASHBOARD_FILE = REPOSITORY / "deploy/grafana/dashboard.json"
 ALERTS_FILE = REPOSITORY / "deploy/prometheus/alerts.yml"
-METRIC_NAME = r"\bbatchstore_(?:server|coordinator|group)_[a-z_]+"
+METRIC_NAME = r"\bbatchstore_(?:server|coordinator|gateway|group)_[a-z_]+"
 
 
 def fetch_text(url):
@@ -35,7 +35,7 @@ def run_promtool(*arguments, **options):
 @pytest.fixture(scope="module")
 def planned_cluster(tmp_path_factory):
     (host,) = choose_loopback_hosts(1)
-    cluster = plan_cluster(tmp_path_factory.mktemp("metrics"), f"{host} 7\n")
+    cluster = plan_cluster(tmp_path_factory.mktemp("metrics"), f"{host} 7\n", "--gateways", 1)
     try:
         cluster.run_command("start-host", host)
         cluster.wait_until_healthy()
@@ -81,7 +81,7 @@ def test_writes_that_wait_for_etcd_show_in_the_status_and_the_metrics(start_clus
 
 
 def test_promtool_accepts_the_metrics_and_the_configuration(planned_cluster):
-    for state in ("in_sync", "leader", "standby"):
+    for state in ("in_sync", "leader", "standby", "up"):
         text = scrape_node(planned_cluster.list_nodes(state=state)[0])
         assert ("batchstore_group_batch_size" in text) == (state == "leader")
         run_promtool("check", "metrics", input=text)
@@ -93,7 +93,9 @@ def test_alerts_fire_on_the_conditions_that_they_describe():
 
 
 def test_alerts_dashboard_and_manual_name_the_metrics_that_exist(planned_cluster):
-    text = "".join(scrape_node(planned_cluster.list_nodes(state=state)[0]) for state in ("in_sync", "leader"))
+    text = "".join(
+        scrape_node(planned_cluster.list_nodes(state=state)[0]) for state in ("in_sync", "leader", "up")
+    )
     for path in (ALERTS_FILE, DASHBOARD_FILE):
         names = set(re.findall(METRIC_NAME, path.read_text()))
         assert names
@@ -103,7 +105,7 @@ def test_alerts_dashboard_and_manual_name_the_metrics_that_exist(planned_cluster
 
 
 def test_prometheus_agrees_with_the_status_and_answers_every_panel(planned_cluster, query_prometheus):
-    wait_until(lambda: query_prometheus("sum(up)") == [9], "all nodes are scraped")
+    wait_until(lambda: query_prometheus("sum(up)") == [10], "all nodes are scraped")
     status = planned_cluster.get_status()
     served_count = sum(node["symbols_served"] for node in status["nodes"])
     assert served_count > 0
