@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "io/backoff.h"
+
 namespace batchstore::client {
 
 void Call::finish(Status result) {
@@ -78,10 +80,9 @@ void CallRegistry::record_refusal(std::string cause) {
 }
 
 Status CallRegistry::prepend_refusal(const Call& call, Status result) const {
-  constexpr Duration kMaxReconnectBackoff = std::chrono::seconds(1);
   const bool lacks_replies = result.code == ErrorCode::kUnavailable || result.code == ErrorCode::kTimeout ||
                              result.code == ErrorCode::kOutcomeUnknown;
-  if (lacks_replies && last_refusal_time_ + kMaxReconnectBackoff >= call.start_time_) {
+  if (lacks_replies && last_refusal_time_ + kRetryBackoff.max_delay >= call.start_time_) {
     result.message = "cannot use " + last_refusal_ + "; as a result: " + result.message;
   }
   return result;

@@ -7,6 +7,7 @@
 #include "client/links/topology_tracker.h"
 #include "client/read/flow_controller.h"
 #include "client/table_context.h"
+#include "protocol/peer_link.h"
 
 namespace batchstore::client {
 
@@ -29,6 +30,7 @@ struct ClientContext {
   FlowController flow_controller{runtime, config, layout};
   RetryBudget retry_budget;
   CallRegistry calls{runtime};
+  LinkContext links{runtime, network, [this](std::string cause) { calls.record_refusal(std::move(cause)); }};
 };
 
 }  // namespace batchstore::client

@@ -26,7 +26,6 @@ struct ClientCore::State {
   }
 
   void on_topology_change() {
-    servers.on_topology_change();
     if (gateways) gateways->on_topology_change();
     for (const auto& group : groups) {
       group->get_leader().on_topology_change();
@@ -69,7 +68,7 @@ struct ClientCore::State {
   client::GroupClients groups;
   client::RestoreGenerations restore_generations;
   client::ServerRouter router{context, groups};
-  client::ServerPool servers{context, router};
+  client::ServerPool& servers = router.get_servers();
   client::ReadSender read_sender{context, servers};
   client::TableRegistry tables{context, groups};
   std::optional<client::ClusterFinder> finder;

@@ -11,7 +11,7 @@ CopyService::CopyService(const CoordinatorEnvironment& environment, const Server
       group_(group),
       scheduler_(scheduler),
       status_(status),
-      foreign_links_(environment.network, environment.config.servers,
+      foreign_links_({environment.runtime, environment.network}, environment.config.servers,
                      {[this](ServerId server, Bytes frame) { return handle_server_frame(server, frame); },
                       [this](ServerId server) { directory_.remove_host(make_auxiliary_host(server)); }}) {}
 

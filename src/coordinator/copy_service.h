@@ -41,7 +41,7 @@ class CopyService {
   CopyDirectory& directory_ = planner_.get_directory();
   CoordinatorStatus& status_;
   LendingService lending_{environment_, group_, scheduler_, status_};
-  OutgoingLinks foreign_links_;                              // To the servers of other groups.
+  LinkPool foreign_links_;                                   // To the servers of other groups.
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
   // Earlier rounds of a former member may have been granted for its position.
   absl::flat_hash_map<ServerId, Round> free_rounds_;

@@ -24,7 +24,7 @@ LendingService::LendingService(const CoordinatorEnvironment& environment, const 
       status_(status),
       own_group_(environment.config.coordinators[environment.index].group),
       round_duration_(environment.config.get_round_duration()),
-      links_(environment.network, environment.config.coordinators,
+      links_({environment.runtime, environment.network}, environment.config.coordinators,
              {[](uint32_t, Bytes) { return true; }, [](uint32_t) {}}),
       timer_(environment.runtime.create_timer([this] { exchange_reports(); })) {}
 

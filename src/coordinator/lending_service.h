@@ -3,7 +3,7 @@
 
 #include "coordinator/coordinator.h"
 #include "coordinator/group_state.h"
-#include "node/outgoing_links.h"
+#include "protocol/link_pool.h"
 #include "scheduler/loan_policy.h"
 #include "scheduler/round_scheduler.h"
 
@@ -40,7 +40,7 @@ class LendingService {
   CoordinatorStatus& status_;
   const GroupId own_group_;
   const Duration round_duration_;
-  OutgoingLinks links_;
+  LinkPool links_;
   std::unique_ptr<Timer> timer_;
   std::vector<Peer> peers_;  // By group.
   Round measurement_round_ = 0;

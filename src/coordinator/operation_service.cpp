@@ -111,8 +111,8 @@ void OperationService::request_progress() {
       return dispatch_message<ProgressReply>(
           frame, [&](ProgressReply& reply) { record_progress(coordinators[index].group, std::move(reply)); });
     };
-    links_.emplace(context_.environment.network, coordinators,
-                   OutgoingLinks::Handlers{on_frame, [](uint32_t) {}});
+    links_.emplace(LinkContext{context_.environment.runtime, context_.environment.network}, coordinators,
+                   LinkPool::Handlers{on_frame, [](uint32_t) {}});
   }
   for (uint32_t index = 0; index < coordinators.size(); ++index) {
     const GroupId group = coordinators[index].group;

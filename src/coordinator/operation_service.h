@@ -6,7 +6,7 @@
 #include "coordinator/coordinator_context.h"
 #include "coordinator/import_registry.h"
 #include "coordinator/leader.h"
-#include "node/outgoing_links.h"
+#include "protocol/link_pool.h"
 
 namespace batchstore {
 
@@ -45,7 +45,7 @@ class OperationService {
   const Leader& leader_;
   LeaseRegistry leases_;
   ImportRegistry imports_{leases_};
-  std::optional<OutgoingLinks> links_;  // To the other groups' coordinators.
+  std::optional<LinkPool> links_;  // To the other groups' coordinators.
   Duration links_time_{};
   std::map<GroupId, ProgressReply> progress_;
   std::vector<Waiter> waiters_;

@@ -23,4 +23,7 @@ struct Backoff {
   }
 };
 
+// For reconnections, and for requests that are repeated until a node is ready.
+inline constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
+
 }  // namespace batchstore

@@ -9,7 +9,9 @@ namespace batchstore {
 namespace {
 
 // Linux rounds a datagram's memory up by as much as its size, and adds its own bookkeeping.
-size_t get_reserved_bytes(const DatagramPath& path) { return 2 * get_datagram_bytes(path.packet_bytes); }
+size_t get_reserved_bytes(const DatagramPath& path) {
+  return 2 * std::max(get_datagram_bytes(path.packet_bytes), kDatagramWindowBytes);
+}
 
 }  // namespace
 

@@ -58,7 +58,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   void set_session_acceptor(SessionHandler& handler) { acceptor_ = &handler; }
   void set_session_initiator(SessionHandler& handler) { initiator_ = &handler; }
   uint16_t get_packet_bytes(const NetworkPath& route) const;
-  // Channels share a socket only as far as its receive buffer holds a full datagram for each of them. The
+  // Channels share a socket only as far as its receive buffer holds a full window for each of them. The
   // result has no socket if none can be opened.
   DatagramPath reserve_path(const NetworkPath& route);
   void release_path(const DatagramPath& path);

@@ -20,6 +20,9 @@ inline constexpr size_t kFrameOverheadBytes = 4;
 // In one system call, and so in one datagram.
 inline constexpr size_t kMaxFramesPerSend = 64;
 
+// The replies that one peer may have outstanding in datagrams, unless a single datagram holds more.
+inline constexpr size_t kDatagramWindowBytes = size_t{32} << 10U;
+
 // Which secret the connecting side proved. Each role has the rights of those before it; kClient, the
 // administrator, has all rights of a client. On an outgoing connection, the peer is reported as kNode.
 enum class Role : uint8_t { kReader, kWriter, kClient, kNode };
@@ -100,6 +103,12 @@ class Network {
   // Returns the bytes that one datagram holds, with kFrameOverheadBytes per frame, or 0 while datagrams are
   // not known to pass. On an outgoing connection, a call that returns 0 may start a test of the path.
   virtual size_t get_datagram_capacity(ConnectionId /*connection*/) { return 0; }
+  // Returns whether a reply may be requested by datagram. `outstanding_bytes` includes it. The receive
+  // buffers hold that much from all peers at once.
+  bool has_room_for_reply(ConnectionId connection, size_t reply_bytes, size_t outstanding_bytes) {
+    const size_t capacity = get_datagram_capacity(connection);
+    return reply_bytes <= capacity && outstanding_bytes <= std::max(capacity, kDatagramWindowBytes);
+  }
   // Sends `frames` at once in one datagram, or sends nothing and returns false.
   virtual bool try_send_datagram(ConnectionId /*connection*/, std::span<const SplitFrame> /*frames*/,
                                  Urgency /*urgency*/) {

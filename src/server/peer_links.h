@@ -1,28 +1,27 @@
 // A server's outgoing connections to the other positions of its group.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
+#include "protocol/link_pool.h"
 #include "server/server_context.h"
 
 namespace batchstore {
 
+// Names the links of a LinkPool by their positions in the view.
 class PeerLinks {
  public:
-  PeerLinks(const ServerContext& context, NetworkHandler& handler)
-      : context_(context),
-        handler_(handler),
-        links_(context.environment.layout->get_parameters().position_count) {}
+  // `handlers` receive positions.
+  PeerLinks(const ServerContext& context, LinkPool::Handlers handlers)
+      : context_(context), handlers_(std::move(handlers)) {}
 
+  // As LinkPool::open_connection.
   ConnectionId get_connection(Position position) {
-    Link& link = links_[position];
-    if (link.connection == 0) {
-      link.server = context_.state.get_view().members[position].server;
-      link.connection = context_.environment.network.connect(
-          context_.environment.config.servers[link.server].address, handler_);
-      positions_[link.connection] = position;
-    }
-    return link.connection;
+    const ServerId server = get_server(position);
+    const ConnectionId connection = pool_.find_connection(server);
+    if (connection != 0) return connection;
+    peers_[server] = {position, context_.state.get_view().members[position].reachable_epoch};
+    return pool_.open_connection(server);
   }
 
   // Opens a few links to `readable` holders of this server's plain rows. Call periodically: a primary that
@@ -37,43 +36,35 @@ class PeerLinks {
   }
 
   size_t get_queued_bytes(Position position) const {
-    const ConnectionId connection = links_[position].connection;
-    return connection == 0 ? 0 : context_.environment.network.get_queued_bytes(connection);
-  }
-
-  std::optional<Position> find_position(ConnectionId connection) const {
-    const auto entry = positions_.find(connection);
-    return entry == positions_.end() ? std::nullopt : std::optional(entry->second);
-  }
-
-  void close_link(Position position) {
-    const ConnectionId connection = std::exchange(links_[position].connection, 0);
-    context_.environment.network.close(connection);
-    positions_.erase(connection);
+    return context_.environment.network.get_queued_bytes(pool_.find_connection(get_server(position)));
   }
 
   // Call after adopting a view. A connection to a peer that has been out may be silently dead.
   void close_outdated_links() {
-    const GroupView& view = context_.state.get_view();
-    for (size_t position = 0; position < links_.size(); ++position) {
-      const Member& member = view.members[position];
-      Link& link = links_[position];
-      const bool has_returned =
-          std::exchange(link.reachable_epoch, member.reachable_epoch) != member.reachable_epoch;
-      if (link.connection != 0 && (has_returned || !member.is_active() || member.server != link.server)) {
-        close_link(static_cast<Position>(position));
-      }
-    }
+    absl::erase_if(peers_, [&](const auto& entry) {
+      const auto& [server, peer] = entry;
+      const Member& member = context_.state.get_view().members[peer.position];
+      const bool is_outdated =
+          member.server != server || member.reachable_epoch != peer.reachable_epoch || !member.is_active();
+      if (is_outdated) pool_.reset_link(server);
+      return is_outdated;
+    });
   }
 
  private:
   static constexpr size_t kLinksOpenedPerCall = 2;
 
-  struct Link {
-    ConnectionId connection = 0;
-    ServerId server = 0;
+  struct Peer {
+    Position position = 0;
     Epoch reachable_epoch = 0;
   };
+
+  ServerId get_server(Position position) const { return context_.state.get_view().members[position].server; }
+
+  void handle_failure(ServerId server) {
+    if (const auto peer = peers_.find(server); peer != peers_.end())
+      handlers_.on_failure(peer->second.position);
+  }
 
   // Starts after `plain`, so that servers that start together connect to different peers.
   std::vector<Position> list_holders(Position plain) const {
@@ -92,9 +83,13 @@ class PeerLinks {
   }
 
   const ServerContext& context_;
-  NetworkHandler& handler_;
-  std::vector<Link> links_;
-  absl::flat_hash_map<ConnectionId, Position> positions_;
+  LinkPool::Handlers handlers_;
+  absl::btree_map<ServerId, Peer> peers_;
+  LinkPool pool_{
+      {context_.environment.runtime, context_.environment.network},
+      context_.environment.config.servers,
+      {[this](ServerId server, Bytes frame) { return handlers_.on_frame(peers_.at(server).position, frame); },
+       [this](ServerId server) { handle_failure(server); }}};
   std::optional<Position> holders_position_;  // The argument of list_holders that gave holders_.
   std::vector<Position> holders_;
   size_t next_holder_index_ = 0;

@@ -18,7 +18,7 @@ class ServerProcess final : public Server, private NetworkHandler {
 
   absl::Status open() {
     if (absl::Status status = replica_.open(); !status.ok()) return status;
-    follower_.emplace(environment_, replica_, static_cast<NetworkHandler&>(*this));
+    follower_.emplace(environment_, replica_);
     return environment_.network.listen(environment_.config.servers[environment_.id].address, *this);
   }
 

@@ -9,7 +9,6 @@
 namespace batchstore::client {
 namespace {
 
-constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
 constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then a list tries another group.
 // Each attempt pauses the tables' writes.
 constexpr uint32_t kMaxSnapshotAttempts = 3;

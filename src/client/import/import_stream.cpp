@@ -6,18 +6,13 @@
 #include "io/backoff.h"
 
 namespace batchstore::client {
-namespace {
-
-constexpr Backoff kProbeBackoff{std::chrono::milliseconds(5), std::chrono::milliseconds(200)};
-
-}  // namespace
 
 ImportStream::ImportStream(ClientContext& context, const ImportShape& shape, Position position,
                            ServerId server, Callback on_change)
     : context_(context),
       shape_(shape),
       on_change_(std::move(on_change)),
-      peer_(context, context.config.servers[server], server, Duration{}, *this),
+      peer_(context.links, context.config.servers[server], server, *this),
       request_{.table = shape.table, .position = position},
       symbols_(shape.request_stripes * shape.record_bytes),
       // A shorter first request staggers the streams. Otherwise the same stripe would fill all their buffers,
@@ -89,7 +84,7 @@ bool ImportStream::on_peer_frame(PeerLink& /*peer*/, Bytes frame) {
   --unanswered_count_;
   if (reply.code == ReplyCode::kRetry && phase_ == Phase::kConnecting) {
     probe_timer_->set_deadline(context_.runtime.get_time() +
-                               kProbeBackoff.draw_delay(context_.runtime, probe_count_++));
+                               kRetryBackoff.draw_delay(context_.runtime, probe_count_++));
     return true;
   }
   if (reply.code == ReplyCode::kUnavailable) {

@@ -1,7 +1,8 @@
 // The symbols of one import for one server, on a connection of their own.
 #pragma once
 
-#include "client/links/peer_link.h"
+#include "client/client_context.h"
+#include "protocol/peer_link.h"
 
 namespace batchstore::client {
 

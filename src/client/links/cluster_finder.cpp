@@ -5,15 +5,10 @@
 #include "io/backoff.h"
 
 namespace batchstore::client {
-namespace {
-
-constexpr Backoff kSearchBackoff{std::chrono::milliseconds(10), std::chrono::milliseconds(250)};
-
-}  // namespace
 
 ClusterFinder::Candidate::Candidate(ClientContext& context, const NodeConfig& node, uint32_t index,
                                     Observer& observer)
-    : peer(context, node, index, kSearchBackoff.max_delay, observer) {}
+    : peer(context.links, node, index, observer) {}
 
 ClusterFinder::ClusterFinder(ClientContext& context)
     : context_(context), timer_(context.runtime.create_timer([this] { probe_candidates(); })) {
@@ -40,7 +35,7 @@ void ClusterFinder::probe_candidates() {
     }
   }
   timer_->set_deadline(context_.runtime.get_time() +
-                       kSearchBackoff.draw_delay(context_.runtime, probe_count_++));
+                       kRetryBackoff.draw_delay(context_.runtime, probe_count_++));
 }
 
 Status ClusterFinder::describe_search() const {

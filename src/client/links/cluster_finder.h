@@ -3,7 +3,8 @@
 
 #include <deque>
 
-#include "client/links/peer_link.h"
+#include "client/client_context.h"
+#include "protocol/peer_link.h"
 
 namespace batchstore::client {
 

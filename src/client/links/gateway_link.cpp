@@ -20,7 +20,7 @@ constexpr Duration kMaxReturnDelay = std::chrono::seconds(1);
 
 GatewayLink::Gateway::Gateway(ClientContext& context, const NodeConfig& node, uint32_t index,
                               Observer& observer)
-    : peer(context, node, index, kMaxReturnDelay, observer),
+    : peer(context.links, node, index, observer),
       rank(!context.network.is_local_address(node.address), context.runtime.generate_random()) {}
 
 GatewayLink::GatewayLink(ClientContext& context)

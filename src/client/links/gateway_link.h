@@ -3,9 +3,10 @@
 
 #include <deque>
 
-#include "client/links/peer_link.h"
+#include "client/client_context.h"
 #include "protocol/gateway_messages.h"
 #include "protocol/metadata_messages.h"
+#include "protocol/peer_link.h"
 #include "protocol/plan_messages.h"
 #include "protocol/topology.h"
 

@@ -17,14 +17,12 @@ using std::chrono::milliseconds;
 // A successor announces itself, so probes only need to find one to which the client had no connection.
 constexpr Duration kLeaderSilenceTimeout = milliseconds(150);
 constexpr Backoff kProbeBackoff{milliseconds(10), milliseconds(100)};
-constexpr Duration kMaxReconnectDelay = milliseconds(250);
 
 }  // namespace
 
 LeaderLink::Coordinator::Coordinator(ClientContext& context, const NodeConfig& node, uint32_t index,
                                      Observer& observer)
-    : peer(context, node, index, kMaxReconnectDelay, observer),
-      topology_hash(context.topology.get_first_hash()) {}
+    : peer(context.links, node, index, observer), topology_hash(context.topology.get_first_hash()) {}
 
 LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change)
     : context_(context),

@@ -98,7 +98,7 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   // The first retry costs no more than the first attempt. Later ones must not be lost in the same way.
   request_.is_datagram = options.allows_datagrams && batch.get_retry_state().retry_count <= 1 &&
                          owed_bytes <= context_.config.limits.datagram_bytes &&
-                         owed_bytes <= context_.network.get_datagram_capacity(link.get_connection());
+                         context_.network.has_room_for_reply(link.get_connection(), reply_bytes, owed_bytes);
   // The leader made the plan after the request left, so both bounds are later than this client's.
   const BatchPlan& plan = batch.plan;
   request_.lifetime = batch.get_options().deadline - plan.request_time;

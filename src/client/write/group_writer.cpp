@@ -12,7 +12,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Backoff kRetryBackoff{milliseconds(4), milliseconds(128)};
+constexpr Backoff kWriteBackoff{milliseconds(4), milliseconds(128)};
 constexpr Duration kSilenceCheckInterval = milliseconds(25);
 // An older RowWrite::since could be past a primary's history, which makes a lost reply unknowable.
 constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
@@ -112,7 +112,7 @@ void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
   write.last_code = code;
   const auto [entry, is_new] = retry_times_.try_emplace(write.retry_count++);
   if (is_new) {
-    entry->second = context_.runtime.get_time() + kRetryBackoff.draw_delay(context_.runtime, entry->first);
+    entry->second = context_.runtime.get_time() + kWriteBackoff.draw_delay(context_.runtime, entry->first);
   }
   set_due_time(write, entry->second);
 }

@@ -77,8 +77,7 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
       return dispatch_message<HistoryRequest>(
           frame, [&](auto& request) { history_query_.handle_request(connection, request); });
     default:
-      const std::optional<Position> peer = links_.find_position(connection);
-      return peer && dispatch_peer_reply(*peer, frame);
+      return false;
   }
 }
 
@@ -98,10 +97,6 @@ bool Follower::dispatch_peer_reply(Position peer, Bytes frame) {
 void Follower::handle_disconnect(ConnectionId connection) {
   imports_.handle_disconnect(connection);
   monitor_.handle_disconnect(connection);
-  if (const std::optional<Position> peer = links_.find_position(connection)) {
-    links_.close_link(*peer);
-    replicator_.handle_disconnect(*peer);
-  }
 }
 
 bool Follower::is_valid_fence(const Fence& fence) const {

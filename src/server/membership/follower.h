@@ -14,13 +14,14 @@ namespace batchstore {
 
 class Follower {
  public:
-  Follower(const ServerEnvironment& environment, Replica& replica, NetworkHandler& handler)
+  Follower(const ServerEnvironment& environment, Replica& replica)
       : replica_(replica),
         gate_(environment, status_),
         peer_reader_(create_peer_reader(environment.config, environment.layout, environment.runtime,
                                         environment.network)),
         context_{environment, session_, replica.get_state()},
-        links_(context_, handler) {}
+        links_(context_, {[this](Position peer, Bytes frame) { return dispatch_peer_reply(peer, frame); },
+                          [this](Position peer) { replicator_.handle_disconnect(peer); }}) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
   void handle_disconnect(ConnectionId connection);

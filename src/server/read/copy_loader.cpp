@@ -7,13 +7,12 @@ namespace {
 
 constexpr size_t kMaxCopyLoads = 256;
 constexpr int kLoadTimeoutRounds = 128;  // Twice the latest grant of a source.
-constexpr Duration kIdleLinkTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
 CopyLoader::CopyLoader(const ServerEnvironment& environment)
     : environment_(environment),
-      links_(environment.network, environment.config.servers,
+      links_({environment.runtime, environment.network}, environment.config.servers,
              {[this](ServerId server, Bytes frame) {
                 return dispatch_message<SymbolReply>(
                     frame, [&](const auto& reply) { return handle_symbol(server, reply); });
@@ -23,12 +22,8 @@ CopyLoader::CopyLoader(const ServerEnvironment& environment)
                   return std::ranges::count(load.message.sources, server, &CopySource::server) != 0;
                 });
               }},
-             /*is_lazy=*/true),
-      timeout_timer_(environment.runtime.create_timer([this] { check_timeouts(); })),
-      idle_timer_(environment.runtime.create_timer([this] {
-        links_.close_idle_links();
-        if (!links_.is_empty()) idle_timer_->set_deadline(environment_.runtime.get_time() + kIdleLinkTimeout);
-      })) {}
+             PeerLink::Kind::kLazy),
+      timeout_timer_(environment.runtime.create_timer([this] { check_timeouts(); })) {}
 
 Duration CopyLoader::get_timeout() const {
   const ClusterConfig& config = environment_.config;
@@ -58,24 +53,23 @@ void CopyLoader::start_load(CopyLoad message, RecordCallback on_record) {
   const Duration now = environment_.runtime.get_time();
   loads_.emplace(tag, Load{std::move(message), now + get_timeout(), std::move(on_record)});
   if (!timeout_timer_->is_set()) timeout_timer_->set_deadline(now + get_timeout());
-  if (!idle_timer_->is_set()) idle_timer_->set_deadline(now + kIdleLinkTimeout);
 }
 
-// Datagrams have no congestion control, so all outstanding replies of a server must fit in one.
 void CopyLoader::send_request(ServerId server, ReadRequest& request, size_t record_bytes) {
   constexpr size_t kReplyOverheadBytes = kFrameOverheadBytes + kSymbolReplyHeadBytes;
-  size_t reply_bytes = kReplyOverheadBytes + record_bytes;
+  const size_t reply_bytes = kReplyOverheadBytes + record_bytes;
+  size_t outstanding_bytes = reply_bytes;
   for (const auto& [tag, load] : loads_) {
-    reply_bytes += std::ranges::count(load.message.sources, server, &CopySource::server) *
-                   (kReplyOverheadBytes + load.record.size());
+    outstanding_bytes += std::ranges::count(load.message.sources, server, &CopySource::server) *
+                         (kReplyOverheadBytes + load.record.size());
   }
   Network& network = environment_.network;
-  const ConnectionId connection = links_.open_link(server);
+  const ConnectionId connection = links_.open_connection(server);
   request.is_datagram = true;
   const Buffer encoding = wire::encode(ReadRequest::kType, request);
   const SplitFrame frame{encoding};
-  request.is_datagram = reply_bytes <= environment_.config.limits.datagram_bytes &&
-                        reply_bytes <= network.get_datagram_capacity(connection) &&
+  request.is_datagram = outstanding_bytes <= environment_.config.limits.datagram_bytes &&
+                        network.has_room_for_reply(connection, reply_bytes, outstanding_bytes) &&
                         network.try_send_datagram(connection, {&frame, 1}, Urgency::kImmediate);
   if (!request.is_datagram) links_.send(server, request);
 }
@@ -118,7 +112,8 @@ void CopyLoader::check_timeouts() {
   for (const auto& [tag, load] : loads_) {
     if (now < load.deadline) break;
     for (const CopySource& source : load.message.sources) {
-      environment_.network.suspend_datagrams(links_.open_link(source.server), 1);
+      environment_.network.suspend_datagrams(links_.find_connection(source.server), 1);
+      links_.get_link(source.server).report_silence();
     }
   }
   fail_loads([&](const Load& load) { return now >= load.deadline; });

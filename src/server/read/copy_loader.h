@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "node/outgoing_links.h"
 #include "protocol/copy_messages.h"
+#include "protocol/link_pool.h"
 #include "server/server.h"
 
 namespace batchstore {
@@ -35,9 +35,8 @@ class CopyLoader {
   void check_timeouts();
 
   const ServerEnvironment& environment_;
-  OutgoingLinks links_;
+  LinkPool links_;
   std::unique_ptr<Timer> timeout_timer_;
-  std::unique_ptr<Timer> idle_timer_;
   absl::btree_map<uint64_t, Load> loads_;  // By tag.
   uint64_t last_tag_ = 0;
 };

@@ -1,1 +1,1 @@
-add_module_test(simulated_world batchstore_simulated_world)
+add_module_test(simulated_world batchstore_simulated_world batchstore_protocol)

@@ -1,13 +1,27 @@
-// A connection to one node that is opened on demand, with backoff after failures.
+// A connection to one node that is opened on demand, with backoff after failures. Clients and nodes use it.
 #pragma once
 
-#include "client/client_context.h"
-#include "protocol/read_messages.h"
+#include <functional>
 
-namespace batchstore::client {
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "protocol/message.h"
+
+namespace batchstore {
+
+// What the links of one owner share.
+struct LinkContext {
+  Runtime& runtime;
+  Network& network;
+  // Optional. Receives PeerLink::describe_peer after a failure that is neither an outage nor a timeout.
+  std::function<void(std::string)> on_refusal;
+};
 
 class PeerLink final : private NetworkHandler {
  public:
+  // Selects Network::connect or Network::connect_lazily.
+  enum class Kind : uint8_t { kStream, kLazy };
+
   // Called from the event loop, never inside a call to the link.
   class Observer {
    public:
@@ -18,9 +32,9 @@ class PeerLink final : private NetworkHandler {
     virtual void on_peer_failure(PeerLink& peer) = 0;
   };
 
-  // `index` identifies the peer to the observer. With `is_lazy`, it uses Network::connect_lazily.
-  PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index, Duration max_reconnect_delay,
-           Observer& observer, bool is_lazy = false);
+  // `context` must outlive the link. `index` identifies the peer to the observer.
+  PeerLink(const LinkContext& context, const NodeConfig& node, uint32_t index, Observer& observer,
+           Kind kind = Kind::kStream);
   PeerLink(const PeerLink&) = delete;
   PeerLink& operator=(const PeerLink&) = delete;
   ~PeerLink() override { close(); }
@@ -69,18 +83,17 @@ class PeerLink final : private NetworkHandler {
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
-  ClientContext& context_;
+  const LinkContext& context_;
   Observer& observer_;
   ConnectionId connection_ = 0;
   uint32_t index_;
-  bool is_lazy_;
+  Kind kind_;
   uint32_t failure_count_ = 0;
   std::unique_ptr<Timer> silence_timer_;  // Exists while a reply is overdue.
   std::string name_;
   std::string address_;
-  Duration max_reconnect_delay_;
   Duration reconnect_time_ = Duration::min();
   absl::Status last_error_;
 };
 
-}  // namespace batchstore::client
+}  // namespace batchstore

@@ -1,4 +1,4 @@
-#include "client/links/peer_link.h"
+#include "protocol/peer_link.h"
 
 #include <fmt/core.h>
 
@@ -7,28 +7,26 @@
 #include "common/check.h"
 #include "io/backoff.h"
 
-namespace batchstore::client {
+namespace batchstore {
 namespace {
 
-constexpr Duration kFirstReconnectDelay = std::chrono::milliseconds(40);
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 
 }  // namespace
 
-PeerLink::PeerLink(ClientContext& context, const NodeConfig& node, uint32_t index,
-                   Duration max_reconnect_delay, Observer& observer, bool is_lazy)
+PeerLink::PeerLink(const LinkContext& context, const NodeConfig& node, uint32_t index, Observer& observer,
+                   Kind kind)
     : context_(context),
       observer_(observer),
       index_(index),
-      is_lazy_(is_lazy),
+      kind_(kind),
       name_(node.name),
-      address_(node.address),
-      max_reconnect_delay_(max_reconnect_delay) {}
+      address_(node.address) {}
 
 bool PeerLink::connect() {
   if (context_.runtime.get_time() < reconnect_time_) return false;
-  connection_ =
-      is_lazy_ ? context_.network.connect_lazily(address_, *this) : context_.network.connect(address_, *this);
+  connection_ = kind_ == Kind::kLazy ? context_.network.connect_lazily(address_, *this)
+                                     : context_.network.connect(address_, *this);
   return true;
 }
 
@@ -53,11 +51,11 @@ std::string PeerLink::describe_peer() const {
 
 void PeerLink::fail_connection(const absl::Status& cause) {
   last_error_ = cause;
-  if (!absl::IsUnavailable(cause) && !absl::IsDeadlineExceeded(cause)) {
-    context_.calls.record_refusal(describe_peer());
+  if (context_.on_refusal && !absl::IsUnavailable(cause) && !absl::IsDeadlineExceeded(cause)) {
+    context_.on_refusal(describe_peer());
   }
-  const Backoff backoff{kFirstReconnectDelay, max_reconnect_delay_};
-  reconnect_time_ = context_.runtime.get_time() + backoff.draw_delay(context_.runtime, failure_count_++);
+  reconnect_time_ =
+      context_.runtime.get_time() + kRetryBackoff.draw_delay(context_.runtime, failure_count_++);
   close();
   observer_.on_peer_failure(*this);
 }
@@ -84,4 +82,4 @@ void PeerLink::on_disconnect(ConnectionId /*connection*/, const absl::Status& ca
   fail_connection(cause);
 }
 
-}  // namespace batchstore::client
+}  // namespace batchstore
