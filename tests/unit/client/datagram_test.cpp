@@ -16,14 +16,25 @@ class DatagramRead : public ScriptedCluster {
   }
 };
 
-TEST_F(DatagramRead, UsesTheStreamWhileTheOwedRepliesFillADatagram) {
-  const auto first = request_row();
+TEST_F(DatagramRead, UsesTheStreamWhileTheOutstandingRepliesFillTheWindow) {
+  constexpr size_t kWindowReadCount = kDatagramWindowBytes / 1024;
+  std::vector<int64_t> ids;
+  for (int64_t id = kRow + 1; ids.size() < kWindowReadCount; ++id) {
+    if (get_plain_position(id) == get_plain_position(kRow)) ids.push_back(id);
+  }
+  start_lookup(ids);
+  const auto first = answer_plan(take_message<PlanRequest>()).at(0);
   const auto second = request_row();
   EXPECT_TRUE(first.message.is_datagram);
   EXPECT_FALSE(second.message.is_datagram);
   answer_reads({first, second});
   EXPECT_TRUE(request_row().message.is_datagram);
-  EXPECT_EQ(core_->get_statistics().datagram_reads, 2);
+  EXPECT_EQ(core_->get_statistics().datagram_reads, kWindowReadCount + 1);
+}
+
+TEST_F(DatagramRead, UsesTheStreamIfOneReplyExceedsADatagram) {
+  network_.datagram_capacity = 1000;
+  EXPECT_FALSE(request_row().message.is_datagram);
 }
 
 TEST_F(DatagramRead, IsRepeatedAfterItsLifetimeIfNoHedgeCanReplaceIt) {
