@@ -32,7 +32,7 @@ class GatheredRows(torch.autograd.Function):
     @staticmethod
     @once_differentiable
     def backward(ctx: Any, values: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
-        gradient = ctx.weight.make_gradient(*remove_padding(ctx.ids, values, ctx.padding_idx))
+        gradient = ctx.weight.make_gradient(*remove_padding(ctx.ids, values.to_dense(), ctx.padding_idx))
         return gradient._coalesced_(True), None, None, None
 
 

@@ -44,14 +44,14 @@ class _RemovedWeights:
     def __init__(self, optimizer: torch.optim.Optimizer) -> None:
         self.weights: list[TableWeight] = []
         self.indices: dict[int, list[int]] = {}  # Per index of a group, those that its weights had.
-        self._zero_grad, optimizer.zero_grad = optimizer.zero_grad, self
+        self.__wrapped__, optimizer.zero_grad = optimizer.zero_grad, self  # inspect.signature follows it.
         optimizer.register_step_pre_hook(self._check_weights)
         optimizer.register_step_post_hook(self._check_weights)  # A closure computes gradients in the step.
         optimizer.register_load_state_dict_pre_hook(self._remove_entries)
 
     @disable_compilation
     def __call__(self, *arguments: Any, **options: Any) -> None:
-        self._zero_grad(*arguments, **options)
+        self.__wrapped__(*arguments, **options)
         for weight in self.weights:
             if weight.deferred_zero_grad:
                 weight.deferred_zero_grad.request_zero_grad(weight)

@@ -14,6 +14,12 @@ def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size)
     )
 
 
+def _has_ascending_ids(gradient: torch.Tensor) -> bool:
+    """Autograd forgets that a lookup's gradient is coalesced. Checking that is cheaper than a sorted copy."""
+    ids = gradient._indices()[0]
+    return gradient.is_cpu and gradient.sparse_dim() == 1 and bool((ids[1:] > ids[:-1]).all())
+
+
 def _is_scalar(value: Any) -> bool:
     return isinstance(value, int | float) or (isinstance(value, torch.Tensor) and value.dim() == 0)
 
@@ -44,9 +50,15 @@ class RowGradient(torch.Tensor):
     """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
     @classmethod
-    def wrap_tensor(cls, tensor: torch.Tensor) -> "RowGradient":
-        gradient: RowGradient = torch.Tensor._make_subclass(cls, tensor)
-        return gradient
+    def convert_tensor(cls, gradient: torch.Tensor) -> None:
+        """Works in place, because the program and autograd may both refer to the sparse `gradient`."""
+        if not gradient.is_coalesced():
+            with torch.inference_mode(False), torch.no_grad():
+                if _has_ascending_ids(gradient):
+                    gradient._coalesced_(True)
+                else:
+                    gradient.copy_(gradient.coalesce())
+        gradient.__class__ = cls
 
     def __deepcopy__(self, memo: object) -> torch.Tensor:
         return self.clone()
@@ -63,5 +75,6 @@ class RowGradient(torch.Tensor):
                 result = func(_extract_values(args[0]), *args[1:], **kwargs)
                 return args[0] if name.endswith("_") and result is not None else result
             result = func(*args, **kwargs)
-            is_alias = name == "detach" or func == torch.Tensor.data.__get__
-            return cls.wrap_tensor(result) if is_alias else result
+            if name == "detach" or func == torch.Tensor.data.__get__:
+                result.__class__ = cls
+            return result

@@ -45,9 +45,8 @@ def _copy_to_device(tensor: torch.Tensor, device: torch.device) -> torch.Tensor:
     """Returns `tensor` for use on the current stream of `device`. The host does not wait for a GPU."""
     if tensor.is_cuda:
         tensor.record_stream(torch.cuda.current_stream(tensor.device))
-    elif device.type == "cuda":
-        tensor = tensor.pin_memory()
-    return tensor.to(device, non_blocking=device.type == "cuda")
+        return tensor
+    return tensor.pin_memory().to(device, non_blocking=True) if device.type == "cuda" else tensor.to(device)
 
 
 class TableLookup:
@@ -66,17 +65,21 @@ class TableLookup:
         # Per later write of this process. Once it is full, all rows count as outdated.
         self.written_ids: deque[NDArray[np.int64]] = deque(maxlen=16)
 
-    def make_read(self, indices: NDArray[np.intp] | slice = slice(None)) -> Lookup:
-        table, ids = self.weight.table, self.id_array[indices]
-        options = {"dtype": get_torch_dtype(table.dtype), "pin_memory": self.device.type == "cuda"}
-        return Lookup(table, ids, torch.empty(len(ids), table.dim, device="cpu", **options))
+    def make_read(self, ids: torch.Tensor) -> Lookup:
+        table = self.weight.table
+        if self.device.type != "cuda":
+            return Lookup(table, ids)
+        dtype = get_torch_dtype(table.dtype)
+        return Lookup(
+            table, ids, torch.empty(len(ids), table.dim, dtype=dtype, device="cpu", pin_memory=True)
+        )
 
-    def list_outdated_indices(self) -> NDArray[np.intp]:
+    def list_outdated_indices(self) -> torch.Tensor:
         ids = self.id_array
         is_written = np.full(len(ids), len(self.written_ids) == self.written_ids.maxlen)
         for written_ids in list(self.written_ids):
             is_written |= written_ids.take(written_ids.searchsorted(ids), mode="clip") == ids
-        return is_written.nonzero()[0]
+        return torch.from_numpy(is_written.nonzero()[0])
 
 
 class _Reads:
@@ -118,7 +121,7 @@ class PrefetchedInput:
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
             lookup.weight.prefetched_lookups[id(lookup)] = lookup
-        self._reads = _Reads([lookup.make_read() for lookup in self.lookups])
+        self._reads = _Reads([lookup.make_read(lookup.ids) for lookup in self.lookups])
 
     def wait_for_rows(self, weights: Sequence[TableWeight]) -> list[tuple[torch.Tensor, torch.Tensor]]:
         """Returns the indices and distinct rows per table, with this trainer's steps since the prefetch."""
@@ -130,10 +133,13 @@ class PrefetchedInput:
             for index, lookup in enumerate(self.lookups)
             if lookup.written_ids and len(indices := lookup.list_outdated_indices())
         }
-        rereads = _Reads([self.lookups[index].make_read(indices) for index, indices in outdated.items()])
+        lookups = self.lookups
+        rereads = _Reads(
+            [lookups[index].make_read(lookups[index].ids[outdated[index]]) for index in outdated]
+        )
         rows = self._reads.wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
-            rows[index] = rows[index].index_copy(0, torch.from_numpy(indices), new_rows)
+            rows[index] = rows[index].index_copy(0, indices, new_rows)
         for input in self.inputs:  # Compiled graphs read them.
             if input.is_cuda:
                 input.record_stream(torch.cuda.current_stream(input.device))

@@ -265,6 +265,8 @@ class EmbeddingBag(TableModule):
             embedding.rows,
             None if offsets is None else offsets.to(device, torch.int64),
             mode=self.mode,
+            # The dense backward pass sorts the indices. On a GPU, that makes it deterministic.
+            sparse=device.type == "cpu" and self.mode != "max" and not is_compiling(),
             per_sample_weights=None if per_sample_weights is None else per_sample_weights.to(device),
             include_last_offset=self.include_last_offset,
             padding_idx=embedding.padding_idx,

@@ -66,6 +66,18 @@ class _StatefulOptimizer(TableOptimizer):
         if weight.save_rows is not False and (weight.requires_grad or state["step"]):
             state.update(self._make_views(group, weight))
 
+    def _validate_state(self) -> None:
+        for _, weight in list_weights(self):
+            state = self.state[weight]
+            entries = [state[name] for name in self.state_names if name in state]
+            if "step" not in state or not all(
+                isinstance(each, TableView) and each.is_view_of(weight) for each in entries
+            ):
+                raise UnsupportedOperationError(
+                    f"optimizer.state was replaced for table {weight.table.name!r}, which stores that state. "
+                    "Change its tensors in place, or call load_state_dict or table.drop_optimizer_state."
+                )
+
     def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
         if not self.state[weight]["step"]:  # The weight may have been frozen until now.
             self._initialize_state(group, weight)
@@ -113,6 +125,7 @@ class _StatefulOptimizer(TableOptimizer):
             convert_nonnegative(option, group.get(option, 0))
 
     def state_dict(self) -> dict[str, Any]:
+        self._validate_state()
         for group, weight in list_weights(self):  # New views have no copy from an earlier checkpoint.
             self._initialize_state(group, weight)
         state_dict: dict[str, Any] = super().state_dict()
@@ -216,7 +229,7 @@ class SparseAdam(_StatefulOptimizer):
     def _list_copies(
         self, group: Group, weight: TableWeight, state: Group
     ) -> list[tuple[TableView, torch.Tensor]]:
-        is_reset = not state.get("step") and self.state[weight]["step"]
+        is_reset = not state.get("step") and self.state[weight].get("step")
         return [
             (view, torch.zeros(()) if is_reset and view.is_alias_of(entry) else entry)
             for view, entry in super()._list_copies(group, weight, state)

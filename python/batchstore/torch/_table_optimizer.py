@@ -38,11 +38,10 @@ def list_weights(optimizer: torch.optim.Optimizer) -> list[tuple[Group, TableWei
     ]
 
 
-def _check_gradients(weights: list[TableWeight]) -> None:
+def _collect_gradients(weights: list[TableWeight]) -> dict[TableWeight, torch.Tensor]:
+    gradients = {weight: gradient for weight in weights if (gradient := weight.grad) is not None}
     weights_by_table: dict[tuple[object, int], TableWeight] = {}
-    for weight in weights:
-        if (gradient := weight.grad) is None:
-            continue
+    for weight, gradient in gradients.items():
         table = weight.table
         if not gradient.is_sparse or gradient.sparse_dim() != 1:
             raise UnsupportedOperationError(
@@ -53,6 +52,7 @@ def _check_gradients(weights: list[TableWeight]) -> None:
                 f"two weights of table {table.name!r} have gradients, so a row would take two steps. Create "
                 "their modules with freeze=False on one client, or assign the weight of one to the other."
             )
+    return gradients
 
 
 class TableOptimizer(torch.optim.Optimizer):
@@ -89,6 +89,11 @@ class TableOptimizer(torch.optim.Optimizer):
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Also runs in load_state_dict, whose groups lack some options if a torch optimizer saved them."""
         super().__setstate__(state)
+        parameters = [parameter for group in self.param_groups for parameter in group["params"]]
+        if any(parameter.numel() and not isinstance(parameter, TableWeight) for parameter in parameters):
+            raise UnsupportedOperationError(
+                "a deepcopy of a model has local weights; give it a torch optimizer"
+            )
         for group, weight in list_weights(self):
             group.update(self.defaults | group)
             self._initialize_state(group, weight)
@@ -128,6 +133,7 @@ class TableOptimizer(torch.optim.Optimizer):
         for group in self.param_groups:
             self._validate_group(group)
         with torch.no_grad(), torch._C.DisableTorchFunction():
+            self._validate_state()
             self._write_gradients(list_weights(self))
         return loss
 
@@ -138,6 +144,9 @@ class TableOptimizer(torch.optim.Optimizer):
         for option in ("momentum", "weight_decay"):  # They would change rows that have no gradient.
             if group.get(option):
                 raise InvalidArgumentError(f"{option} is {group[option]}; tables support only 0")
+
+    def _validate_state(self) -> None:
+        pass
 
     def _get_step_options(self, group: Group, step_number: int) -> Group:
         """Returns the fields of OptimizerStep that depend on the optimizer."""
@@ -157,7 +166,7 @@ class TableOptimizer(torch.optim.Optimizer):
 
     def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
         state = self.state[weight]
-        state["step"] = int(state["step"]) + 1
+        state["step"] = int(state.get("step", 0)) + 1
         options = self._get_step_options(group, state["step"])
         if group["maximize"]:
             options["learning_rate"] *= -1
@@ -168,13 +177,13 @@ class TableOptimizer(torch.optim.Optimizer):
 
     def _write_gradients(self, entries: list[tuple[Group, TableWeight]]) -> None:
         weights = [weight for _, weight in entries]
-        _check_gradients(weights)
+        sparse_gradients = _collect_gradients(weights)
         process_groups, devices = self._find_process_groups(weights), {}
         for process_group in dict.fromkeys(process_groups.values()):
             group_weights = [weight for weight, other in process_groups.items() if other is process_group]
             agree_on_gradients(group_weights, process_group)
             devices[process_group] = group_weights[0].device
-        gradients = _copy_gradients_to_host(weights)
+        gradients = _copy_gradients_to_host(_collect_gradients(weights) if devices else sparse_gradients)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
         with contextlib.ExitStack() as stack:
             for process_group, device in devices.items():
@@ -200,25 +209,26 @@ class TableOptimizer(torch.optim.Optimizer):
 
 
 def _copy_gradients_to_host(
-    weights: list[TableWeight],
+    gradients: dict[TableWeight, torch.Tensor],
 ) -> dict[TableWeight, tuple[NDArray[np.int64], NDArray[Any]]]:
     """Returns the ids and finite values of each gradient. Copies from a GPU share one wait.
 
     Those on the CPU are copied too, because torch cannot resize a tensor that NumPy has seen.
     """
-    copies = {}
-    for weight in weights:
-        if (gradient := weight.grad) is not None:
-            values = gradient._values().to(torch.promote_types(gradient.dtype, torch.float32))
-            copies[weight] = [
-                part.to("cpu", non_blocking=part.is_cuda, copy=True) for part in (gradient._indices(), values)
-            ]
-    for device in {weight.device for weight in copies if weight.is_cuda}:
+    copies = []
+    for gradient in gradients.values():
+        options = {"non_blocking": gradient.is_cuda, "copy": True}
+        dtype = torch.float64 if gradient.dtype == torch.float64 else torch.float32
+        copies.append(
+            (gradient._indices().to("cpu", **options), gradient._values().to("cpu", dtype, **options))
+        )
+    for device in {gradient.device for gradient in gradients.values() if gradient.is_cuda}:
         torch.cuda.current_stream(device).synchronize()
-    gradients = {weight: (ids.numpy()[0], values.numpy()) for weight, (ids, values) in copies.items()}
-    for weight, (_, value_array) in gradients.items():
+    arrays = {}
+    for weight, (ids, values) in zip(gradients, copies, strict=True):
+        arrays[weight] = _, value_array = ids.numpy()[0], values.numpy()
         if not np.isfinite(value_array).all():
             raise NonFiniteError(
                 f"the gradient of table {weight.table.name!r} is not finite; nothing was written"
             )
-    return gradients
+    return arrays

@@ -90,7 +90,8 @@ class EmbeddingBagCollection(EmbeddingBagCollectionInterface):
         pooled_rows = []
         for bag, names, embedding in zip(bags, self._feature_names, embeddings, strict=True):
             id_counts = [features_by_name[name].values().numel() for name in names]
-            for name, indices in zip(names, embedding.indices.split(id_counts), strict=True):
+            parts = embedding.indices.split(id_counts) if len(names) > 1 else [embedding.indices]
+            for name, indices in zip(names, parts, strict=True):
                 feature = features_by_name[name]
                 weights = feature.weights().to(embedding.rows.dtype) if self._is_weighted else None
                 pooled_rows.append(
@@ -106,6 +107,5 @@ class EmbeddingBagCollection(EmbeddingBagCollectionInterface):
         return KeyedTensor(keys=self._output_names, values=values, length_per_key=self._output_lengths)
 
     def _collect_ids(self, features_by_name: Mapping[str, JaggedTensor]) -> list[torch.Tensor]:
-        return [
-            torch.cat([features_by_name[name].values() for name in names]) for names in self._feature_names
-        ]
+        parts = [[features_by_name[name].values() for name in names] for names in self._feature_names]
+        return [torch.cat(values) if len(values) > 1 else values[0] for values in parts]

@@ -61,6 +61,14 @@ class TableView(torch.Tensor):
             elements = torch.tensor(self._matrix.make_reference(), device="cpu")
         return elements.__reduce_ex__(protocol)
 
+    @property
+    def data(self) -> torch.Tensor:
+        return self.detach()
+
+    @data.setter
+    def data(self, _: torch.Tensor) -> None:
+        raise self._matrix.weight.make_error("assignment to .data")
+
     def to(self, *arguments: Any, **options: Any) -> torch.Tensor:
         """Optimizer state stays a view when it is moved, and is copied when another optimizer casts it."""
         if not isinstance(self._matrix, StateMatrix):
@@ -101,9 +109,15 @@ class TableView(torch.Tensor):
             == (other.shape, other.stride(), other.storage_offset())
         )
 
+    def is_view_of(self, weight: torch.Tensor) -> bool:
+        """Whether it shows the rows or the optimizer state of `weight`."""
+        return self._matrix.weight is weight
+
     def check_source(self, key: str, entry: torch.Tensor) -> bool:
         """Raises unless the state dict's `entry` can restore this view. Returns whether it has rows."""
         weight = self._matrix.weight
+        if isinstance(entry, type(weight)):
+            raise UnsupportedOperationError(f"{key} was saved with keep_vars=True, and so without its rows")
         if entry.dtype == torch.int64 and entry.shape == (2,):
             if weight.save_rows is not False and entry.tolist() != self._matrix.make_reference():
                 raise UnsupportedOperationError(

@@ -103,10 +103,8 @@ class TableWeight(torch.nn.Parameter):
         """Autograd's own gradient, which this turns into a RowGradient if it is sparse."""
         gradient = _GRAD.__get__(self)
         with torch._C.DisableTorchFunction():
-            is_sparse = gradient is not None and gradient.is_sparse
-            if is_sparse and not (isinstance(gradient, RowGradient) and gradient.is_coalesced()):
-                gradient = RowGradient.wrap_tensor(gradient.coalesce())
-                _GRAD.__set__(self, gradient)
+            if gradient is not None and gradient.is_sparse:
+                RowGradient.convert_tensor(gradient)
         return gradient
 
     @grad.setter

@@ -2,6 +2,7 @@
 
 import copy
 import importlib
+import inspect
 import io
 import pickle
 
@@ -79,6 +80,15 @@ def edit_gradient(model):
     return copy.deepcopy(weight.grad).to_dense()
 
 
+def edit_assigned_gradient(model):
+    weight = model.embedding.weight
+    (gradient,) = torch.autograd.grad(model(IDS) + model(IDS[:1]), weight)
+    weight.grad = gradient
+    assert weight.grad is gradient
+    gradient.mul_(0.5)
+    model.make_optimizer().step()
+
+
 def train_beside_a_copy(model):
     duplicate = copy.deepcopy(model)
     run_steps(model, model.make_optimizer())
@@ -123,6 +133,7 @@ def evaluate_then_train_with_autocast(model):
         request_selected_gradients,
         penalize_output_gradient,
         edit_gradient,
+        edit_assigned_gradient,
         train_beside_a_copy,
         restore_checkpoint,
         reuse_ids_before_backward,
@@ -199,6 +210,7 @@ def test_zero_grad_of_a_torch_optimizer_covers_the_table(table):
     def train_model(model):
         optimizer = model.make_optimizer()
         dense_optimizer = torch.optim.Adam((model if model.has_table() else model.head).parameters())
+        assert "set_to_none" in inspect.signature(dense_optimizer.zero_grad).parameters  # For Accelerate.
         for is_discarded in (False, True, False, False):
             (dense_optimizer if model.has_table() else model).zero_grad()
             model(IDS).backward()
@@ -258,6 +270,11 @@ def test_modules_of_one_table_share_a_weight(table):
         lambda model, weight: torch.nn.functional.linear(torch.ones(4), weight),
         lambda model, weight: sum(parameter.square().sum() for parameter in model.parameters()),
         lambda model, weight: weight[IDS],
+        lambda model, weight: copy.deepcopy((model, SparseSGD(model))),
+        lambda model, weight: setattr(model.state_dict()["embedding.weight"], "data", torch.zeros(100, 4)),
+        lambda model, weight: model.load_state_dict(
+            pickle.loads(pickle.dumps(model.state_dict(keep_vars=True)))
+        ),
         lambda model, weight: weight.view_as(weight).sum(),
         lambda model, weight: setattr(model.embedding, "max_norm", 1.0),
         lambda model, weight: copy.deepcopy(weight),

@@ -76,6 +76,16 @@ def test_adam_counts_the_steps_of_all_trainers(local_cluster, create_table):
     assert modules[0].table.get(0).tolist() == pytest.approx([-0.4] * 4, abs=1e-5)
 
 
+@pytest.mark.parametrize("replace_state", [dict.clear, lambda state: state.update(sum=torch.ones(100, 4))])
+def test_replaced_state_is_refused(table, replace_state):
+    model = Model(Embedding(table, freeze=False))
+    optimizer = Adagrad(model)
+    replace_state(optimizer.state[model.embedding.weight])
+    with pytest.raises(batchstore.UnsupportedOperationError, match="was replaced"):
+        run_steps(model, optimizer)
+    assert not table.get_versioned(ALL_IDS).written.any()
+
+
 def test_parameter_groups_have_their_own_options(create_table):
     modules = [Embedding(create_table(), freeze=False) for _ in range(3)]
     optimizer = SparseSGD([{"params": modules[0]}, {"params": modules[1].parameters(), "lr": 2}], lr=1)
