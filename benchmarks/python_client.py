@@ -1,7 +1,7 @@
-"""Compares the rows/s of the Python client, the C++ client and redis-py's cluster client.
+"""Compares the rows/s of the Python client, the C++ client and valkey-py's cluster client.
 
 Each looks up the same uniform random ids of 4 KiB rows, one batch at a time. The runs alternate.
-Needs the installed package, the target python_baseline, redis-server, and `pip install redis hiredis`.
+Needs the installed package, the target python_baseline, valkey-server, and `pip install valkey[libvalkey]`.
 """
 
 import argparse
@@ -16,9 +16,9 @@ from pathlib import Path
 
 import batchstore
 import numpy as np
-from redis.cluster import RedisCluster
 from reporting.processes import run_command
 from reporting.systems import find_free_ports, wait_for_log_line
+from valkey.cluster import ValkeyCluster
 
 ROW_COUNT, DIMENSION, SERVER_COUNT = 32_768, 1024, 7
 ID_COUNT = 2**20  # A multiple of each batch size.
@@ -29,7 +29,7 @@ Lookup = Callable[[np.ndarray], np.ndarray]
 
 
 @contextlib.contextmanager
-def start_redis_cluster(directory: Path) -> Iterator[RedisCluster]:
+def start_valkey_cluster(directory: Path) -> Iterator[ValkeyCluster]:
     free_ports = find_free_ports(2 * SERVER_COUNT)
     ports = free_ports[::2]
     with contextlib.ExitStack() as stack:
@@ -37,7 +37,7 @@ def start_redis_cluster(directory: Path) -> Iterator[RedisCluster]:
         for port, bus_port in zip(ports, free_ports[1::2], strict=True):
             log_file = directory / f"{port}.log"
             command = [
-                "redis-server",
+                "valkey-server",
                 "--bind",
                 "127.0.0.1",
                 "--port",
@@ -53,18 +53,18 @@ def start_redis_cluster(directory: Path) -> Iterator[RedisCluster]:
             stack.callback(process.kill)
             wait_for_log_line(process, log_file, "Ready to accept connections")
         addresses = [f"127.0.0.1:{port}" for port in ports]
-        run_command(["redis-cli", "--cluster", "create", *addresses, "--cluster-yes"])
+        run_command(["valkey-cli", "--cluster", "create", *addresses, "--cluster-yes"])
         for log_file, process in nodes.items():
             wait_for_log_line(process, log_file, "Cluster state changed: ok")
-        yield RedisCluster("127.0.0.1", ports[0])
+        yield ValkeyCluster("127.0.0.1", ports[0])
 
 
-def get_redis_rows(redis: RedisCluster, uses_mget: bool, ids: np.ndarray) -> np.ndarray:
+def get_valkey_rows(valkey: ValkeyCluster, uses_mget: bool, ids: np.ndarray) -> np.ndarray:
     keys = list(map(str, ids.tolist()))
     if uses_mget:
-        values = redis.mget_nonatomic(keys)
+        values = valkey.mget_nonatomic(keys)
     else:
-        pipeline = redis.pipeline()
+        pipeline = valkey.pipeline()
         for key in keys:
             pipeline.get(key)
         values = pipeline.execute()
@@ -80,7 +80,7 @@ def measure_rate(lookup: Lookup, batches: np.ndarray, seconds: float) -> float:
 
 
 def compare_clients(
-    cluster_file: Path, redis: RedisCluster, rows: np.ndarray, batch_size: int, options: argparse.Namespace
+    cluster_file: Path, valkey: ValkeyCluster, rows: np.ndarray, batch_size: int, options: argparse.Namespace
 ) -> None:
     batches = np.random.default_rng().integers(ROW_COUNT, size=ID_COUNT).reshape(-1, batch_size)
     batches.tofile(ids_file := cluster_file.with_name("ids"))
@@ -113,8 +113,8 @@ def compare_clients(
         "Python, out=": partial(run_python, np.empty((batch_size, DIMENSION), np.float32)),
     }
     if not options.cache_bytes:
-        runs["redis-py MGET"] = partial(run_lookups, partial(get_redis_rows, redis, True))
-        runs["redis-py pipeline"] = partial(run_lookups, partial(get_redis_rows, redis, False))
+        runs["valkey-py MGET"] = partial(run_lookups, partial(get_valkey_rows, valkey, True))
+        runs["valkey-py pipeline"] = partial(run_lookups, partial(get_valkey_rows, valkey, False))
     rounds = [{name: run() for name, run in runs.items()} for _ in range(options.rounds)]
     for name in runs:
         rates = [results[name] for results in rounds]
@@ -131,19 +131,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=60, help="many short runs average out other load")
     parser.add_argument("--seconds", type=float, default=0.15, help="duration of each run")
-    parser.add_argument("--cache-bytes", type=int, default=0, help="a nonzero value omits redis-py")
+    parser.add_argument("--cache-bytes", type=int, default=0, help="a nonzero value omits valkey-py")
     options = parser.parse_args()
     rows = np.random.default_rng().random((ROW_COUNT, DIMENSION), np.float32)
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_redis_cluster(Path(directory)) as redis,
+        start_valkey_cluster(Path(directory)) as valkey,
         batchstore.LocalCluster(SERVER_COUNT, code="simplex7", read_budget=0) as cluster,
     ):
         np.save(rows_file := Path(directory) / "rows.npy", rows)
         cluster.connect().import_table("items", rows_file)
-        redis.mset_nonatomic({str(index): row.tobytes() for index, row in enumerate(rows)})
+        valkey.mset_nonatomic({str(index): row.tobytes() for index, row in enumerate(rows)})
         for batch_size in (64, 4096):
-            compare_clients(cluster.cluster_file, redis, rows, batch_size, options)
+            compare_clients(cluster.cluster_file, valkey, rows, batch_size, options)
 
 
 if __name__ == "__main__":
