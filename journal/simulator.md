@@ -135,11 +135,11 @@ after 10,000 earlier seeds had passed.
 | 1103520 | A round was granted twice | A drained member became a spare while it had grants. |
 | 1026048 and others, 1098417 | A write failed after the faults had ended | Errors of the simulator: it matched an outdated message, and did not wait for the next measurement of free space. |
 
-Seeds 2,000,000 to 2,099,999 then ran at 373ceac. None gave a wrong answer. Five failed, and **are not fixed**:
+Seeds 2,000,000 to 2,099,999 then ran at 373ceac. None gave a wrong answer. Five failed:
 
-| seed | symptom | what the trace shows |
+| seed | symptom | cause and fix |
 |---|---|---|
-| 2089889, 2059882 | Servers never finish their catch-up | Several servers have lost a snapshot's symbols of one stripe, and none can decode it. Probably evictions do not count the lost snapshot symbols of in-sync servers. |
-| 2092546 | Rows stay unreadable after the faults end | Two servers were evicted just after an outage, and their catch-up does not advance. |
+| 2089889, 2059882 | Servers never finish their catch-up | Repairs of an unpublished snapshot were discarded; see [snapshot durability](snapshot-durability.md). The first guess, unreported losses on in-sync servers, was a second bug. |
+| 2092546 | Rows stay unreadable after the faults end | The view of epoch 110 evicted two servers. The next one still used the failures from before it, and made both unreachable, so they counted as copies and two more were evicted. Only an active member can now fail, and the leader asserts that only a catch-up ends an eviction. |
 | 2062599 | A lookup times out with survivable faults | Its client sends nothing for the last 1.8 s. |
-| 2067725 | A write times out with survivable faults | Its primary answers BUSY, with `queued_write_bytes = 1`. |
+| 2067725 | A write times out with survivable faults | Its primary answers BUSY, with `queued_write_bytes = 1`, below the minimum of 64 KiB. It took one write at a time while a holder restarted repeatedly. Such seeds still run, but may time out; a scripted test covers the minimum. |

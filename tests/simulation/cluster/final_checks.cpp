@@ -112,7 +112,8 @@ class SymbolAudit {
       const Version version = row->second.newest_read_version;
       Buffer record = row->second.newest_content;
       record.resize(get_record_bytes(row_bytes));
-      write_trailer(record, make_trailer(table_.spec.id, *id, version, row->second.newest_content));
+      write_trailer(record,
+                    make_trailer(table_.spec.get_hash_id(), *id, version, row->second.newest_content));
       xor_bytes(MutableBytes(symbol).first(record.size()), record);
       std::memcpy(&symbol[record.size() + slot * sizeof version], &version, sizeof version);
     }
@@ -132,6 +133,15 @@ class SymbolAudit {
   std::map<uint64_t, SymbolAddress> unverified_;  // By tag.
 };
 
+void read_used_rows(SimulatedCluster& cluster, ClientNode& client, RecordedTable& table) {
+  const auto status = cluster.run_call<Status>(
+      [&](auto on_complete) {
+        client.start_read(table, list_used_rows(table), kRecoveryTimeout, std::move(on_complete));
+      },
+      2 * kRecoveryTimeout);
+  if (!status.ok()) cluster.monitor.report_violation("a read failed without faults: " + status.message);
+}
+
 }  // namespace
 
 bool check_histories(SimulatedCluster& cluster) {
@@ -144,13 +154,7 @@ bool check_histories(SimulatedCluster& cluster) {
 
 bool check_all_rows(SimulatedCluster& cluster, ClientNode& client) {
   for (RecordedTable& table : cluster.tables) {
-    if (table.may_be_dropped) continue;
-    const auto status = cluster.run_call<Status>(
-        [&](auto on_complete) {
-          client.start_read(table, list_used_rows(table), kRecoveryTimeout, std::move(on_complete));
-        },
-        2 * kRecoveryTimeout);
-    if (!status.ok()) cluster.monitor.report_violation("a read failed without faults: " + status.message);
+    if (!table.may_be_dropped) read_used_rows(cluster, client, table);
   }
   return check_histories(cluster);
 }
@@ -160,6 +164,11 @@ bool check_stored_symbols(SimulatedCluster& cluster, ClientNode& client) {
          std::ranges::all_of(cluster.tables, [&](const RecordedTable& table) {
            return table.may_be_dropped || SymbolAudit(cluster, table).verify_symbols();
          });
+}
+
+bool check_snapshot_symbols(SimulatedCluster& cluster, ClientNode& client, RecordedTable& snapshot) {
+  read_used_rows(cluster, client, snapshot);
+  return SymbolAudit(cluster, snapshot).verify_symbols() && cluster.wait_until_quiescent(kRecoveryTimeout);
 }
 
 }  // namespace batchstore::simulation

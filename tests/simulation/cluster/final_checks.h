@@ -21,4 +21,7 @@ bool check_all_rows(SimulatedCluster& cluster, ClientNode& client);
 // every position. Each symbol must equal the encoding of the rows, with their versions.
 bool check_stored_symbols(SimulatedCluster& cluster, ClientNode& client);
 
+// Likewise for a snapshot, whose records must include every row that had been written. Call it afterwards.
+bool check_snapshot_symbols(SimulatedCluster& cluster, ClientNode& client, RecordedTable& snapshot);
+
 }  // namespace batchstore::simulation

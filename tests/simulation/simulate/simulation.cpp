@@ -68,7 +68,7 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, ClusterExpansion& 
     return false;
   }
   faults.restart_corrupted_servers();
-  return check_stored_symbols(cluster, client);
+  return check_stored_symbols(cluster, client) && workload.check_snapshot_symbols(client);
 }
 
 bool run_fault_free_phase(SimulatedCluster& cluster, Workload& workload) {

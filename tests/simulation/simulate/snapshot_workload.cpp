@@ -234,4 +234,11 @@ bool SnapshotWorkload::check_snapshots(ClientNode& client) {
   return !cluster_.monitor.get_violation();
 }
 
+bool SnapshotWorkload::check_symbols(ClientNode& client) {
+  return std::ranges::all_of(snapshots_, [&](Snapshot& snapshot) {
+    return snapshot.existence != Existence::kCertain ||
+           check_snapshot_symbols(cluster_, client, snapshot.reads);
+  });
+}
+
 }  // namespace batchstore::simulation

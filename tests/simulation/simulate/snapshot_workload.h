@@ -24,6 +24,8 @@ class SnapshotWorkload {
   // Requires a cluster without faults and calls. Finishes a restore, and reads all used rows of each
   // snapshot.
   bool check_snapshots(ClientNode& client);
+  // Follows check_snapshots. Every server must have each snapshot's symbols of those rows.
+  bool check_symbols(ClientNode& client);
 
  private:
   enum class Existence : uint8_t { kCertain, kUnknown, kDropped };

@@ -27,6 +27,7 @@ class Workload {
   // Writes once to hot rows of each table. Each write must succeed.
   bool check_writes_succeed();
   bool check_snapshots(ClientNode& client) { return snapshots_.check_snapshots(client); }
+  bool check_snapshot_symbols(ClientNode& client) { return snapshots_.check_symbols(client); }
 
   std::pair<GroupId, PositionSet> draw_hot_row_holders();
   // Abandons the client's calls, and empties its cache.
