@@ -76,6 +76,11 @@ add_model_instance(confirmation confirmation MACROS RESTARTS=1 VIEW_CHANGES
 add_model_instance(confirmation stopped_clocks MACROS RESTARTS=1 STOPPED_CLOCKS RULES CLOCK_ASSUMPTION)
 add_model_instance(confirmation three_terms MACROS TERMS=3 VIEW_CHANGES WITHOUT_LEASE_WAIT RULES CHANGE_AFTER_DEPOSING)
 
+add_model_instance(gateway watermarks MACROS WATERMARKS=1 RECONNECTS=2
+  RULES LATER_MESSAGE AWAIT_WATERMARK PROBE_AFTER_MESSAGE REVOKE_PLANS CONFIRM_PLANS_ONLY)
+add_model_instance(gateway change_log MACROS CACHE=1 MESSAGES=3 RULES ASK_LEADER DISCARD_AT_GAP CONTINUE_PER_CACHE)
+add_model_instance(gateway hedges MACROS HEDGES=1 RULES HEDGE_READABLE HEDGE_PINS)
+
 add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
 add_model_instance(replication old_disk_of_primary LARGE
   MACROS HOLDER_COUNT=3 WRITES=2 VIEWS=TAKEOVER OLD_LEADER OLD_DISK RESTARTING_HOLDER=0)
@@ -86,6 +91,7 @@ add_model_instance(replication rebuild_before_takeover LARGE
   MACROS HOLDER_COUNT=3 "VIEWS=NO_CHANGE,REJOIN(2),PROMOTE(2),TAKEOVER" OLD_DISK)
 add_model_instance(replication rejoin_before_takeover LARGE
   MACROS EVICTED_HOLDER=1 "VIEWS=REJOIN(1),PROMOTE(1),TAKEOVER" OLD_LEADER)
+add_model_instance(gateway gateway_with_all_parts LARGE MACROS WATERMARKS=1 CACHE=1 HEDGES=1)
 add_model_instance(confirmation stopped_clocks_and_views LARGE MACROS RESTARTS=1 VIEW_CHANGES STOPPED_CLOCKS)
 add_model_instance(snapshots restore_and_repair LARGE MACROS RESTORE REPAIRS=1 SKIP_LIMIT=1)
 add_model_instance(snapshots restore_and_rebuilds LARGE MACROS RESTORE EVICTIONS=2 WRITES=3)
