@@ -18,6 +18,8 @@ SCRIPTED_TESTS = {
     "unit/metadata": "metadata_test",
     "unit/coordinator": "coordinator_test",
     "unit/server": "server_test",
+    "unit/client": "client_test",
+    "unit/gateway": "gateway_test",
     "simulation/scenarios": "scenarios_test",
 }
 

@@ -1,39 +1,38 @@
 // Gets a new client's first Topology, starting from the coordinators in its file.
 #pragma once
 
-#include <deque>
-
-#include "client/client_context.h"
-#include "protocol/peer_link.h"
+#include "client/links/coordinator_link.h"
+#include "protocol/topology.h"
 
 namespace batchstore::client {
 
 // Only a leader's topology is adopted, because only a leader's file has been accepted by the servers. A
-// standby's leads to further coordinators.
+// standby's leads to further coordinators. Any leader will do, so the search begins with two coordinators at
+// a random index. It takes in one more after each failure or standby, and twice as many after a timeout.
 class ClusterFinder final : private PeerLink::Observer {
  public:
   explicit ClusterFinder(ClientContext& context);
 
   // Searches while the layout is unknown and a call is in progress.
-  void start_search() { timer_->set_deadline(Duration{}); }
-  Status describe_search() const;
+  void start_search();
+  Status describe_search() const { return describe_missing_leader("the cluster", candidates_); }
 
  private:
-  struct Candidate {
-    Candidate(ClientContext& context, const NodeConfig& node, uint32_t index, Observer& observer);
-
-    PeerLink peer;
-    bool is_probed = false;
-    Topology topology;
-  };
-
   void add_candidate(const NodeConfig& node);
+  CoordinatorLink& get_candidate(size_t rank) {
+    return candidates_[(first_index_ + rank) % candidates_.size()];
+  }
+  void widen_search();
   void probe_candidates();
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
   void on_peer_failure(PeerLink& peer) override;
 
   ClientContext& context_;
-  std::deque<Candidate> candidates_;
+  std::deque<CoordinatorLink> candidates_;
+  std::deque<Topology> topologies_;  // By candidate.
+  size_t first_index_ = 0;
+  size_t search_width_ = 2;
+  std::optional<Duration> widening_time_;
   uint32_t probe_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };

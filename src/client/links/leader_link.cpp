@@ -20,10 +20,6 @@ constexpr Backoff kProbeBackoff{milliseconds(10), milliseconds(100)};
 
 }  // namespace
 
-LeaderLink::Coordinator::Coordinator(ClientContext& context, const NodeConfig& node, uint32_t index,
-                                     Observer& observer)
-    : peer(context.links, node, index, observer), topology_hash(context.topology.get_first_hash()) {}
-
 LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change)
     : context_(context),
       group_(group),
@@ -50,6 +46,7 @@ void LeaderLink::on_topology_change() {
       coordinators_.emplace_back(context_, node, index, static_cast<Observer&>(*this));
     coordinators_[index++].peer.set_address(node.address);
   }
+  topologies_.resize(coordinators_.size());
 }
 
 bool LeaderLink::require_leader() {
@@ -114,14 +111,7 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 Status LeaderLink::check_leader() const {
   if (!uses_coordinators()) return context_.gateways->check_gateway();
   if (!is_leader_doubted()) return {};
-  std::string message = fmt::format(
-      "group {} has no leader that answers, so its coordinators or half of its servers may be down; its "
-      "coordinators are",
-      group_);
-  for (const Coordinator& coordinator : coordinators_) {
-    message += (coordinator.peer.get_index() == 0 ? " " : ", ") + coordinator.peer.describe_peer();
-  }
-  return {ErrorCode::kUnavailable, message};
+  return describe_missing_leader(fmt::format("group {}", group_), coordinators_);
 }
 
 bool LeaderLink::uses_coordinators() const {
@@ -138,13 +128,10 @@ bool LeaderLink::is_leader_doubted() const {
          (is_awaiting_leader() && context_.runtime.get_time() - silence_start_ >= kLeaderSilenceTimeout);
 }
 
-void LeaderLink::send_probe(Coordinator& coordinator) {
-  if (coordinator.probe_time) return coordinator.peer.report_silence();
-  if (!coordinator.peer.open()) return;
+void LeaderLink::send_probe(CoordinatorLink& coordinator) {
   const Duration now = context_.runtime.get_time();
-  if (!is_awaiting_leader()) silence_start_ = now;
-  coordinator.probe_time = now;
-  coordinator.peer.send(ViewRequest{.topology_hash = coordinator.topology_hash, .group = group_});
+  const bool was_awaiting_leader = is_awaiting_leader();
+  if (coordinator.send_probe(now) && !was_awaiting_leader) silence_start_ = now;
 }
 
 void LeaderLink::schedule_check(Duration delay) {
@@ -157,7 +144,7 @@ void LeaderLink::schedule_check(Duration delay) {
 void LeaderLink::run_check() {
   if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
   if (is_leader_doubted()) {
-    for (Coordinator& coordinator : coordinators_) send_probe(coordinator);
+    for (CoordinatorLink& coordinator : coordinators_) send_probe(coordinator);
   } else if (needs_view_) {
     send_probe(*leader_);
   } else {
@@ -168,7 +155,7 @@ void LeaderLink::run_check() {
   schedule_check(kProbeBackoff.draw_delay(context_.runtime, probe_count_++));
 }
 
-void LeaderLink::replace_leader(Coordinator* leader) {
+void LeaderLink::replace_leader(CoordinatorLink* leader) {
   leader_ = nullptr;
   is_leader_recovering_ = false;
   catalog_progress_ = {};
@@ -179,7 +166,7 @@ void LeaderLink::replace_leader(Coordinator* leader) {
   if (leader == nullptr) schedule_check(kProbeBackoff.draw_delay(context_.runtime, probe_count_));
 }
 
-bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& reply) {
+bool LeaderLink::handle_view_reply(CoordinatorLink& coordinator, const ViewReply& reply) {
   const std::optional<Duration> probe_time = std::exchange(coordinator.probe_time, std::nullopt);
   if (!probe_time) return false;
   if (reply.code == ReplyCode::kRetry) {
@@ -193,14 +180,15 @@ bool LeaderLink::handle_view_reply(Coordinator& coordinator, const ViewReply& re
     if (leader_ == &coordinator) replace_leader(nullptr);
     return true;
   }
-  if (!is_view_valid(reply.view) || (context_.is_gateway && !coordinator.topology)) return false;
+  const std::shared_ptr<const TopologyFrame> topology = topologies_[coordinator.peer.get_index()];
+  if (!is_view_valid(reply.view) || (context_.is_gateway && !topology)) return false;
   if (leader_ != &coordinator) {
     if (leader_ != nullptr) BATCHSTORE_PROBE("client.abandoned_silent_leader");
     replace_leader(&coordinator);
   }
   is_leader_recovering_ = is_leader_required_ = false;
   probe_count_ = 0;
-  view_topology_ = coordinator.topology;
+  view_topology_ = topology;
   install_view(reply, *probe_time);
   return true;
 }
@@ -239,14 +227,15 @@ absl::Status LeaderLink::merge_topology(const Topology& topology) {
   return status;
 }
 
-void LeaderLink::handle_topology(Coordinator& coordinator, const Topology& topology) {
+void LeaderLink::handle_topology(CoordinatorLink& coordinator, const Topology& topology) {
   if (const absl::Status status = merge_topology(topology); !status.ok())
     return coordinator.peer.fail_connection(status);
-  coordinator.topology_hash = topology.hash;
-  if (context_.is_gateway) coordinator.topology = std::make_shared<const TopologyFrame>(topology);
+  coordinator.probe.topology_hash = topology.hash;
+  if (context_.is_gateway)
+    topologies_[coordinator.peer.get_index()] = std::make_shared<const TopologyFrame>(topology);
 }
 
-void LeaderLink::handle_announcement(Coordinator& coordinator, Epoch term) {
+void LeaderLink::handle_announcement(CoordinatorLink& coordinator, Epoch term) {
   if (term <= view_.term) return;
   BATCHSTORE_PROBE("client.followed_announcement");
   if (leader_ != &coordinator) replace_leader(&coordinator);
@@ -296,7 +285,7 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
 }
 
 bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
-  Coordinator& coordinator = coordinators_[peer.get_index()];
+  CoordinatorLink& coordinator = coordinators_[peer.get_index()];
   if (&coordinator == leader_) silence_start_ = context_.runtime.get_time();
   if (get_message_type(frame) == MessageType::kPlanBatch)
     return &coordinator != leader_ || handle_leader_plans(frame);
@@ -315,13 +304,10 @@ bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
 }
 
 void LeaderLink::on_peer_failure(PeerLink& peer) {
-  Coordinator& coordinator = coordinators_[peer.get_index()];
+  CoordinatorLink& coordinator = coordinators_[peer.get_index()];
   coordinator.probe_time.reset();
   if (&coordinator == leader_) replace_leader(nullptr);
-  if (leader_ == nullptr && absl::IsPermissionDenied(peer.get_last_error())) {
-    context_.calls.abort_all_calls(
-        {ErrorCode::kPermissionDenied, "authentication failed with coordinator " + peer.describe_peer()});
-  }
+  if (leader_ == nullptr) coordinator.abort_calls_if_denied(context_.calls);
 }
 
 void LeaderLink::request_gateway_view() {

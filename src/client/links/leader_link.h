@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "client/links/coordinator_link.h"
 #include "client/links/gateway_link.h"
 #include "client/links/plan_stream.h"
 
@@ -71,32 +72,23 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   Status check_leader() const;
 
  private:
-  struct Coordinator {
-    Coordinator(ClientContext& context, const NodeConfig& node, uint32_t index, Observer& observer);
-
-    PeerLink peer;
-    std::optional<Duration> probe_time;  // Of the unanswered ViewRequest.
-    uint64_t topology_hash;
-    std::shared_ptr<const TopologyFrame> topology;  // Kept only by a gateway.
-  };
-
   uint64_t register_request(ReplyHandler on_reply);
   bool is_direct() const { return route_.kind == PlanRoute::Kind::kLeader; }
   bool uses_coordinators() const;
   bool is_awaiting_leader() const;
   void watch_leader(Duration now);
   void record_reply_code(ReplyCode code);
-  void send_probe(Coordinator& coordinator);
+  void send_probe(CoordinatorLink& coordinator);
   void schedule_check(Duration delay);
   void run_check();
-  void replace_leader(Coordinator* leader);
-  bool handle_view_reply(Coordinator& coordinator, const ViewReply& reply);
+  void replace_leader(CoordinatorLink* leader);
+  bool handle_view_reply(CoordinatorLink& coordinator, const ViewReply& reply);
   bool is_view_outdated(const GroupView& view, Duration request_time) const;
   bool is_view_valid(const GroupView& view) const;
   void install_view(const ViewReply& reply, Duration request_time);
   absl::Status merge_topology(const Topology& topology);
-  void handle_topology(Coordinator& coordinator, const Topology& topology);
-  void handle_announcement(Coordinator& coordinator, Epoch term);
+  void handle_topology(CoordinatorLink& coordinator, const Topology& topology);
+  void handle_announcement(CoordinatorLink& coordinator, Epoch term);
   bool handle_leader_plans(Bytes frame);
   bool handle_leader_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
@@ -112,8 +104,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   ClientContext& context_;
   GroupId group_;
   Callback on_change_;
-  std::deque<Coordinator> coordinators_;
-  Coordinator* leader_ = nullptr;
+  std::deque<CoordinatorLink> coordinators_;
+  CoordinatorLink* leader_ = nullptr;
   bool is_leader_recovering_ = false;  // Its last answer was kRetry.
   bool is_leader_required_ = false;    // Since require_leader found none, until its view.
   bool needs_view_ = false;
@@ -127,6 +119,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   ViewRequest gateway_view_request_;                // The last, with the hash of the last Topology.
   std::optional<Duration> gateway_view_send_time_;  // Set until it is answered.
   GroupView view_;
+  // Kept only by a gateway: the last of each coordinator, and that of the view's sender.
+  std::vector<std::shared_ptr<const TopologyFrame>> topologies_;
   std::shared_ptr<const TopologyFrame> view_topology_;
   Duration view_time_ = Duration::min();
   Duration view_arrival_time_ = Duration::min();

@@ -64,6 +64,30 @@ TEST_F(Confirmation, ASuccessorWithoutTheWitnessesWaitsForTheLease) {
   EXPECT_NE(wait_for_call(start_read({kRow}, 0, /*timeout=*/1s)), ErrorCode::kOk);
 }
 
+TEST_F(Confirmation, ProbesThreeWitnessesAndAllWhenOneIsLate) {
+  std::vector<std::string> targets;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (info.source == leader_->get_name() && get_message_type(info.frame) == MessageType::kTermProbe)
+      targets.emplace_back(info.destination);
+    return FrameAction::kDeliver;
+  });
+  read_row(kRow);
+  ASSERT_EQ(targets.size(), 3);
+  cluster_->world.links.get_host(std::exchange(targets, {}).front()).extra_delay = 20ms;
+  for (int count = 0; count < 5; ++count)
+    EXPECT_EQ(wait_for_call(start_read({kRow}, 0, /*timeout=*/2ms)), ErrorCode::kOk);
+  run_for(25ms);
+  EXPECT_EQ(targets.size(), 5 * 3 + 5);
+  cluster_->set_frame_hook(nullptr);
+}
+
+// An earlier confirmation on the connection must not cover the next request.
+TEST_F(Confirmation, AWatermarkCoversOnlyTheRequestsBeforeItsProbe) {
+  read_row(kRow, 1);
+  for (const ServerNode& server : cluster_->servers) separate_hosts(server.get_name(), leader_->get_name());
+  EXPECT_NE(wait_for_call(start_read({kRow}, 1, /*timeout=*/50ms)), ErrorCode::kOk);
+}
+
 TEST_F(Confirmation, LookupsContinueWithoutWitnessesAndEtcd) {
   cluster_->world.metadata.is_available = false;
   for (const Position witness : witnesses_) cluster_->servers[witness].crash();

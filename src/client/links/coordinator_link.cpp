@@ -1,0 +1,37 @@
+#include "client/links/coordinator_link.h"
+
+#include <fmt/format.h>
+
+namespace batchstore::client {
+
+CoordinatorLink::CoordinatorLink(ClientContext& context, const NodeConfig& node, uint32_t index,
+                                 PeerLink::Observer& observer)
+    : peer(context.links, node, index, observer),
+      probe{.topology_hash = context.topology.get_first_hash(), .group = node.group} {}
+
+bool CoordinatorLink::send_probe(Duration now) {
+  if (probe_time) peer.report_silence();
+  if (probe_time || !peer.open()) return false;
+  probe_time = now;
+  peer.send(probe);
+  return true;
+}
+
+void CoordinatorLink::abort_calls_if_denied(CallRegistry& calls) const {
+  if (!absl::IsPermissionDenied(peer.get_last_error())) return;
+  calls.abort_all_calls(
+      {ErrorCode::kPermissionDenied, "authentication failed with coordinator " + peer.describe_peer()});
+}
+
+Status describe_missing_leader(std::string_view subject, const std::deque<CoordinatorLink>& coordinators) {
+  std::vector<std::string> descriptions;
+  for (const CoordinatorLink& coordinator : coordinators)
+    descriptions.push_back(coordinator.peer.describe_peer());
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format("{} has no leader that answers, so its coordinators or half of its servers may be down; "
+                  "its coordinators are {}",
+                  subject, fmt::join(descriptions, ", "))};
+}
+
+}  // namespace batchstore::client

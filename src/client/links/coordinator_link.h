@@ -1,0 +1,29 @@
+// A connection to one coordinator, which is probed with a ViewRequest to learn whether it leads.
+#pragma once
+
+#include <deque>
+
+#include "client/client_context.h"
+#include "protocol/metadata_messages.h"
+#include "protocol/peer_link.h"
+
+namespace batchstore::client {
+
+struct CoordinatorLink {
+  CoordinatorLink(ClientContext& context, const NodeConfig& node, uint32_t index,
+                  PeerLink::Observer& observer);
+
+  // Returns false if a probe is unanswered or the connection is in its backoff.
+  bool send_probe(Duration now);
+  // Fails all calls if the connection failed because the secret is wrong.
+  void abort_calls_if_denied(CallRegistry& calls) const;
+
+  PeerLink peer;
+  ViewRequest probe;                   // Has the hash of the coordinator's last Topology.
+  std::optional<Duration> probe_time;  // Of the unanswered probe.
+};
+
+// Returns kUnavailable with the state of each coordinator. `subject` is the group or the cluster.
+Status describe_missing_leader(std::string_view subject, const std::deque<CoordinatorLink>& coordinators);
+
+}  // namespace batchstore::client

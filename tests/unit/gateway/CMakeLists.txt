@@ -1,0 +1,1 @@
+add_module_test(gateway batchstore_gateway)
