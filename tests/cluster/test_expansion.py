@@ -1,5 +1,8 @@
 """`cluster expand` and `set-read-budget`."""
 
+import os
+import signal
+
 import batchstore
 import numpy as np
 from support.local_cluster import wait_until
@@ -90,3 +93,17 @@ def test_expand_refuses_a_bad_host_list_and_changes_nothing(tmp_path):
             "expand", "--hosts", tmp_path / "hosts.txt", "--plan-only"
         )
         assert cluster.cluster_file.read_text() == text
+
+
+def test_an_old_server_catches_up_on_a_table_that_spans_the_added_group(start_cluster):
+    cluster = start_cluster(7)
+    cluster.run_command("expand", "--servers", 14)
+    table = batchstore.connect(cluster.cluster_file, cache_bytes=0).create_table("items", rows=256, dim=4)
+    process_id = list_server_pids(cluster)[0]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        table.put(range(256), np.ones((256, 4)), timeout=20)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: cluster.list_nodes(role="server")[0].get("symbols_repaired"), "server-0 repairs symbols")
+    wait_until(lambda: len(cluster.list_nodes(state="in_sync")) == 14, "all servers are in sync")
