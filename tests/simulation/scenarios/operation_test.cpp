@@ -155,10 +155,10 @@ TEST_F(Operations, APausedClientDoesNotResumeAWriteOfWhichARestoreUndidAPart) {
     return is_held ? FrameAction::kHold : FrameAction::kDeliver;
   });
   cluster_->world.links.retry_held_frames();
-  run_for(100ms);  // The refusal arrives before the acknowledgements.
-  release_frames();
   run_for(100ms);
   get_client(0).resume();
+  run_for(1ms);  // The refusal arrives before the acknowledgements.
+  release_frames();
   EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
   EXPECT_EQ(read_values(), zeros_);
 }

@@ -144,23 +144,31 @@ void SnapshotWorkload::continue_restore(Step step) {
     };
     return start_read(*restore_->snapshots[restore_->read_count], SIZE_MAX, std::move(step));
   }
-  if (restore_->attempt_count != 0) return start_restore(std::move(step));
-  restore_->initial_generation = catalog.generation;
-  start_abandoned_writes(std::move(step));
+  if (restore_->attempt_count == 0) {
+    restore_->initial_generation = catalog.generation;
+    schedule_abandoned_write(step.client);
+  }
+  start_restore(std::move(step));
 }
 
-void SnapshotWorkload::start_abandoned_writes(Step step) {
-  RecordedTable& table = *random_.draw_element(restore_->snapshots)->table;
-  std::vector<int64_t> ids;
-  for (const auto& [id, row] : table.rows) ids.push_back(id);
-  random_.shuffle_elements(ids);
-  ids.resize(std::min(ids.size(), kSampledRowCount));
-  if (ids.empty()) return start_restore(std::move(step));
-  ClientNode& client = step.client;
-  client.start_write(
-      table, WriteKind::kPut, ids,
-      random_.draw_log_duration(std::chrono::microseconds(100), std::chrono::milliseconds(50)),
-      [this, step = std::move(step)](const Status&) mutable { start_restore(std::move(step)); });
+void SnapshotWorkload::schedule_abandoned_write(ClientNode& client) {
+  const RecordedTable& table = *random_.draw_element(restore_->snapshots)->table;
+  auto ids = std::make_shared<std::vector<int64_t>>();
+  for (const auto& [id, row] : table.rows) ids->push_back(id);
+  random_.shuffle_elements(*ids);
+  ids->resize(std::min(ids->size(), kSampledRowCount));
+  SimulatedRuntime& runtime = client.get_process()->get_runtime();
+  const Duration delay = random_.draw_duration({}, 3 * cluster_.config.timing.heartbeat_interval);
+  runtime.schedule_after(delay, [=, this, &client, &runtime, spec = table.spec,
+                                 generation = restore_->initial_generation] {
+    if (!restore_ || restore_->initial_generation != generation) return;
+    const auto rows = std::make_shared<Buffer>(ids->size() * get_row_bytes(spec.options), std::byte{0x5a});
+    const CallId call =
+        client.get_core().write_rows(spec, WriteKind::kPut, *ids, *rows, 0, {},
+                                     runtime.get_time() + kRecoveryTimeout, [ids, rows](const Status&) {});
+    runtime.schedule_after(std::chrono::microseconds(10),
+                           [&client, call] { client.get_core().cancel_call(call); });
+  });
 }
 
 void SnapshotWorkload::start_restore(Step step) {

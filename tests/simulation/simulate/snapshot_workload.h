@@ -61,8 +61,8 @@ class SnapshotWorkload {
   void start_read(Snapshot& snapshot, size_t max_row_count, Step step);
   void start_drop(const TableSpec& spec, Step step);
   void continue_restore(Step step);
-  // Starts the restore while writes whose calls have timed out are in flight.
-  void start_abandoned_writes(Step step);
+  // During the first attempt, sends a put of invalid rows and cancels it. No read may ever return them.
+  void schedule_abandoned_write(ClientNode& client);
   void start_restore(Step step);
   void check_row(Snapshot& snapshot, int64_t id);
   // Removes the operations that the restore has undone from the table's history.
