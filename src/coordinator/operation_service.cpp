@@ -57,7 +57,6 @@ void OperationService::add_waiter(Waiter waiter) {
         leases_.set_remaining_time(table.id, kOperationLeaseDuration);
     }
     waiters_.push_back(std::move(waiter));
-    if (!links_) return schedule_step({});
     return schedule_step(context_.get_timing().heartbeat_interval / kPollsPerHeartbeat);
   }
   // An earlier leader may have stored the change.
@@ -96,7 +95,7 @@ void OperationService::expire_leases() {
   if (!leader_.is_leading()) return;
   imports_.remove_silent_parts(now);
   for (CatalogCommand& command : leases_.advance_time(get_catalog(), elapsed_time)) {
-    BATCHSTORE_PROBE("coordinator.orphaned_import_dropped");
+    BATCHSTORE_PROBE("coordinator.lease_expired");
     spdlog::warn(
         "dropping an unfinished import or snapshot, or the snapshot of an export, that has no client");
     context_.catalog.submit_command(std::move(command));
@@ -126,10 +125,7 @@ void OperationService::request_progress() {
 void OperationService::record_progress(GroupId group, ProgressReply reply) {
   if (!get_catalog().descends_from(reply.version)) return context_.catalog.refresh_if_idle();
   ProgressReply& progress = progress_[group];
-  if (reply.version.generation < progress.version.generation ||
-      (reply.version == progress.version && reply.unready_tables == progress.unready_tables &&
-       reply.unready_tables.empty() && !has_pending_operation(get_catalog())))
-    return;
+  if (reply.version.generation < progress.version.generation) return;
   progress = std::move(reply);
   advance_operations();
   answer_waiters();
