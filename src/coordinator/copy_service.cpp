@@ -11,44 +11,77 @@ CopyService::CopyService(const CoordinatorEnvironment& environment, const Server
       group_(group),
       scheduler_(scheduler),
       status_(status),
-      foreign_links_({environment.runtime, environment.network}, environment.config.servers,
-                     {[this](ServerId server, Bytes frame) { return handle_server_frame(server, frame); },
-                      [this](ServerId server) { directory_.remove_host(make_auxiliary_host(server)); }}) {}
+      foreign_links_(
+          {environment.runtime, environment.network}, environment.config.servers,
+          {[this](ServerId server, Bytes frame) { return handle_server_frame(server, frame); },
+           [this](ServerId server) { directory_.remove_location(make_auxiliary_location(server)); }}) {
+  for (const Member& member : group.view.members) servers_.push_back(member.server);
+  for (const ServerId server : links.get_servers()) {
+    if (!is_member_location(get_location(server))) servers_.push_back(server);
+  }
+}
 
-CopyHost CopyService::get_host(ServerId server) const {
+CopyLocation CopyService::get_location(ServerId server) const {
   const std::vector<Member>& members = group_.view.members;
   const auto member = std::ranges::find(members, server, &Member::server);
-  return member == members.end() ? make_auxiliary_host(server)
-                                 : static_cast<CopyHost>(member - members.begin());
+  return member == members.end() ? make_auxiliary_location(server)
+                                 : static_cast<CopyLocation>(member - members.begin());
+}
+
+void CopyService::observe_view() {
+  // Only a drop and a restore change a row without a commit.
+  const Epoch previous_epoch = std::exchange(epoch_, group_.view.epoch);
+  directory_.remove_tables([&](TableId table) {
+    return group_.tables.find_visible_table(table) == nullptr ||
+           std::ranges::any_of(group_.view.restore_cuts, [&](const RestoreCut& cut) {
+             return cut.table == table && cut.is_final && cut.end_epoch > previous_epoch;
+           });
+  });
+  for (Position position = 0; position < group_.view.members.size(); ++position) {
+    const ServerId server = group_.view.members[position].server;
+    if (server == servers_[position]) continue;
+    const auto spare = std::ranges::find(servers_, server);
+    scheduler_.replace_member(position, static_cast<Position>(spare - servers_.begin()));
+    std::swap(servers_[position], *spare);
+    directory_.remove_location(position);
+    directory_.remove_location(make_auxiliary_location(server));
+  }
+  update_spares();
+}
+
+void CopyService::update_spares() {
+  const Duration now = environment_.runtime.get_time();
+  std::vector<Spare> spares;
+  for (size_t position = group_.view.members.size(); position < servers_.size(); ++position) {
+    const ServerId server = servers_[position];
+    const ServerLink& link = links_.get_link(server);
+    // A probe of this term has given the server the round clock.
+    if (link.has_replied && link.probe_reply.is_ready && link.probe_reply.request_time >= group_.start_time &&
+        link.get_silence(now) < environment_.config.timing.lag_timeout &&
+        std::ranges::count(group_.view.drained, server) == 0) {
+      spares.push_back({server, static_cast<Position>(position)});
+    }
+  }
+  planner_.set_spares(std::move(spares));
 }
 
 void CopyService::observe_servers(Round round, Round round_trip_rounds) {
-  const Duration now = environment_.runtime.get_time();
-  std::vector<ServerId> spares;
-  for (const ServerId server : links_.get_servers()) {
-    const ServerLink& link = links_.get_link(server);
+  for (const ServerId server : servers_) {
     // A new connection may lead to a new process, or have lost reports.
-    const ConnectionId previous = std::exchange(connections_[server], link.connection);
-    if (previous != 0 && previous != link.connection) directory_.remove_host(get_host(server));
-    // A probe of this term has given the server the round clock.
-    const bool is_usable = link.has_replied && link.probe_reply.is_ready &&
-                           link.probe_reply.request_time >= group_.start_time &&
-                           link.get_silence(now) < environment_.config.timing.lag_timeout;
-    Round& free_round = free_rounds_[server];
-    if (is_member_host(get_host(server))) free_round = round + Calendar::kMaxOffset + 1;
-    if (is_usable && round >= free_round && std::ranges::count(group_.view.drained, server) == 0) {
-      spares.push_back(server);
-    }
+    const ConnectionId connection = links_.get_link(server).connection;
+    const ConnectionId previous = std::exchange(connections_[server], connection);
+    if (previous != 0 && previous != connection) directory_.remove_location(get_location(server));
   }
-  scheduler_.get_copies(round).get_auxiliary_calendar().set_spares(spares, group_.view.term);
-  planner_.set_round_trip(
+  update_spares();
+  planner_.get_loans().remove_expired_servers(round);
+  directory_.set_round_trip(
       static_cast<uint32_t>(std::min<Round>(round_trip_rounds, Calendar::kMaxOffset / 4)));
   status_.hot_copies = directory_.count_copies();
 }
 
 bool CopyService::handle_server_frame(ServerId server, Bytes frame) {
   return dispatch_message<CopyReport>(frame, [&](const CopyReport& report) {
-    directory_.record_report(get_host(server), report.key, report.copy, report.is_loaded);
+    directory_.record_report(get_location(server), report.key, report.copy, report.is_loaded);
   });
 }
 
@@ -60,7 +93,8 @@ bool CopyService::handle_leader_frame(Bytes frame) {
 void CopyService::add_rows(const PlanRequest& request, PlanJob& job) const {
   if (!request.allows_copies) return;
   for (const PlanItem& item : request.items) job.rows.push_back({item.stripe, request.table, item.slot});
-  for (const ServerId server : request.excluded_servers) job.excluded_hosts.push_back(get_host(server));
+  for (const ServerId server : request.excluded_servers)
+    job.excluded_locations.push_back(get_location(server));
 }
 
 // A copy serves all clients, so its sources follow from the placement and not from one client's request.
@@ -82,28 +116,17 @@ std::optional<HotRow> CopyService::describe_row(const RowKey& key) const {
                 .version = table.spec.is_imported_row(*row) ? kImportedVersion : Version{}};
 }
 
-// Only a drop and a restore change a row without a commit.
-void CopyService::discard_replaced_rows() {
-  const Epoch previous_epoch = std::exchange(epoch_, group_.view.epoch);
-  if (previous_epoch == epoch_) return;
-  directory_.remove_tables([&](TableId table) {
-    return group_.tables.find_visible_table(table) == nullptr ||
-           std::ranges::any_of(group_.view.restore_cuts, [&](const RestoreCut& cut) {
-             return cut.table == table && cut.is_final && cut.end_epoch > previous_epoch;
-           });
-  });
-}
-
 void CopyService::count_requests(Round round, std::span<PlanJob* const> jobs) {
-  discard_replaced_rows();
   directory_.count_requests(round, jobs, [this](const RowKey& key) { return describe_row(key); });
 }
 
-CopySource CopyService::get_source(CopyHost host, uint32_t offset, bool is_copy) const {
-  if (!is_member_host(host))
-    return planner_.get_auxiliary_calendar().get_source(get_auxiliary_server(host), offset);
-  return {group_.view.members[host].server, group_.view.term, scheduler_.get_round() + offset, is_copy,
-          static_cast<Position>(host)};
+CopySource CopyService::get_source(CopyLocation location, uint32_t offset, bool is_copy) const {
+  const Round round = scheduler_.get_round() + offset;
+  if (is_member_location(location))
+    return {servers_[location], group_.view.term, round, is_copy, static_cast<Position>(location)};
+  const ServerId server = get_auxiliary_server(location);
+  return links_.contains(server) ? CopySource{server, group_.view.term, round, is_copy}
+                                 : planner_.get_loans().get_source(server, round);
 }
 
 void CopyService::send_loads(std::span<PlanJob* const> jobs) {
@@ -121,7 +144,7 @@ void CopyService::send_load(const PlannedLoad& load) {
                    .hash_id = table.spec.get_hash_id(),
                    .row = table.placement.find_row(row.key.stripe, static_cast<Slot>(row.key.slot)).value(),
                    .record_bytes = static_cast<uint32_t>(table.record_bytes),
-                   .is_holder = row.is_holder(load.host),
+                   .is_holder = row.is_holder(load.location),
                    .min_version = row.version,
                    .snapshot = group_.commits.get_commit_index()};
   const PlanItem item{.stripe = row.key.stripe};
@@ -130,23 +153,23 @@ void CopyService::send_load(const PlannedLoad& load) {
     message.sources.push_back(get_source(grant.position, grant.round_offset, /*is_copy=*/false));
   if (load.copy_read)
     message.sources.push_back(
-        get_source(load.copy_read->host, load.copy_read->round_offset, /*is_copy=*/true));
+        get_source(load.copy_read->location, load.copy_read->round_offset, /*is_copy=*/true));
   ++status_.copy_loads;
   status_.granted_tokens += message.sources.size();
 
-  const ServerId server =
-      is_member_host(load.host) ? group_.view.members[load.host].server : get_auxiliary_server(load.host);
+  const ServerId server = is_member_location(load.location) ? group_.view.members[load.location].server
+                                                            : get_auxiliary_server(load.location);
   if (!links_.contains(server)) {
     BATCHSTORE_PROBE("copy.loaded_in_other_group");
     return foreign_links_.send(server, message);
   }
-  if (!is_member_host(load.host)) BATCHSTORE_PROBE("copy.loaded_on_spare");
+  if (!is_member_location(load.location)) BATCHSTORE_PROBE("copy.loaded_on_spare");
   send_message(environment_.network, links_.get_link(server).connection, message);
 }
 
 void CopyService::list_grants(const PlanJob& job, std::vector<CopyGrant>& grants) const {
   for (const CopyRead& read : job.copy_reads) {
-    const CopySource source = get_source(read.host, read.round_offset, /*is_copy=*/true);
+    const CopySource source = get_source(read.location, read.round_offset, /*is_copy=*/true);
     const HotRow& row = *job.hot_rows[read.request];
     grants.push_back(
         {read.request, source.server, source.term, read.round_offset, source.round, row.id, row.version});

@@ -13,6 +13,8 @@ class CopyService {
   CopyService(const CoordinatorEnvironment& environment, const ServerLinks& links, const GroupState& group,
               RoundScheduler& scheduler, CoordinatorStatus& status);
 
+  // Call after each view is installed, before any round is granted.
+  void observe_view();
   // Call once per heartbeat interval.
   void observe_servers(Round round, Round round_trip_rounds);
   void record_commit(const CommitEntry& commit) { directory_.record_commit(commit.row, commit.version); }
@@ -27,25 +29,24 @@ class CopyService {
   void list_grants(const PlanJob& job, std::vector<CopyGrant>& grants) const;
 
  private:
-  CopyHost get_host(ServerId server) const;
+  CopyLocation get_location(ServerId server) const;
   std::optional<HotRow> describe_row(const RowKey& key) const;
-  void discard_replaced_rows();
-  CopySource get_source(CopyHost host, uint32_t offset, bool is_copy) const;
+  void update_spares();
+  CopySource get_source(CopyLocation location, uint32_t offset, bool is_copy) const;
   void send_load(const PlannedLoad& load);
 
   const CoordinatorEnvironment& environment_;
   const ServerLinks& links_;
   const GroupState& group_;
   RoundScheduler& scheduler_;
-  CopyPlanner& planner_ = scheduler_.get_copies(0);
+  CopyPlanner& planner_ = scheduler_.get_copy_planner();
   CopyDirectory& directory_ = planner_.get_directory();
   CoordinatorStatus& status_;
   LendingService lending_{environment_, group_, scheduler_, status_};
   LinkPool foreign_links_;                                   // To the servers of other groups.
   absl::flat_hash_map<ServerId, ConnectionId> connections_;  // Of this group's servers, when last observed.
-  // Earlier rounds of a former member may have been granted for its position.
-  absl::flat_hash_map<ServerId, Round> free_rounds_;
-  Epoch epoch_ = 0;  // At the last discard_replaced_rows.
+  std::vector<ServerId> servers_;  // By position in the scheduler's calendar: the members, then the spares.
+  Epoch epoch_ = 0;                // At the last observe_view.
 };
 
 }  // namespace batchstore

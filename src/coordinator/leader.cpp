@@ -183,6 +183,7 @@ void Leader::install_view(const ViewProposal& proposal) {
   ++context_.status.view_changes;
   const PositionSet new_sessions =
       group_.install_view(view, proposal.catalog, connections, context_.get_time());
+  if (CopyService* copies = plans_.get_copy_service()) copies->observe_view();
   positions_.clear();
   for (const Position position : group_.active | group_.unreachable)
     positions_[view.members[position].server] = position;

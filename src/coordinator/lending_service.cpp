@@ -7,12 +7,13 @@
 namespace batchstore {
 namespace {
 
-constexpr uint32_t kLoanPeriodRounds = 16;
-constexpr int kReportLifetimePeriods = 4;
-constexpr double kDemandSmoothingRounds = 32;
+// A leader sends one report to each other group per period, and so at most one per kMinRoundsPerReport.
+constexpr uint32_t kMinPeriodRounds = 16;
+constexpr uint32_t kMinRoundsPerReport = 4;
+constexpr double kSmoothingRounds = 32;  // Workers in lock step request nothing for about this long.
 constexpr double kBacklogDrainRounds = 128;
-// Per period. Lending less of more members would need more copies.
-constexpr uint32_t kMinLentRoundsPerMember = 4;
+// Lending less of more members would need more copies, connections and bytes per report.
+constexpr uint32_t kMinLentShareDivisor = 4;
 
 }  // namespace
 
@@ -24,13 +25,18 @@ LendingService::LendingService(const CoordinatorEnvironment& environment, const 
       status_(status),
       own_group_(environment.config.coordinators[environment.index].group),
       round_duration_(environment.config.get_round_duration()),
+      period_rounds_(std::clamp(kMinRoundsPerReport * (environment.config.group_count - 1), kMinPeriodRounds,
+                                Calendar::kMaxOffset / 2)),
       links_({environment.runtime, environment.network}, environment.config.coordinators,
              {[](uint32_t, Bytes) { return true; }, [](uint32_t) {}}),
       timer_(environment.runtime.create_timer([this] { exchange_reports(); })) {}
 
 void LendingService::schedule_exchange() {
   if (timer_->is_set() || environment_.config.group_count == 1) return;
-  timer_->set_deadline(environment_.runtime.get_time() + kLoanPeriodRounds * round_duration_);
+  // Each leader has its own phase, so that a borrower's loans do not all end in the same round.
+  const uint64_t phase = uint64_t{own_group_} * period_rounds_ / environment_.config.group_count;
+  const Round round = get_round() + period_rounds_ - (get_round() + phase) % period_rounds_;
+  timer_->set_deadline(static_cast<int64_t>(round) * round_duration_);
 }
 
 void LendingService::record_admitted_requests(size_t count) {
@@ -50,15 +56,13 @@ bool LendingService::handle_report(const GroupLoad& report) {
   Peer& peer = peers_[sender];
   const Duration now = environment_.runtime.get_time();
   if (report.term < peer.term && now < peer.expiry_time) return true;
-  peer = {
-      report.coordinator,
-      report.term,
-      {report.demand, static_cast<double>(report.capacity)},
-      now + kReportLifetimePeriods * kLoanPeriodRounds * round_duration_ + config.timing.heartbeat_interval};
-  AuxiliaryCalendar& calendar = scheduler_.get_copies(get_round()).get_auxiliary_calendar();
+  peer = {report.coordinator,
+          report.term,
+          {report.demand, static_cast<double>(report.capacity)},
+          now + 2 * period_rounds_ * round_duration_ + config.timing.heartbeat_interval};
   for (const LentRounds& loan : report.loans) {
     if (loan.server < config.servers.size() && config.servers[loan.server].group == sender)
-      calendar.add_loan(report, loan);
+      scheduler_.get_copy_planner().get_loans().add_loan(get_round(), report, loan);
   }
   if (peer.load.is_busy()) schedule_exchange();
   return true;
@@ -68,15 +72,14 @@ bool LendingService::handle_report(const GroupLoad& report) {
 GroupDemand LendingService::measure_demand() {
   const Round round = get_round();
   const auto elapsed = static_cast<double>(round - std::exchange(measurement_round_, round));
-  const double weight = elapsed / (elapsed + kDemandSmoothingRounds);
   double backlog = 0;
   for (const Position position : group_.readable)
     backlog += std::min(scheduler_.get_backlog(position, round), kHorizonRounds);
-  request_rate_ += weight * (static_cast<double>(std::exchange(request_count_, 0)) / elapsed - request_rate_);
-  backlog_ += weight * (backlog - backlog_);
-  const size_t spare_count = scheduler_.get_copies(round).get_auxiliary_calendar().count_spares();
-  return {request_rate_ + backlog_ / kBacklogDrainRounds,
-          static_cast<double>(group_.readable.size() + spare_count)};
+  const double demand =
+      static_cast<double>(std::exchange(request_count_, 0)) / elapsed + backlog / kBacklogDrainRounds;
+  demand_ += (demand - demand_) * elapsed / (elapsed + kSmoothingRounds);
+  return {demand_,
+          static_cast<double>(group_.readable.size() + scheduler_.get_copy_planner().count_spares())};
 }
 
 void LendingService::exchange_reports() {
@@ -114,20 +117,21 @@ void LendingService::exchange_reports() {
 // A borrower gets the same members each time, so that its copies there stay useful.
 std::vector<LentRounds> LendingService::lend_rounds(GroupId borrower, Round round, double tokens_per_round) {
   const auto position_count = static_cast<uint32_t>(group_.view.members.size());
-  auto remaining_count = static_cast<uint32_t>(tokens_per_round * kLoanPeriodRounds);
-  const uint32_t rounds_per_member = std::max(kMinLentRoundsPerMember, remaining_count / position_count + 1);
+  auto remaining_count = static_cast<uint32_t>(tokens_per_round * period_rounds_);
+  const uint32_t rounds_per_member =
+      std::max(period_rounds_ / kMinLentShareDivisor, remaining_count / position_count + 1);
   std::vector<LentRounds> loans;
   for (uint32_t index = 0; index < position_count && remaining_count > 0; ++index) {
     const auto position =
         static_cast<Position>((size_t{borrower} * position_count / peers_.size() + index) % position_count);
     if (!group_.readable.contains(position)) continue;
-    const uint64_t offsets = scheduler_.lend_rounds(
-        position, round, std::min(rounds_per_member, remaining_count), kLoanPeriodRounds);
-    if (offsets == 0) continue;
+    std::vector<uint16_t> offsets =
+        scheduler_.lend_rounds(position, round, std::min(rounds_per_member, remaining_count), period_rounds_);
+    if (offsets.empty()) continue;
     BATCHSTORE_PROBE("copy.rounds_lent");
-    loans.push_back({group_.view.members[position].server, offsets});
-    remaining_count -= std::popcount(offsets);
-    status_.lent_rounds += std::popcount(offsets);
+    remaining_count -= static_cast<uint32_t>(offsets.size());
+    status_.lent_rounds += offsets.size();
+    loans.push_back({group_.view.members[position].server, std::move(offsets)});
   }
   return loans;
 }

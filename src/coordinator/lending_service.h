@@ -40,13 +40,13 @@ class LendingService {
   CoordinatorStatus& status_;
   const GroupId own_group_;
   const Duration round_duration_;
+  const uint32_t period_rounds_;
   LinkPool links_;
   std::unique_ptr<Timer> timer_;
   std::vector<Peer> peers_;  // By group.
   Round measurement_round_ = 0;
   size_t request_count_ = 0;  // Since measurement_round_.
-  double request_rate_ = 0;
-  double backlog_ = 0;
+  double demand_ = 0;
 };
 
 }  // namespace batchstore

@@ -7,7 +7,9 @@ namespace batchstore {
 PositionSet PartitionDetector::find_partitioned_members(const PositionSet& excluded_positions, Duration now,
                                                         Duration timeout) {
   // Load delays a Prepare, but only a partition keeps it from arriving while both ends probe their peers.
-  if (probed_link_ && get_stalled_holders(probed_link_->reporter).contains(probed_link_->holder)) {
+  // A new view may abort it instead.
+  if (probed_link_ && (get_stalled_holders(probed_link_->reporter).contains(probed_link_->holder) ||
+                       group_.view.epoch != probed_link_->epoch)) {
     const Duration age = now - probed_link_->start_time;
     const bool has_expired = age >= timeout + group_.config.timing.get_settle_timeout();
     if (age < timeout || (!has_expired && is_congested(*probed_link_))) return {};
@@ -20,7 +22,8 @@ PositionSet PartitionDetector::find_partitioned_members(const PositionSet& exclu
   for (const Position reporter : members) {
     const PositionSet stalled = get_stalled_holders(reporter) & members;
     if (stalled.empty()) continue;
-    probed_link_ = {.reporter = reporter, .holder = *stalled.begin(), .start_time = now};
+    probed_link_ = {
+        .reporter = reporter, .holder = *stalled.begin(), .start_time = now, .epoch = group_.view.epoch};
     probe_requests_.insert(reporter);
     probe_requests_.insert(probed_link_->holder);
     break;

@@ -23,6 +23,7 @@ class PartitionDetector {
     Position reporter = 0;
     Position holder = 0;
     Duration start_time{};
+    Epoch epoch = 0;
   };
 
   const PositionSet& get_stalled_holders(Position reporter) const {

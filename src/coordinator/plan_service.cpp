@@ -13,8 +13,11 @@ PlanService::PlanService(const CoordinatorContext& context, const GroupState& gr
     : context_(context),
       group_(group),
       round_duration_(context.environment.config.get_round_duration()),
-      scheduler_(context.environment.layout, {.has_budget = round_duration_ != Duration{},
-                                              .seed = context.environment.runtime.generate_random()}) {
+      scheduler_(context.environment.layout,
+                 {.has_budget = round_duration_ != Duration{},
+                  .seed = context.environment.runtime.generate_random(),
+                  .spare_count = static_cast<uint32_t>(context.links.get_servers().size() -
+                                                       group.view.members.size())}) {
   if (round_duration_ == Duration{} || context.environment.config.limits.hot_copy_bytes == 0) return;
   copies_ =
       std::make_unique<CopyService>(context.environment, context.links, group, scheduler_, context.status);
@@ -45,7 +48,7 @@ bool PlanService::build_job(PlanTask& task) const {
   if (message.excluded_servers.size() > kMaxExcludedServers) return false;
   job.requests.clear();
   job.rows.clear();
-  job.excluded_hosts.clear();
+  job.excluded_locations.clear();
   job.clear_result();
   job.is_background = message.is_background;
   job.refusal_count = message.refusal_count;
@@ -157,8 +160,8 @@ EncodedPlan PlanService::fill_reply(PlanTask& task, Round round, PlanReply& repl
   if (!is_busy) group_.commits.list_pins(request.table, request.items, reply.pins);
   if (round_duration_ != Duration{}) lags_.record_grants(round, reply.grants);
   for (const CopyRead& read : job.copy_reads) {
-    const Grant grant{static_cast<Position>(read.host), static_cast<uint16_t>(read.round_offset)};
-    if (is_member_host(read.host)) lags_.record_grants(round, {&grant, 1});
+    const Grant grant{static_cast<Position>(read.location), static_cast<uint16_t>(read.round_offset)};
+    if (is_member_location(read.location)) lags_.record_grants(round, {&grant, 1});
   }
 
   CoordinatorStatus& status = context_.status;

@@ -42,7 +42,7 @@ struct CopyReport {
 
 struct LentRounds {
   ServerId server = 0;
-  uint64_t offsets = 0;  // Bit i stands for round GroupLoad::round + i.
+  std::vector<uint16_t> offsets;  // From GroupLoad::round.
   BATCHSTORE_FIELDS(server, offsets)
 };
 

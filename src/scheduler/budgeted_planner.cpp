@@ -11,9 +11,6 @@ constexpr uint32_t kMinRetryRounds = 4;
 // In a round with many jobs, an outdated least price would send every request through the search of all its
 // sets.
 constexpr uint64_t kJobsPerMinPrice = 8;
-// A hot row gets copies only after a read with this delay. A coded read counts as a longer one.
-constexpr uint32_t kMinDelayRounds = 2;
-constexpr uint32_t kCodedReadDelayRounds = 8;
 // As far ahead as any lookup, since an overloaded row needs its loads most.
 constexpr uint32_t kMaxLoadOffset = kExtendedHorizonRounds + kMaxAgingRounds;
 // A new copy is ready later than its source is free. If the earlier one always won, each version of an often
@@ -200,11 +197,12 @@ void BudgetedPlanner::take_set(Calendar& calendar, std::span<const Position> set
 
 void BudgetedPlanner::take_copy_round(Calendar& calendar, const CopyRead& read) {
   copies_.take_round(calendar, read);
-  update_host_price(calendar, read.host);
+  update_location_price(calendar, read.location);
 }
 
-void BudgetedPlanner::update_host_price(const Calendar& calendar, CopyHost host) {
-  if (is_member_host(host)) prices_.update_price(static_cast<Position>(host), calendar.get_backlogs()[host]);
+void BudgetedPlanner::update_location_price(const Calendar& calendar, CopyLocation location) {
+  if (is_member_location(location))
+    prices_.update_price(static_cast<Position>(location), calendar.get_backlogs()[location]);
 }
 
 void BudgetedPlanner::list_delayed_rows(const PlanJob& job) {
@@ -213,11 +211,11 @@ void BudgetedPlanner::list_delayed_rows(const PlanJob& job) {
   for (size_t index = 0; index < job.set_sizes.size(); first_grant += job.set_sizes[index++]) {
     if (job.hot_rows[index] == nullptr || job.set_sizes[index] == 0) continue;
     const uint32_t offset =
-        job.grants[first_grant].round_offset + (job.set_sizes[index] > 1 ? kCodedReadDelayRounds : 0);
-    if (offset >= kMinDelayRounds) delayed_rows_.emplace_back(job.hot_rows[index], offset);
+        job.grants[first_grant].round_offset + (job.set_sizes[index] > 1 ? kMinCopyGainRounds : 0);
+    if (offset >= kMinCopyGainRounds) delayed_rows_.emplace_back(job.hot_rows[index], offset);
   }
   for (const CopyRead& read : job.copy_reads) {
-    if (read.round_offset >= kMinDelayRounds)
+    if (read.round_offset >= kMinCopyGainRounds)
       delayed_rows_.emplace_back(job.hot_rows[read.request], read.round_offset);
   }
 }
@@ -225,15 +223,15 @@ void BudgetedPlanner::list_delayed_rows(const PlanJob& job) {
 void BudgetedPlanner::plan_loads(Calendar& calendar, uint32_t offset_limit) {
   const PlanJob without_exclusions;
   for (const auto& [row, read_offset] : delayed_rows_) {
-    const std::optional<CopyHost> host = copies_.choose_new_host(calendar, *row, read_offset);
-    if (!host) continue;
+    const std::optional<CopyLocation> location = copies_.choose_new_location(calendar, *row, read_offset);
+    if (!location) continue;
     ++job_count_;  // Prices may have fallen since the last job.
     const Source source = select_hot_source(calendar, *row, without_exclusions);
     const uint32_t offset = source.copy ? source.copy->round_offset : find_last_offset(calendar, source.set);
     if (offset > offset_limit || (source.set.empty() && !source.copy)) continue;
-    take_set(calendar, source.set, loads_.emplace_back(PlannedLoad{row, *host, {}, source.copy}).grants);
+    take_set(calendar, source.set, loads_.emplace_back(PlannedLoad{row, *location, {}, source.copy}).grants);
     if (source.copy) take_copy_round(calendar, *source.copy);
-    copies_.add_copy(*row, *host, calendar.get_round() + offset);
+    copies_.add_copy(*row, *location, calendar.get_round() + offset);
   }
   delayed_rows_.clear();
 }
@@ -245,7 +243,7 @@ void BudgetedPlanner::release_grants(Calendar& calendar, PlanJob& job) {
   }
   for (const CopyRead& read : job.copy_reads) {
     copies_.release_round(calendar, read);
-    update_host_price(calendar, read.host);
+    update_location_price(calendar, read.location);
   }
   job.clear_result();
 }

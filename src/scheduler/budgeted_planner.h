@@ -24,7 +24,7 @@ class BudgetedPlanner {
   // Plans from the calendar's current round, from which the grants' offsets count.
   void plan_jobs(Calendar& calendar, std::span<PlanJob* const> jobs);
 
-  CopyPlanner& get_copies() { return copies_; }
+  CopyPlanner& get_copy_planner() { return copies_; }
   std::span<const PlannedLoad> get_loads() const { return loads_; }
 
  private:
@@ -54,7 +54,7 @@ class BudgetedPlanner {
   Source select_hot_source(const Calendar& calendar, const HotRow& row, const PlanJob& job);
   void take_set(Calendar& calendar, std::span<const Position> set, std::vector<Grant>& grants);
   void take_copy_round(Calendar& calendar, const CopyRead& read);
-  void update_host_price(const Calendar& calendar, CopyHost host);
+  void update_location_price(const Calendar& calendar, CopyLocation location);
   // Adds to delayed_rows_ the job's hot rows whose reads are coded or wait.
   void list_delayed_rows(const PlanJob& job);
   // Plans a new copy for those of delayed_rows_ that deserve one, from grants up to `offset_limit`.

@@ -4,8 +4,16 @@
 
 namespace batchstore {
 
-Calendar::Calendar(uint32_t position_count)
-    : backlogs_(position_count), words_(size_t{kRingWords} * position_count) {}
+Calendar::Calendar(uint32_t position_count, uint32_t spare_count)
+    : position_count_(position_count),
+      backlogs_(position_count + spare_count),
+      words_(kRingWords * backlogs_.size()) {}
+
+void Calendar::swap_positions(Position first, Position second) {
+  std::swap(backlogs_[first], backlogs_[second]);
+  for (size_t row = 0; row < words_.size(); row += backlogs_.size())
+    std::swap(words_[row + first], words_[row + second]);
+}
 
 void Calendar::advance_to(Round round) {
   if (round <= round_) return;

@@ -1,4 +1,4 @@
-// Records which rounds of each position are taken, over a window around the current round.
+// Records which rounds of each server of a group are taken, over a window around the current round.
 #pragma once
 
 #include <bit>
@@ -9,20 +9,24 @@
 
 namespace batchstore {
 
-// An offset is a number of rounds after the current round.
+// An offset is a number of rounds after the current round. The spares have the positions after the layout's.
 class Calendar {
  public:
   static constexpr uint32_t kPastRounds = 512;  // Older rounds can no longer be claimed.
   static constexpr uint32_t kMaxOffset = 1024;  // No later round can be taken.
 
-  explicit Calendar(uint32_t position_count);
+  explicit Calendar(uint32_t position_count, uint32_t spare_count = 0);
 
   // Makes `round` the current round, unless it is earlier.
   void advance_to(Round round);
   Round get_round() const { return round_; }
 
-  // A position's backlog is the offset of its first free round.
-  std::span<const uint16_t> get_backlogs() const { return backlogs_; }
+  // A position's backlog is the offset of its first free round. The span has no spares.
+  std::span<const uint16_t> get_backlogs() const { return {backlogs_.data(), position_count_}; }
+  uint16_t get_backlog(Position position) const { return backlogs_[position]; }
+
+  // Two servers exchange their positions, and each keeps its taken rounds.
+  void swap_positions(Position first, Position second);
 
   // Takes the first free round of `position` and returns its offset, which must be at most kMaxOffset.
   uint16_t take_next_round(Position position) {
@@ -60,6 +64,7 @@ class Calendar {
   }
   uint64_t& get_word(Position position, Round round) { return words_[get_word_index(position, round)]; }
 
+  uint32_t position_count_;
   Round round_ = 0;
   std::vector<uint16_t> backlogs_;
   // One bit per (round, position): a ring of rows, each with one 64-round word per position.

@@ -1,32 +1,34 @@
 #include "scheduler/copy_directory.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/check.h"
+#include "scheduler/calendar.h"
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kMaxHotRows = 8192;
-constexpr uint32_t kMinTrackedCount = 2;
+constexpr uint32_t kMinTrackedCount = kCountPerCopy / 2;
 constexpr uint32_t kMaxUnansweredLoads = 16;
-constexpr Round kFailedHostRounds = 128;
-constexpr Round kMaxUnconfirmedRounds = 1024;
 // A load takes a round trip, and requests arrive in bursts of about that length. So copies are trimmed only
 // once in this many round trips, by their row's peak count in that time.
 constexpr uint32_t kRoundTripsPerTrim = 16;
-constexpr uint32_t kMaxTrimIntervalRounds = 1024;
-// Commits are rare, so their count loses only this share per half-life. Each adds twice as much.
-constexpr float kCommitDecay = 0.125F;
 
 }  // namespace
 
 void CopyDirectory::count_requests(Round round, std::span<PlanJob* const> jobs, RowDescriber describe_row) {
-  if (round / kHalfLifeRounds > round_ / kHalfLifeRounds) decay_counts(round);
   round_ = round;
+  if (const uint64_t half_lives = (round - decay_round_) / kHalfLifeRounds; half_lives != 0)
+    decay_counts(static_cast<uint32_t>(std::min<uint64_t>(half_lives, 31)));
   for (const PlanJob* job : jobs) {
     for (const RowKey& key : job->rows) sketch_.add_request(RequestSketch::hash_row(key));
+    // A count stands for the rate that the group can serve, so a backlog and its retries cause no more
+    // copies.
+    request_count_ += job->rows.size();
+    if (request_count_ > kHalfLifeRounds * position_count_) decay_counts(1);
   }
   for (PlanJob* job : jobs) {
     job->hot_rows.clear();
@@ -39,7 +41,7 @@ HotRow* CopyDirectory::find_hot_row(const RowKey& key, RowDescriber describe_row
   if (count < kMinTrackedCount) return nullptr;
   auto entry = rows_.find(key);
   if (entry == rows_.end()) {
-    if (count < kCountPerCopy / 2 || rows_.size() == kMaxHotRows) return nullptr;
+    if (rows_.size() == kMaxHotRows) return nullptr;
     std::optional<HotRow> row = describe_row(key);
     if (!row) return nullptr;
     row->id = mix_bits(++next_id_) | 1U;
@@ -49,19 +51,18 @@ HotRow* CopyDirectory::find_hot_row(const RowKey& key, RowDescriber describe_row
   return &entry->second;
 }
 
-void CopyDirectory::decay_counts(Round round) {
-  const auto half_lives =
-      static_cast<uint32_t>(std::min<Round>(round / kHalfLifeRounds - round_ / kHalfLifeRounds, 31));
+void CopyDirectory::decay_counts(uint32_t half_lives) {
+  decay_round_ = round_;
+  request_count_ = 0;
   sketch_.shift_counts(half_lives);
-  const bool is_trim_due = round >= next_trim_round_;
+  const bool is_trim_due = round_ >= next_trim_round_;
   if (is_trim_due)
-    next_trim_round_ = round + std::min(kRoundTripsPerTrim * round_trip_rounds_, kMaxTrimIntervalRounds);
-  for (Host& host : hosts_) host.copy_count = 0;
+    next_trim_round_ = round_ + std::min(kRoundTripsPerTrim * round_trip_rounds_, Calendar::kMaxOffset);
   for (auto& [key, row] : rows_) {
     row.count = sketch_.get_count(RequestSketch::hash_row(key));
-    for (uint32_t step = 0; step < half_lives; ++step) row.commit_count *= 1 - kCommitDecay;
+    row.commit_count = std::ldexp(row.commit_count, -static_cast<int>(half_lives));
     std::erase_if(row.copies, [&](const HotCopy& copy) {
-      return !copy.is_confirmed && copy.ready_round + kMaxUnconfirmedRounds < round;
+      return !copy.is_confirmed && copy.ready_round + Calendar::kMaxOffset < round_;
     });
     row.peak_count = std::max(row.peak_count, row.count);
     // Twice what the count before this halving called for, so that its noise causes no reloads.
@@ -70,7 +71,6 @@ void CopyDirectory::decay_counts(Round round) {
     if (is_trim_due) row.peak_count = 0;
     if (is_trim_due && excess_count > 0)
       row.copies.erase(row.copies.begin(), row.copies.begin() + excess_count);
-    for (const HotCopy& copy : row.copies) ++hosts_[copy.host].copy_count;
   }
   absl::erase_if(rows_, [](const auto& entry) {
     return entry.second.count < kMinTrackedCount && entry.second.copies.empty();
@@ -82,47 +82,46 @@ void CopyDirectory::record_commit(const RowKey& key, Version version) {
   if (entry == rows_.end() || version <= entry->second.version) return;
   HotRow& row = entry->second;
   row.version = version;
-  row.commit_count += 2 * kCommitDecay;
-  if (std::erase_if(row.copies, [&](const HotCopy& copy) { return !row.is_holder(copy.host); }) != 0) {
+  ++row.commit_count;
+  if (std::erase_if(row.copies, [&](const HotCopy& copy) { return !row.is_holder(copy.location); }) != 0) {
     BATCHSTORE_PROBE("copy.invalidated_by_commit");
   }
 }
 
-CopyDirectory::Host& CopyDirectory::get_host(CopyHost host) {
-  if (host >= hosts_.size()) hosts_.resize(host + 1);
-  return hosts_[host];
+CopyDirectory::Location& CopyDirectory::get_location(CopyLocation location) {
+  if (location >= locations_.size()) locations_.resize(location + 1);
+  return locations_[location];
 }
 
-void CopyDirectory::add_copy(HotRow& row, CopyHost host, Round ready_round) {
-  row.copies.push_back({.host = host, .ready_round = ready_round});
-  ++get_host(host).copy_count;
-  ++get_host(host).unanswered_load_count;
+void CopyDirectory::add_copy(HotRow& row, CopyLocation location, Round ready_round) {
+  row.copies.push_back({.location = location, .ready_round = ready_round});
+  get_location(location).has_had_copies = true;
+  ++get_location(location).unanswered_load_count;
 }
 
-void CopyDirectory::record_report(CopyHost host, const RowKey& key, CopyId id, bool is_loaded) {
-  get_host(host).unanswered_load_count = 0;
+void CopyDirectory::record_report(CopyLocation location, const RowKey& key, CopyId id, bool is_loaded) {
+  get_location(location).unanswered_load_count = 0;
   const auto entry = rows_.find(key);
   if (entry == rows_.end() || entry->second.id != id) return;
   std::vector<HotCopy>& copies = entry->second.copies;
-  const auto copy = std::ranges::find(copies, host, &HotCopy::host);
+  const auto copy = std::ranges::find(copies, location, &HotCopy::location);
   if (copy == copies.end()) return;
-  if (!is_loaded && !copy->is_confirmed) get_host(host).next_load_round = round_ + kFailedHostRounds;
+  if (!is_loaded && !copy->is_confirmed) get_location(location).next_load_round = round_ + kHalfLifeRounds;
   copy->is_confirmed = true;
   if (!is_loaded) copies.erase(copy);
 }
 
-void CopyDirectory::remove_host(CopyHost host) {
-  const Host previous = std::exchange(get_host(host), {.next_load_round = round_ + kFailedHostRounds});
-  if (previous.copy_count == 0) return;
+void CopyDirectory::remove_location(CopyLocation location) {
+  const Location previous =
+      std::exchange(get_location(location), {.next_load_round = round_ + kHalfLifeRounds});
+  if (!previous.has_had_copies) return;
   for (auto& [key, row] : rows_)
-    std::erase_if(row.copies, [&](const HotCopy& copy) { return copy.host == host; });
+    std::erase_if(row.copies, [&](const HotCopy& copy) { return copy.location == location; });
 }
 
-std::optional<uint32_t> CopyDirectory::get_copy_count(CopyHost host) const {
-  const Host state = host < hosts_.size() ? hosts_[host] : Host{};
-  if (state.unanswered_load_count >= kMaxUnansweredLoads || round_ < state.next_load_round)
-    return std::nullopt;
-  return state.copy_count;
+bool CopyDirectory::accepts_load(CopyLocation location) const {
+  const Location state = location < locations_.size() ? locations_[location] : Location{};
+  return state.unanswered_load_count < kMaxUnansweredLoads && round_ >= state.next_load_round;
 }
 
 size_t CopyDirectory::count_copies() const {

@@ -14,11 +14,11 @@ namespace batchstore {
 
 // Counts halve at this interval, so one request per round gives a count of 64 to 128.
 inline constexpr Round kHalfLifeRounds = 64;
-// A row gets one source of one token per this count.
-inline constexpr uint32_t kCountPerCopy = 8;
+// A row gets one source of one token per this count, and is tracked from half of it.
+inline constexpr uint32_t kCountPerCopy = 12;
 
 struct HotCopy {
-  CopyHost host = 0;
+  CopyLocation location = 0;
   bool is_confirmed = false;  // Its server has reported the load.
   Round ready_round = 0;      // When the load is expected to have ended.
 };
@@ -31,13 +31,14 @@ struct HotRow {
   // a copy with this id and at least this version is fresh.
   CopyId id = 0;
   Version version = 0;
-  uint32_t count = 0;       // From the sketch, at the last request.
-  uint32_t peak_count = 0;  // The highest `count` after a halving since the copies were last trimmed.
-  float commit_count = 0;   // Decays more slowly than `count`, but is on the same scale.
-  Round next_load_round = 0;
+  uint32_t count = 0;           // From the sketch, at the last request.
+  uint32_t peak_count = 0;      // The highest `count` after a halving since the copies were last trimmed.
+  float commit_count = 0;       // Halves together with `count`.
   std::vector<HotCopy> copies;  // Oldest first.
 
-  bool is_holder(CopyHost host) const { return is_member_host(host) && holders.contains(host); }
+  bool is_holder(CopyLocation location) const {
+    return is_member_location(location) && holders.contains(location);
+  }
 };
 
 class CopyDirectory {
@@ -46,7 +47,7 @@ class CopyDirectory {
   using RowDescriber = absl::FunctionRef<std::optional<HotRow>(const RowKey&)>;
 
   // `seed` must differ between all leaders, since copy ids derive from it.
-  explicit CopyDirectory(uint64_t seed) : next_id_(seed) {}
+  CopyDirectory(uint32_t position_count, uint64_t seed) : position_count_(position_count), next_id_(seed) {}
 
   // Counts the `rows` of all jobs of `round`, and then sets their `hot_rows`. These stay valid until the next
   // call or remove_tables.
@@ -57,31 +58,35 @@ class CopyDirectory {
     absl::erase_if(rows_, [&](const auto& entry) { return should_remove(entry.first.table); });
   }
 
-  void add_copy(HotRow& row, CopyHost host, Round ready_round);
-  void record_report(CopyHost host, const RowKey& key, CopyId id, bool is_loaded);
-  void remove_host(CopyHost host);
+  void add_copy(HotRow& row, CopyLocation location, Round ready_round);
+  void record_report(CopyLocation location, const RowKey& key, CopyId id, bool is_loaded);
+  void remove_location(CopyLocation location);
 
-  // Returns how many copies `host` has, or nullopt if its recent loads have failed or are unanswered.
-  std::optional<uint32_t> get_copy_count(CopyHost host) const;
+  // Returns false if the recent loads on `location` have failed or are unanswered.
+  bool accepts_load(CopyLocation location) const;
   size_t count_copies() const;
   void set_round_trip(uint32_t round_count) { round_trip_rounds_ = round_count; }
+  uint32_t get_round_trip() const { return round_trip_rounds_; }
 
  private:
-  struct Host {
-    uint32_t copy_count = 0;  // Recounted at each halving.
+  struct Location {
     uint32_t unanswered_load_count = 0;
     Round next_load_round = 0;
+    bool has_had_copies = false;  // Since the last remove_location.
   };
 
-  Host& get_host(CopyHost host);
+  Location& get_location(CopyLocation location);
   HotRow* find_hot_row(const RowKey& key, RowDescriber describe_row);
-  void decay_counts(Round round);
+  void decay_counts(uint32_t half_lives);
 
+  uint32_t position_count_;
   RequestSketch sketch_;
   absl::node_hash_map<RowKey, HotRow> rows_;
-  std::vector<Host> hosts_;
+  std::vector<Location> locations_;
   uint64_t next_id_;
   Round round_ = 0;
+  Round decay_round_ = 0;
+  size_t request_count_ = 0;  // Since decay_round_.
   Round next_trim_round_{};
   uint32_t round_trip_rounds_ = 0;
 };

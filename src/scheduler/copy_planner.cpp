@@ -8,10 +8,6 @@ namespace {
 // A load that is unconfirmed this long after its expected end, plus two round trips, gets no more reads.
 constexpr Round kConfirmationRounds = 16;
 constexpr size_t kMaxScannedCopies = 16;
-constexpr int kHostDrawCount = 4;
-// Beyond its due, a row gets a copy only on a host whose backlog is this much shorter than its read's.
-constexpr uint32_t kMinRebalanceGainRounds = 12;
-constexpr Round kRebalanceRetryRounds = 8;
 
 constexpr float kCountPerRequiredCopy = 48;  // Two copies per request per round.
 constexpr float kTargetReadsPerLoad = 32;
@@ -32,114 +28,128 @@ bool may_copy_outside_holders(const HotRow& row, uint32_t round_trip_rounds) {
   const float reads_per_version = count / row.commit_count;
   const float limit = std::clamp(count / kCountPerRequiredCopy, reads_per_version / kTargetReadsPerLoad,
                                  reads_per_version / kMinReadsPerLoad);
-  const auto is_outside = [&](const HotCopy& copy) { return !row.is_holder(copy.host); };
+  const auto is_outside = [&](const HotCopy& copy) { return !row.is_holder(copy.location); };
   return static_cast<float>(std::ranges::count_if(row.copies, is_outside) + 1) <= limit;
 }
 
 }  // namespace
 
 void CopyPlanner::set_down_positions(const PositionSet& down, const PositionSet& slow) {
-  for (const Position position : down - down_) directory_.remove_host(position);
+  for (const Position position : down - down_) directory_.remove_location(position);
   down_ = down;
   avoided_ = down | slow;
+}
+
+void CopyPlanner::set_spares(std::vector<Spare> spares) {
+  spares_ = std::move(spares);
+  spare_positions_.clear();
+  for (const auto [server, position] : spares_) {
+    if (server >= spare_positions_.size()) spare_positions_.resize(server + 1);
+    spare_positions_[server] = position;
+  }
+}
+
+std::optional<Position> CopyPlanner::find_position(CopyLocation location) const {
+  if (is_member_location(location)) return static_cast<Position>(location);
+  const ServerId server = get_auxiliary_server(location);
+  return server < spare_positions_.size() ? spare_positions_[server] : std::nullopt;
 }
 
 uint32_t CopyPlanner::draw_below(size_t limit) {
   return static_cast<uint32_t>((mix_bits(++random_state_) >> 32U) * limit >> 32U);
 }
 
-uint32_t CopyPlanner::find_free_offset(const Calendar& calendar, CopyHost host, Round min_round) const {
+uint32_t CopyPlanner::find_free_offset(const Calendar& calendar, CopyLocation location,
+                                       Round min_round) const {
   const Round round = calendar.get_round();
-  const auto min_offset = static_cast<uint32_t>(std::max(min_round, round) - round);
-  if (!is_member_host(host)) return auxiliary_.find_free_offset(get_auxiliary_server(host), min_offset);
-  const uint32_t backlog = calendar.get_backlogs()[host];
-  if (backlog >= min_offset) return backlog;
-  return static_cast<uint32_t>(calendar.find_free_round(static_cast<Position>(host), min_round) - round);
+  const std::optional<Position> position = find_position(location);
+  if (!position) {
+    const std::optional<Round> lent =
+        loans_.find_free_round(get_auxiliary_server(location), std::max(min_round, round));
+    return lent ? static_cast<uint32_t>(std::min<Round>(*lent - round, kNoFreeRound)) : kNoFreeRound;
+  }
+  const uint32_t backlog = calendar.get_backlog(*position);
+  if (round + backlog >= min_round) return backlog;
+  return static_cast<uint32_t>(calendar.find_free_round(*position, min_round) - round);
 }
 
 bool CopyPlanner::is_readable(const Calendar& calendar, const HotCopy& copy, const PlanJob& job) const {
-  if (is_member_host(copy.host) && (avoided_.contains(copy.host) || job.excluded.contains(copy.host)))
+  if (is_member_location(copy.location) &&
+      (avoided_.contains(copy.location) || job.excluded.contains(copy.location)))
     return false;
-  return (copy.is_confirmed ||
-          calendar.get_round() < copy.ready_round + kConfirmationRounds + Round{2} * round_trip_rounds_) &&
-         std::ranges::find(job.excluded_hosts, copy.host) == job.excluded_hosts.end();
+  return (copy.is_confirmed || calendar.get_round() < copy.ready_round + kConfirmationRounds +
+                                                          Round{2} * directory_.get_round_trip()) &&
+         std::ranges::find(job.excluded_locations, copy.location) == job.excluded_locations.end();
 }
 
 std::optional<CopyRead> CopyPlanner::find_earliest_copy(const Calendar& calendar, const HotRow& row,
                                                         const PlanJob& job) {
-  CopyRead best{.round_offset = AuxiliaryCalendar::kNoFreeRound};
+  CopyRead best{.round_offset = kNoFreeRound};
   size_t index = draw_below(row.copies.size());
   for (size_t count = std::min(row.copies.size(), kMaxScannedCopies); count > 0 && best.round_offset > 0;
        --count) {
     index = index + 1 < row.copies.size() ? index + 1 : 0;
     const HotCopy& copy = row.copies[index];
     const uint32_t offset =
-        find_free_offset(calendar, copy.host, copy.is_confirmed ? Round{} : copy.ready_round);
+        find_free_offset(calendar, copy.location, copy.is_confirmed ? Round{} : copy.ready_round);
     if (offset < best.round_offset && is_readable(calendar, copy, job))
-      best = {.host = copy.host, .round_offset = offset};
+      best = {.location = copy.location, .round_offset = offset};
   }
-  return best.round_offset == AuxiliaryCalendar::kNoFreeRound ? std::nullopt : std::optional(best);
+  return best.round_offset == kNoFreeRound ? std::nullopt : std::optional(best);
 }
 
 void CopyPlanner::take_round(Calendar& calendar, const CopyRead& read) {
-  if (!is_member_host(read.host))
-    return auxiliary_.take_round(get_auxiliary_server(read.host), read.round_offset);
-  calendar.try_take_round(static_cast<Position>(read.host), calendar.get_round() + read.round_offset);
+  const Round round = calendar.get_round() + read.round_offset;
+  const std::optional<Position> position = find_position(read.location);
+  if (!position) return loans_.take_round(get_auxiliary_server(read.location), round);
+  calendar.try_take_round(*position, round);
 }
 
 void CopyPlanner::release_round(Calendar& calendar, const CopyRead& read) {
-  if (!is_member_host(read.host))
-    return auxiliary_.release_round(get_auxiliary_server(read.host), read.round_offset);
-  calendar.release_round(static_cast<Position>(read.host), static_cast<uint16_t>(read.round_offset));
+  const std::optional<Position> position = find_position(read.location);
+  if (position) return calendar.release_round(*position, static_cast<uint16_t>(read.round_offset));
+  loans_.release_round(get_auxiliary_server(read.location), calendar.get_round() + read.round_offset);
 }
 
-CopyHost CopyPlanner::draw_host(const HotRow& row, bool requires_holder) {
+CopyLocation CopyPlanner::draw_location(const HotRow& row, bool requires_holder) {
   if (requires_holder) {
     auto holder = row.holders.begin();
     for (uint32_t count = draw_below(row.holders.size()); count > 0; --count) ++holder;
     return *holder;
   }
-  const std::span<const ServerId> servers = auxiliary_.get_servers();
-  const uint32_t index = draw_below(position_count_ + servers.size());
-  return index < position_count_ ? index : make_auxiliary_host(servers[index - position_count_]);
+  const std::span<const ServerId> lent_servers = loans_.get_servers();
+  size_t index = draw_below(position_count_ + spares_.size() + lent_servers.size());
+  if (index < position_count_) return static_cast<CopyLocation>(index);
+  index -= position_count_;
+  return make_auxiliary_location(index < spares_.size() ? spares_[index].server
+                                                        : lent_servers[index - spares_.size()]);
 }
 
-bool CopyPlanner::has_plain_row(const HotRow& row, CopyHost host) const {
-  return (is_replicated_ ? row.is_holder(host) : host == row.request.position) ||
-         std::ranges::find(row.copies, host, &HotCopy::host) != row.copies.end();
+bool CopyPlanner::has_plain_row(const HotRow& row, CopyLocation location) const {
+  return (is_replicated_ ? row.is_holder(location) : location == row.request.position) ||
+         std::ranges::find(row.copies, location, &HotCopy::location) != row.copies.end();
 }
 
-std::optional<CopyHost> CopyPlanner::choose_new_host(const Calendar& calendar, HotRow& row,
-                                                     uint32_t read_offset) {
+std::optional<CopyLocation> CopyPlanner::choose_new_location(const Calendar& calendar, const HotRow& row,
+                                                             uint32_t read_offset) {
   const size_t source_count = row.copies.size() + (is_replicated_ ? row.holders.size() : 1);
-  if (calendar.get_round() < row.next_load_round || row.count < source_count * kCountPerCopy / 2)
+  if (row.count < source_count * kCountPerCopy) return std::nullopt;
+  // Each late read draws once, so a row gets copies as fast as it is requested.
+  const CopyLocation location =
+      draw_location(row, !may_copy_outside_holders(row, directory_.get_round_trip()));
+  // The tokens of servers other than members are lost unless copies use them.
+  const uint32_t min_gain = is_member_location(location) ? kMinCopyGainRounds : 0;
+  if (!directory_.accepts_load(location) ||
+      find_free_offset(calendar, location, 0) + min_gain > read_offset ||
+      (is_member_location(location) && avoided_.contains(location)) || has_plain_row(row, location)) {
     return std::nullopt;
-  const bool is_due = row.count >= source_count * kCountPerCopy;
-  const uint32_t min_gain = is_due ? 0 : kMinRebalanceGainRounds;
-  const bool allows_any_host = may_copy_outside_holders(row, round_trip_rounds_);
-  std::optional<CopyHost> best_host;
-  uint32_t best_score = UINT32_MAX;
-  for (int draw = 0; draw < kHostDrawCount; ++draw) {
-    const CopyHost host = draw_host(row, !allows_any_host);
-    const std::optional<uint32_t> copy_count = directory_.get_copy_count(host);
-    const uint32_t backlog = find_free_offset(calendar, host, 0);
-    if (!copy_count || backlog + *copy_count >= best_score || backlog + min_gain > read_offset ||
-        (is_member_host(host) && avoided_.contains(host)) || has_plain_row(row, host)) {
-      continue;
-    }
-    best_score = backlog + *copy_count;
-    best_host = host;
   }
-  const bool has_few_candidates = !is_due || !allows_any_host || 2 * source_count > position_count_;
-  if (!best_host && has_few_candidates) {
-    row.next_load_round = calendar.get_round() + (is_due ? Round{1} : kRebalanceRetryRounds);
-  }
-  return best_host;
+  return location;
 }
 
-void CopyPlanner::add_copy(HotRow& row, CopyHost host, Round source_round) {
+void CopyPlanner::add_copy(HotRow& row, CopyLocation location, Round source_round) {
   // The order and its read take as long as a plan and its read, so only the source's reply adds delay.
-  directory_.add_copy(row, host, source_round + 1 + (round_trip_rounds_ + 1) / 2);
+  directory_.add_copy(row, location, source_round + 1 + (directory_.get_round_trip() + 1) / 2);
 }
 
 }  // namespace batchstore

@@ -1,18 +1,28 @@
-// Finds the copy of a hot row that is free soonest, and the host for its next copy.
+// Finds the copy of a hot row that is free soonest, and the location for its next copy.
 #pragma once
 
-#include "scheduler/auxiliary_calendar.h"
 #include "scheduler/calendar.h"
 #include "scheduler/copy_directory.h"
+#include "scheduler/loan_calendar.h"
 
 namespace batchstore {
 
-// A new copy on `host`, and the grants from which to load it: a recovery set, or else another copy.
+// A copy is loaded only if it would have served a read this many rounds earlier. A coded read counts as that
+// late.
+inline constexpr uint32_t kMinCopyGainRounds = 2;
+
+// A new copy on `location`, and the grants from which to load it: a recovery set, or else another copy.
 struct PlannedLoad {
   const HotRow* row = nullptr;
-  CopyHost host = 0;
+  CopyLocation location = 0;
   std::vector<Grant> grants;
   std::optional<CopyRead> copy_read;
+};
+
+// A spare that can serve copies.
+struct Spare {
+  ServerId server = 0;
+  Position position = 0;  // In the Calendar.
 };
 
 class CopyPlanner {
@@ -20,42 +30,46 @@ class CopyPlanner {
   CopyPlanner(const LayoutParameters& layout, uint64_t seed)
       : position_count_(layout.position_count),
         is_replicated_(layout.is_replicated),
-        directory_(seed),
+        directory_(layout.position_count, seed),
         random_state_(~seed) {}
 
   CopyDirectory& get_directory() { return directory_; }
-  AuxiliaryCalendar& get_auxiliary_calendar() { return auxiliary_; }
+  LoanCalendar& get_loans() { return loans_; }
+  void set_spares(std::vector<Spare> spares);
+  size_t count_spares() const { return spares_.size(); }
   // Discards the copies on `down`. Those on `slow` stay, but are not read.
   void set_down_positions(const PositionSet& down, const PositionSet& slow);
-  void set_round_trip(uint32_t round_count) {
-    round_trip_rounds_ = round_count;
-    directory_.set_round_trip(round_count);
-  }
 
   // Scans a bounded sample of the copies that `job` does not exclude. Leaves CopyRead::request 0.
   std::optional<CopyRead> find_earliest_copy(const Calendar& calendar, const HotRow& row, const PlanJob& job);
   void take_round(Calendar& calendar, const CopyRead& read);
   void release_round(Calendar& calendar, const CopyRead& read);
 
-  // Returns a host if `row`, whose last read waits `read_offset` rounds, should get another copy.
-  std::optional<CopyHost> choose_new_host(const Calendar& calendar, HotRow& row, uint32_t read_offset);
+  // Returns a location if `row`, whose last read waits `read_offset` rounds, should get another copy.
+  std::optional<CopyLocation> choose_new_location(const Calendar& calendar, const HotRow& row,
+                                                  uint32_t read_offset);
   // The copy's last source is read in `source_round`. Plans may name it from the expected end of its load.
-  void add_copy(HotRow& row, CopyHost host, Round source_round);
+  void add_copy(HotRow& row, CopyLocation location, Round source_round);
 
  private:
+  static constexpr uint32_t kNoFreeRound = UINT16_MAX;
+
+  // Returns nullopt for a server whose rounds are not this group's to grant, unless they are lent.
+  std::optional<Position> find_position(CopyLocation location) const;
   uint32_t draw_below(size_t limit);
-  uint32_t find_free_offset(const Calendar& calendar, CopyHost host, Round min_round) const;
+  uint32_t find_free_offset(const Calendar& calendar, CopyLocation location, Round min_round) const;
   bool is_readable(const Calendar& calendar, const HotCopy& copy, const PlanJob& job) const;
-  CopyHost draw_host(const HotRow& row, bool requires_holder);
-  bool has_plain_row(const HotRow& row, CopyHost host) const;
+  CopyLocation draw_location(const HotRow& row, bool requires_holder);
+  bool has_plain_row(const HotRow& row, CopyLocation location) const;
 
   uint32_t position_count_;
   bool is_replicated_;
   CopyDirectory directory_;
-  AuxiliaryCalendar auxiliary_;
+  LoanCalendar loans_;
+  std::vector<Spare> spares_;
+  std::vector<std::optional<Position>> spare_positions_;  // By ServerId.
   PositionSet down_;
   PositionSet avoided_;
-  uint32_t round_trip_rounds_ = 0;
   uint64_t random_state_;
 };
 

@@ -11,14 +11,14 @@ namespace batchstore {
 struct HotRow;
 
 // Where a hot copy is: a position, or else a spare or another group's server.
-using CopyHost = uint32_t;
-constexpr bool is_member_host(CopyHost host) { return host < kMaxPositions; }
-constexpr CopyHost make_auxiliary_host(ServerId server) { return kMaxPositions + server; }
-constexpr ServerId get_auxiliary_server(CopyHost host) { return host - kMaxPositions; }
+using CopyLocation = uint32_t;
+constexpr bool is_member_location(CopyLocation location) { return location < kMaxPositions; }
+constexpr CopyLocation make_auxiliary_location(ServerId server) { return kMaxPositions + server; }
+constexpr ServerId get_auxiliary_server(CopyLocation location) { return location - kMaxPositions; }
 
 struct CopyRead {
   uint32_t request = 0;
-  CopyHost host = 0;
+  CopyLocation location = 0;
   uint32_t round_offset = 0;  // From RoundScheduler::get_round.
 };
 
@@ -33,7 +33,7 @@ struct PlanJob {
   // Both are per request, or empty for a job that reads no copies. CopyDirectory sets `hot_rows`.
   std::vector<RowKey> rows;
   std::vector<HotRow*> hot_rows;  // Null for a cold row.
-  std::vector<CopyHost> excluded_hosts;
+  std::vector<CopyLocation> excluded_locations;
 
   // If not 0, the job was refused as a whole, nothing is granted, and this is the suggested delay.
   uint32_t retry_after_rounds = 0;

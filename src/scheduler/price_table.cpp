@@ -13,13 +13,11 @@ namespace {
 constexpr float kGrowthPerRound = 1.06F;
 
 // An idle group's tokens would expire unused, so it spends them on coded reads rather than wait. It is idle
-// while its recent requests need under half of its tokens, and the current ones, at two tokens each, leave a
-// short mean backlog. See journal/adaptive-price.md.
+// while its recent requests need under half of its tokens. See journal/adaptive-price.md.
 constexpr float kIdleGrowthPerRound = 1.5F;
 constexpr uint32_t kIdleGrowthBacklog = 64;
 constexpr double kMaxIdleUtilization = 0.5;
 constexpr double kRateSmoothingRounds = 64;
-constexpr uint32_t kMaxIdleBacklog = 6;
 
 // During a burst it doubles every 3 rounds near the horizon, which spends tokens so that the burst's grants
 // end together. Under sustained overload that would cost 10% of the throughput. See journal/scheduler.md.
@@ -59,8 +57,7 @@ void PriceTable::start_round(const Calendar& calendar, const PositionSet& down, 
       static_cast<double>(calendar.get_round() - std::exchange(round_, calendar.get_round()));
   if (total_backlog <= kMaxQuietBacklog * backlogs.size()) burst_end_ = round_ + kBurstRounds;
   utilization_ *= kRateSmoothingRounds / (kRateSmoothingRounds + elapsed);
-  if (utilization_ < kMaxIdleUtilization &&
-      total_backlog + 2 * request_count <= kMaxIdleBacklog * backlogs.size()) {
+  if (utilization_ < kMaxIdleUtilization) {
     curve_ = &PriceTable::idle_curve_;
   } else {
     curve_ = round_ < burst_end_ ? &PriceTable::burst_curve_ : &PriceTable::sustained_curve_;

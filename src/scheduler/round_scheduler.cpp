@@ -19,7 +19,8 @@ std::variant<BudgetedPlanner, UnbudgetedPlanner> make_planner(std::shared_ptr<co
 }  // namespace
 
 RoundScheduler::RoundScheduler(std::shared_ptr<const Layout> layout, SchedulerOptions options)
-    : calendar_(layout->get_parameters().position_count), planner_(make_planner(std::move(layout), options)) {
+    : calendar_(layout->get_parameters().position_count, options.spare_count),
+      planner_(make_planner(std::move(layout), options)) {
   for (size_t position = 0; position < calendar_.get_backlogs().size(); ++position)
     all_positions_.insert(position);
 }
@@ -37,7 +38,7 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
     for (PlanJob* job : jobs) planner->plan_job(*job);
     return;
   }
-  get_copies(round);
+  calendar_.advance_to(round);
   std::get<BudgetedPlanner>(planner_).plan_jobs(calendar_, jobs);
   // A maintenance call may already have advanced the calendar past `round`.
   const auto lag = static_cast<uint16_t>(calendar_.get_round() - round);
@@ -47,23 +48,22 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
   }
 }
 
-CopyPlanner& RoundScheduler::get_copies(Round round) {
-  CopyPlanner& copies = std::get<BudgetedPlanner>(planner_).get_copies();
-  calendar_.advance_to(round);
-  copies.get_auxiliary_calendar().advance_to(calendar_.get_round());
-  return copies;
+void RoundScheduler::replace_member(Position position, Position spare) {
+  calendar_.swap_positions(position, spare);
+  withheld_[position] = {};
 }
 
-uint64_t RoundScheduler::lend_rounds(Position position, Round round, uint32_t count, uint32_t interval) {
+std::vector<uint16_t> RoundScheduler::lend_rounds(Position position, Round round, uint32_t count,
+                                                  uint32_t interval) {
   calendar_.advance_to(round);
   const uint64_t phase = mix_bits(mix_bits(round) + position) % interval;
-  uint64_t offsets = 0;
+  std::vector<uint16_t> offsets;
   for (uint64_t i = 0; i < count; ++i) {
     const Round lent =
         calendar_.find_free_round(position, calendar_.get_round() + 1 + (i * interval + phase) / count);
-    if (lent > round + kHorizonRounds) break;
+    if (lent > round + std::max(kHorizonRounds, 2 * interval)) break;
     calendar_.try_take_round(position, lent);
-    offsets |= uint64_t{1} << (lent - round);
+    offsets.push_back(static_cast<uint16_t>(lent - round));
   }
   return offsets;
 }

@@ -20,6 +20,7 @@ struct SchedulerOptions {
   // refused, and each request gets a smallest recovery set unless its position is far hotter than the others.
   bool has_budget = true;
   uint64_t seed = 0;  // See CopyDirectory.
+  uint32_t spare_count = 0;
 };
 
 class RoundScheduler {
@@ -33,15 +34,20 @@ class RoundScheduler {
   // decreases from call to call.
   void plan_round(Round round, std::span<PlanJob* const> jobs);
 
-  // The next three require a read budget. This one makes `round` the current round, unless it is earlier.
-  CopyPlanner& get_copies(Round round);
+  // Makes `round` the current round, unless it is earlier.
+  void advance_to(Round round) { calendar_.advance_to(round); }
+  // The spare with the calendar's position `spare` replaces the server at `position`, which becomes a spare.
+  void replace_member(Position position, Position spare);
+
+  // The next three require a read budget.
+  CopyPlanner& get_copy_planner() { return std::get<BudgetedPlanner>(planner_).get_copy_planner(); }
   // Those of the last plan_round.
   std::span<const PlannedLoad> get_planned_loads() const {
     return std::get<BudgetedPlanner>(planner_).get_loads();
   }
   // Takes up to `count` rounds of `position`, spread over about the next `interval` rounds, for
-  // another group. Returns their offsets from `round` as a bit mask.
-  uint64_t lend_rounds(Position position, Round round, uint32_t count, uint32_t interval);
+  // another group. Returns their offsets from `round`.
+  std::vector<uint16_t> lend_rounds(Position position, Round round, uint32_t count, uint32_t interval);
 
   // Appends to `rounds` up to `count` recent rounds before `round` that `position` was not granted. The
   // server spends them on maintenance when it has spare tokens, so they cost readers nothing.

@@ -74,6 +74,31 @@ TEST_F(HotCopies, ALenderGrantsNoneOfItsLentRounds) {
   EXPECT_EQ(get_probe_count("gate.grant_refused"), 0);
 }
 
+TEST_F(HotCopies, LoanReportsDoNotGrowWithTheGroupCount) {
+  start_with_row({.layout_server_count = 7 * 17});
+  const std::string leader = cluster_->find_leader(get_row_group())->get_name();
+  read_at_rate(10, 300);
+  size_t report_count = 0;
+  should_hold_ = [&](const FrameInfo& info) {
+    report_count += info.source == leader && get_message_type(info.frame) == MessageType::kGroupLoad ? 1 : 0;
+    return false;
+  };
+  const int64_t round_count = read_at_rate(10, 640);
+  EXPECT_LT(round_count, 690);
+  should_hold_ = nullptr;
+  EXPECT_NEAR(report_count, round_count / 4, 16);
+}
+
+TEST_F(HotCopies, UseNoRoundTwiceWhenASpareReplacesAMember) {
+  start_with_row({.spares_per_group = 1});
+  cluster_->world.events.schedule_after(200ms,
+                                        [this] { cluster_->request_drain(get_plain_server(kRow), true); });
+  read_at_rate(8, 300);
+  EXPECT_GT(get_probe_count("membership.spare_assigned"), 0);
+  EXPECT_EQ(get_probe_count("gate.grant_refused"), 0);
+  cluster_->request_drain(get_plain_server(kRow), false);
+}
+
 TEST_F(HotCopies, AreOffWithoutMemory) {
   start_with_row({.limits = {.hot_copy_bytes = 0}});
   EXPECT_GE(read_at_rate(6, 100), 150);

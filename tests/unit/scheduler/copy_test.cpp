@@ -29,39 +29,62 @@ TEST(Loans, EqualizeUtilizationOnlyWhenAGroupIsBusy) {
   EXPECT_THAT(compute_loans(std::vector<GroupDemand>{{60, 100}, {1, 100}}, 1), Each(0));
 }
 
-TEST(AuxiliaryCalendar, ADelayedLoanFreesNoGrantedRound) {
-  AuxiliaryCalendar calendar;
-  calendar.advance_to(10);
-  calendar.add_loan({.term = 3, .round = 1000}, {5, uint64_t{0b11} << 40U});
-  calendar.take_round(5, 40);
-  calendar.advance_to(46);
-  calendar.add_loan({.term = 3, .round = 1016}, {5, uint64_t{1} << 30U});
+TEST(LoanCalendar, ADelayedLoanFreesNoGrantedRound) {
+  LoanCalendar calendar;
+  calendar.add_loan(10, {.term = 3, .round = 1000}, {5, {40, 41}});
+  calendar.take_round(5, 50);
+  calendar.add_loan(46, {.term = 3, .round = 1016}, {5, {30}});
   std::vector<Round> rounds;
-  for (uint32_t offset = 0; (offset = calendar.find_free_offset(5, 0)) != AuxiliaryCalendar::kNoFreeRound;) {
-    rounds.push_back(calendar.get_source(5, offset).round);
-    calendar.take_round(5, offset);
+  while (const std::optional<Round> round = calendar.find_free_round(5, 46)) {
+    rounds.push_back(calendar.get_source(5, *round).round);
+    calendar.take_round(5, *round);
   }
   EXPECT_THAT(rounds, ElementsAre(1041, 1046));
+  calendar.remove_expired_servers(46);
+  EXPECT_TRUE(calendar.get_servers().empty());
+}
+
+TEST(Spares, KeepTheirGrantedRoundsWhenTheyExchangePositionsWithMembers) {
+  RoundScheduler scheduler(make_layout("simplex7", 0).value(), {.spare_count = 1});
+  std::vector<Round> rounds;
+  scheduler.reserve_rounds(2, 100, 20, 20, rounds);
+  scheduler.reserve_rounds(7, 100, 5, 5, rounds);
+  scheduler.replace_member(2, 7);
+  EXPECT_EQ(scheduler.get_backlog(2, 100), 5);
+  EXPECT_EQ(scheduler.get_backlog(7, 100), 20);
+}
+
+TEST(CopyDirectory, CountsNoMoreRequestsThanTheGroupCanServe) {
+  constexpr uint32_t kPositionCount = 7;
+  CopyDirectory directory(kPositionCount, /*seed=*/1);
+  std::vector<PlanJob> backlog(10'000, {.rows = {{1, 1, 0}}});
+  std::vector<PlanJob*> jobs;
+  for (PlanJob& job : backlog) jobs.push_back(&job);
+  directory.count_requests(1, jobs, [](const RowKey& key) { return std::optional(HotRow{key}); });
+  EXPECT_GE(backlog.front().hot_rows.front()->count, kHalfLifeRounds * kPositionCount - 1);
+  EXPECT_LE(backlog.front().hot_rows.front()->count, 2 * kHalfLifeRounds * kPositionCount + 1);
 }
 
 TEST(CopyLoads, StayOnSufficientHoldersIfAVersionLastsFewRoundTrips) {
   const std::shared_ptr<const Layout> layout = make_layout("simplex15,simplex15", 0).value();
-  const auto count_outside_hosts = [&](uint32_t round_trip_rounds, uint32_t request_count) {
+  const auto count_outside_locations = [&](uint32_t round_trip_rounds, uint32_t request_count) {
     CopyPlanner planner(layout->get_parameters(), /*seed=*/1);
-    planner.set_round_trip(round_trip_rounds);
+    planner.get_directory().set_round_trip(round_trip_rounds);
     const Calendar calendar(layout->get_parameters().position_count);
     int outside_count = 0;
     for (int draw = 0; draw < 20; ++draw) {
       HotRow row{.holders = layout->get_holders(0, 0)};
       row.count = request_count;
       row.commit_count = 2;  // One commit per 64 rounds.
-      outside_count += row.is_holder(planner.choose_new_host(calendar, row, 0).value()) ? 0 : 1;
+      const std::optional<CopyLocation> location =
+          planner.choose_new_location(calendar, row, kMinCopyGainRounds);
+      outside_count += location && !row.is_holder(*location) ? 1 : 0;
     }
     return outside_count;
   };
-  EXPECT_GT(count_outside_hosts(1, 500), 0);
-  EXPECT_EQ(count_outside_hosts(50, 500), 0);
-  EXPECT_GT(count_outside_hosts(50, 5000), 0);
+  EXPECT_GT(count_outside_locations(1, 500), 0);
+  EXPECT_EQ(count_outside_locations(50, 500), 0);
+  EXPECT_GT(count_outside_locations(50, 5000), 0);
 }
 
 TEST(CopyLoads, NeverDelayAGuaranteedBatch) {
@@ -80,7 +103,7 @@ TEST(CopyLoads, NeverDelayAGuaranteedBatch) {
       job.requests.push_back(get_request(job.rows.back().slot));
     }
     const std::array jobs{&job};
-    scheduler.get_copies(round).get_directory().count_requests(round, jobs, [&](const RowKey& key) {
+    scheduler.get_copy_planner().get_directory().count_requests(round, jobs, [&](const RowKey& key) {
       return std::optional(HotRow{key, get_request(key.slot), layout->get_holders(0, key.slot)});
     });
     scheduler.plan_round(round, jobs);
@@ -89,7 +112,8 @@ TEST(CopyLoads, NeverDelayAGuaranteedBatch) {
     for (Position position = 0; position < 225; ++position)
       ASSERT_LE(scheduler.get_backlog(position, round), 1);
     for (const PlannedLoad& load : scheduler.get_planned_loads()) {
-      scheduler.get_copies(round).get_directory().record_report(load.host, load.row->key, load.row->id, true);
+      scheduler.get_copy_planner().get_directory().record_report(load.location, load.row->key, load.row->id,
+                                                                 true);
     }
     load_count += scheduler.get_planned_loads().size();
     copy_read_count += job.copy_reads.size();

@@ -1,0 +1,41 @@
+// The rounds of other groups' servers that their leaders have lent to this group.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/copy_messages.h"
+
+namespace batchstore {
+
+// Each `round` is on this group's clock.
+class LoanCalendar {
+ public:
+  // The lender's round `message.round` counts as `round`. The message's delay therefore makes a grant late,
+  // never early, like that of a plan.
+  void add_loan(Round round, const GroupLoad& message, const LentRounds& loan);
+  // Removes from get_servers those without a free round at or after `round`.
+  void remove_expired_servers(Round round);
+  std::span<const ServerId> get_servers() const { return listed_servers_; }
+
+  // Returns the first free round at or after `round`.
+  std::optional<Round> find_free_round(ServerId server, Round round) const;
+  void take_round(ServerId server, Round round);
+  void release_round(ServerId server, Round round);
+  // Returns the grant in the terms of the server's own leader.
+  CopySource get_source(ServerId server, Round round) const;
+
+ private:
+  struct Server {
+    std::vector<Round> free_rounds;  // On the lender's clock, in increasing order.
+    uint64_t clock_offset = 0;       // The lender's round minus this group's, modulo 2^64.
+    Epoch term = 0;
+    bool is_listed = false;
+  };
+
+  std::vector<Server> servers_;  // By ServerId.
+  std::vector<ServerId> listed_servers_;
+};
+
+}  // namespace batchstore
