@@ -1,6 +1,6 @@
 """Trains TorchRec's DLRM on 26 batchstore tables with 188 million rows in all, on synthetic clicks.
 
-A checkpoint is a file with the dense model, and a snapshot of each table with its optimizer state.
+A checkpoint is a file with the dense model, and snapshots of the tables and optimizer states at one instant.
 With --checkpoint, the tables and their snapshots stay in the cluster; otherwise the run drops its tables.
 """
 
@@ -130,9 +130,11 @@ class Checkpointer:
         else:
             self.tables = create_tables(client)
 
+    def name_snapshots(self, step: int) -> dict[batchstore.Table, str]:
+        return {table: f"{table.name}@{step}" for table in self.tables}
+
     def save_checkpoint(self, trainer: Trainer, step: int) -> None:
-        for table in self.tables:
-            table.create_snapshot(f"{table.name}@{step}")
+        self.client.create_snapshots(self.name_snapshots(step))
         state_dicts = [part.state_dict() for part in trainer.list_stateful_parts()]
         table_names = [table.name for table in self.tables]
         temporary_path = self.path.with_name(self.path.name + ".partial")
@@ -149,8 +151,7 @@ class Checkpointer:
             return 0
         checkpoint = torch.load(self.path)
         self.drop_other_snapshots(checkpoint["step"])
-        for table in self.tables:
-            table.restore_snapshot(f"{table.name}@{checkpoint['step']}")
+        self.client.restore_snapshots(self.name_snapshots(checkpoint["step"]))
         for part, state_dict in zip(trainer.list_stateful_parts(), checkpoint["state_dicts"], strict=True):
             part.load_state_dict(state_dict)
         return checkpoint["step"]

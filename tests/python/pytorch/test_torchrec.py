@@ -164,7 +164,7 @@ def test_dlrm_example_resumes_like_an_uninterrupted_run(client, tmp_path, capsys
     # What a run leaves behind that crashes while it saves its next checkpoint.
     for table in (tables[0], tables[0].open_optimizer_state("adagrad")):
         table.put(ids_by_table[0], torch.ones(len(ids_by_table[0]), table.dim))
-    tables[0].create_snapshot(f"{tables[0].name}@4")
+    client.create_snapshots({table: f"{table.name}@4" for table in tables})
     assert run_example("resumed.pt", "--steps=4", "--pipeline")[0] == expected_loss
     for table, expected_table, ids in zip(tables, expected_tables, ids_by_table, strict=True):
         assert torch.equal(table.get(ids), expected_table.get(ids))
