@@ -10,8 +10,15 @@ import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
+from elftools.elf.elffile import ELFFile
+from elftools.elf.hash import ELFHashTable
+
 ETCD = Path("/usr/bin/etcd")
 HEADER_ONLY_PACKAGES = ("libcli11-dev", "nlohmann-json3-dev")
+SYSTEM_LIBRARIES = ("libc.so.6", "libstdc++.so.6")
+# GCC 12 gave this function a new version that threads can be cancelled in. The wheel cancels none.
+WAIT_SYMBOL = "_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE"
+NEW_WAIT_VERSION, OLD_WAIT_VERSION = "GLIBCXX_3.4.30", "GLIBCXX_3.4.11"
 
 
 def run_command(*arguments: str | Path) -> str:
@@ -35,9 +42,55 @@ def find_debian_packages(libraries: Iterable[Path]) -> set[str]:
     return {line.partition(":")[0] for line in run_command("dpkg-query", "--search", *patterns).splitlines()}
 
 
+def list_sources(package: str, fields: str) -> list[tuple[str, str]]:
+    """Returns the names and versions of the source packages in the dpkg `fields` of `package`."""
+    return re.findall(r"(\S+) \(= (\S+)\)", run_command("dpkg-query", "--show", "-f", fields, package))
+
+
+def find_go_packages() -> set[str]:
+    """Returns an installed package, and thus a copyright file, of each source that etcd links statically."""
+    listing = run_command("dpkg-query", "--show", "-f", "${source:Package} ${Package} ${db:Status-Status}\n")
+    packages = dict(re.findall(r"^(\S+) (\S+) installed$", listing, re.MULTILINE))
+    sources = {name for name, _ in list_sources("etcd-server", "${Built-Using}")}
+    if missing_sources := sorted(sources - packages.keys()):
+        sys.exit(f"no copyright file is installed for {missing_sources}; install packages/wheel.txt")
+    return {packages[source] for source in sources}
+
+
+def list_defined_symbols(libraries: Iterable[str | Path]) -> set[str]:
+    listing = run_command("nm", "--dynamic", "--defined-only", *libraries)
+    return set(re.findall(r"^[0-9a-f]+ [^A] ([^@\s]+)", listing, re.MULTILINE))  # Type A names a version.
+
+
+def rename_bundled_symbols(libraries: list[Path], binaries: list[Path], map_file: Path) -> None:
+    """Otherwise a library loaded with RTLD_GLOBAL replaces them, as TensorFlow's protobuf and TLS do."""
+    system_libraries = [run_command("c++", f"-print-file-name={name}").strip() for name in SYSTEM_LIBRARIES]
+    names = list_defined_symbols(libraries) - list_defined_symbols(system_libraries)
+    map_file.write_text("".join(f"{name} batchstore_{name}\n" for name in sorted(names)))
+    run_command("patchelf", "--rename-dynamic-symbols", map_file, *binaries)
+
+
+def accept_libstdcxx_11(binary: Path) -> None:
+    """Binds WAIT_SYMBOL to its older version. Many conda environments have the libstdc++ of GCC 11."""
+    symbols = re.findall(r"(\S+)@GLIBCXX_3\.4\.[3-9]\d", run_command("nm", "--dynamic", binary))
+    if not symbols:
+        return
+    if symbols != [WAIT_SYMBOL]:
+        sys.exit(f"{binary.name} uses {symbols}; expected only what the libstdc++ of GCC 11 has")
+    content = binary.read_bytes()
+    with binary.open("rb") as file:
+        elf = ELFFile(file)
+        requirements = elf.get_section_by_name(".gnu.version_r").data()
+    new_hash, old_hash = (
+        ELFHashTable.elf_hash(version).to_bytes(4, sys.byteorder)
+        for version in (NEW_WAIT_VERSION, OLD_WAIT_VERSION)
+    )
+    content = content.replace(requirements, requirements.replace(new_hash, old_hash))
+    binary.write_bytes(content.replace(NEW_WAIT_VERSION.encode(), OLD_WAIT_VERSION.encode()))
+
+
 def format_debian_notice(package: str) -> str:
-    fields = "${source:Package} (= ${source:Version}), ${Built-Using}"
-    sources = re.findall(r"(\S+) \(= (\S+)\)", run_command("dpkg-query", "--show", "-f", fields, package))
+    sources = list_sources(package, "${source:Package} (= ${source:Version}), ${Built-Using}")
     links = "".join(
         f"Source: https://sources.debian.org/src/{name}/{version}/\n" for name, version in sources
     )
@@ -67,11 +120,12 @@ def bundle_wheel(wheel: Path, output_directory: Path, scratch_directory: Path) -
     )
     (wheel,) = (scratch_directory / "repaired").iterdir()
     root = unpack_wheel(wheel, scratch_directory / "bundled")
-    packages = {
-        "etcd-server",
-        *HEADER_ONLY_PACKAGES,
-        *find_debian_packages((root / "batchstore.libs").iterdir()),
-    }
+    libraries = list((root / "batchstore.libs").iterdir())
+    binaries = [*libraries, *root.glob("batchstore/*.so"), root / "batchstore/bin/batchstore"]
+    rename_bundled_symbols(libraries, binaries, scratch_directory / "symbols.map")
+    for binary in binaries:
+        accept_libstdcxx_11(binary)
+    packages = {"etcd-server", *HEADER_ONLY_PACKAGES, *find_go_packages(), *find_debian_packages(libraries)}
     (root / "batchstore/THIRD_PARTY_NOTICES.txt").write_text(format_notices(packages), "utf-8")
     pack_wheel(root, output_directory)
 

@@ -59,7 +59,9 @@ def test_wheel_needs_no_system_package(tmp_path):
     libraries = re.findall(r"(\S+)\.so\S* => (\S+)", listing)
     assert {name for name, path in libraries if not path.startswith(str(environment))} <= SYSTEM_LIBRARIES
     notice_lines = (package / "THIRD_PARTY_NOTICES.txt").read_text().splitlines()
-    assert {"etcd-server", "libssl3", "libcurl4", "nanobind"} <= set(notice_lines)
+    assert {"etcd-server", "libssl3", "libcurl4", "nanobind", "golang-go.uber-zap-dev"} <= set(notice_lines)
+    symbols = run_command("nm", "--dynamic", *package.glob("*.so"), *package.parent.glob("batchstore.libs/*"))
+    assert not re.findall(r" (?:_ZN6google8protobuf|SSL_)\S*|\S*GLIBCXX_3\.4\.[3-9]\d", symbols)
     check_installation(environment, search_path="")
 
 
