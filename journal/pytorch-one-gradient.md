@@ -58,6 +58,27 @@ With moments shared and counts private, four trainers moved a row by 2.39 instea
 
 The wider state is a new `OptimizerKind`, so the catalog and backup formats are unchanged, and old states keep working without t.
 
+## CPU time of the Python side
+
+The trainer thread's CPU time for the DLRM example's 26 tables alone (forward, backward and Adagrad step), in ms: medians of 35 steps,
+three alternating runs on a busy machine.
+
+| Tables | Runs |
+|---|---|
+| Local, sparse | 10.5, 17.3, 13.0 |
+| 0.4.0 | 15.9, 19.5, 20.0 |
+| Now | 14.8, 16.2, 18.5 |
+
+The changes were measured only together: bags take torch's sparse backward pass, which does not sort; a gradient with ascending ids is not
+coalesced again; and the step checks NumPy arrays. The profile is otherwise flat, and led by `cat`, `embedding_bag` and `unique`. So Python
+accounts for about 5 ms of the 111 ms by which a step on replica3 exceeded the local one, and batching `unique` across tables was not built.
+
+## The wheel beside other libraries
+
+Renaming only the symbols of Protocol Buffers was not enough: TensorFlow 2.20 also exports BoringSSL, and every TLS handshake failed.
+The wheel now prefixes all symbols of its bundled libraries. Debian's `libprotobuf.a` has thread-local relocations that a shared object cannot use.
+One function, `condition_variable::wait`, needed GLIBCXX_3.4.30, also in Debian's spdlog, so the binaries are bound to its older version.
+
 ## What the tests found
 
 | Finding | Cause |

@@ -15,6 +15,7 @@ from batchstore.torch._gradient import make_sparse_rows
 from batchstore.torch._version import (
     HAS_EXTENSION_API,
     call_after_backward,
+    count_ranks,
     disable_compilation,
     find_method_call,
     get_backward_id,
@@ -26,13 +27,9 @@ _NO_GRADIENT = -1
 _prepared_models: weakref.WeakSet[DistributedDataParallel] = weakref.WeakSet()
 
 
-def _is_initialized() -> bool:
-    return bool(distributed.is_available() and distributed.is_initialized())
-
-
 def _count_collectives() -> int | None:
     """Returns the number of collectives that this process has started, or None if it has no peer."""
-    if not (HAS_EXTENSION_API and _is_initialized() and distributed.get_world_size() > 1):
+    if not HAS_EXTENSION_API or count_ranks() < 2:
         return None
     return sum(group._get_sequence_number_for_group() for group in distributed.distributed_c10d._world.pg_map)
 
@@ -46,7 +43,7 @@ def record_collective_count(weights: Sequence[TableWeight]) -> None:
 
 
 def _get_parallel_model(weight: TableWeight) -> Any:
-    return weight.parallel_model() if weight.parallel_model and _is_initialized() else None
+    return weight.parallel_model() if weight.parallel_model and count_ranks() else None
 
 
 def find_process_group(weight: TableWeight) -> Any:
@@ -123,6 +120,12 @@ def _average_gradients(weights: list[TableWeight], group: Any) -> None:
             weight.grad = make_sparse_rows(ids, values.div_(group.size()), weight.shape)
 
 
+@disable_compilation
+def _record_forward_pass(model: DistributedDataParallel, *_: object) -> None:
+    if torch.is_grad_enabled():
+        model.averages_table_gradients = model.require_backward_grad_sync  # False within no_sync.
+
+
 class _AveragingHook:
     """Follows each accumulated gradient of a DistributedDataParallel, and averages when the pass ends."""
 
@@ -145,7 +148,8 @@ class _AveragingHook:
             return
         if model._join_config.enable:
             raise UnsupportedOperationError("join() for uneven inputs does not support trainable tables")
-        if model.require_forward_param_sync:  # The last forward pass was outside no_sync.
+        # The first flag is all that Lightning sets, and a forward pass without gradients clears it.
+        if model.require_forward_param_sync or model.averages_table_gradients:
             _average_gradients(weights, model.process_group)
 
 
@@ -165,7 +169,7 @@ class _Placeholder(torch.nn.Module):
 
 def join_data_parallel() -> None:
     """If a DistributedDataParallel is listing its parameters, takes over the tables among them."""
-    call = find_method_call(DistributedDataParallel, "__init__") if _is_initialized() else None
+    call = find_method_call(DistributedDataParallel, "__init__") if count_ranks() else None
     if (
         call is None
         or (model := call["self"]) in _prepared_models
@@ -182,6 +186,8 @@ def join_data_parallel() -> None:
     # It derives the name of a parameter of the root module differently in one place.
     ignored_names.update(weights, (f".{name}" for name in weights))
     dense_parameters = [parameter for parameter in list_dense_parameters(module) if parameter.requires_grad]
+    model.averages_table_gradients = False
+    model.register_forward_hook(_record_forward_pass)
     hook = _AveragingHook(model, averaged_weights)
     handles = [parameter.register_post_accumulate_grad_hook(hook) for parameter in dense_parameters]
     for weight in averaged_weights:

@@ -21,6 +21,16 @@ def is_compiling() -> bool:
     return HAS_EXTENSION_API and bool(torch.compiler.is_compiling())
 
 
+def count_ranks() -> int:
+    """Returns 0 if there is no process group."""
+    distributed = torch.distributed
+    return (
+        int(distributed.get_world_size())
+        if distributed.is_available() and distributed.is_initialized()
+        else 0
+    )
+
+
 def get_backward_id() -> int | None:
     """Identifies the innermost backward pass that this thread is running."""
     task_id: int = torch._C._current_graph_task_id()

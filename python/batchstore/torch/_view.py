@@ -8,6 +8,7 @@ from torch.utils._pytree import tree_flatten, tree_map
 
 from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._matrix import StateMatrix, TableMatrix, find_changed_rows
+from batchstore.torch._version import count_ranks
 
 
 def _list_written_views(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> list["TableView"]:
@@ -192,6 +193,12 @@ class TableView(torch.Tensor):
         for view in written_views:
             if not view._matrix.is_writable or torch.Tag.inplace_view in func.tags:
                 raise view._matrix.weight.make_error(str(func))
+        if written_views and name not in ("copy_", "fill_", "zero_") and count_ranks() > 1:
+            table = written_views[0]._matrix.weight.table
+            raise UnsupportedOperationError(
+                f"each rank would apply {func} to the one table {table.name!r}; "
+                "compute the new rows on a clone, and store them with copy_ after a barrier"
+            )
         if name == "copy_" and written_views and first._is_whole():
             return first._overwrite_rows(args[1])
         return cls._run_on_copies(func, args, kwargs, written_views)

@@ -29,6 +29,8 @@ def accumulate_and_clip(model):
             parallel_model(generate_ids(1000 + 2 * step + rank)).backward()
         losses.append(parallel_model(generate_ids(2 * step + rank)[rank:]))
         torch.autograd.grad(losses[-1], model.head.bias, retain_graph=True)
+        with torch.no_grad():
+            parallel_model(IDS)
         losses[-1].backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5)
         for optimizer in optimizers:
@@ -88,6 +90,19 @@ def reduce_gradients_manually(model):
         optimizer.step()
 
 
+def step_in_the_backward_pass(model):
+    from torch.distributed.optim import _apply_optimizer_in_backward
+
+    optimizer = model.make_optimizer("Adagrad")
+    if model.has_table():
+        _apply_optimizer_in_backward(type(optimizer), [model.embedding.weight], {"lr": 0.1})
+    parallel_model = DistributedDataParallel(model)
+    for step in range(3):
+        optimizer.zero_grad()
+        parallel_model(generate_ids(2 * step + distributed.get_rank())).backward()
+        optimizer.step()
+
+
 def check_ranks_without_a_wrapper(table):
     from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard
@@ -101,6 +116,8 @@ def check_ranks_without_a_wrapper(table):
     distributed.all_reduce(model[0].weight.grad)
     with pytest.raises(batchstore.UnsupportedOperationError, match="process_group="):
         optimizer.step()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="each rank would apply"):
+        model.state_dict()["0.weight"].mul_(2)
     SparseSGD(model, lr=1, process_group=False).step()
 
     model.zero_grad()
@@ -113,7 +130,9 @@ def check_ranks_without_a_wrapper(table):
 
 def check_rank(rank, tables):
     programs = (accumulate_and_clip, train_without_dense_parameters, run_backward_within_forward)
-    for table, program in zip(tables[4:], (*programs, reduce_gradients_manually), strict=True):
+    for table, program in zip(
+        tables[4:], (*programs, reduce_gradients_manually, step_in_the_backward_pass), strict=True
+    ):
         compare_with_local_model(table, program, sparse=False)
     check_ranks_without_a_wrapper(tables[3])
 
@@ -137,6 +156,6 @@ def check_rank(rank, tables):
 
 def test_ranks_average_gradients_and_share_errors(create_table, tmp_path):
     tables = [create_table() for _ in range(4)]
-    tables += [create_table(unwritten_rows="random", initial_scale=1) for _ in range(4)]
+    tables += [create_table(unwritten_rows="random", initial_scale=1) for _ in range(5)]
     tables[2].put(1, [1e15] * 4)
     run_ranks(tmp_path, check_rank, tables)
