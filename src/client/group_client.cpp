@@ -18,6 +18,8 @@ GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& serv
       writer_(context, leader_, servers_) {}
 
 bool GroupClient::handle_frame(ServerId server, Bytes frame) {
+  // Answers the writer's probe of a silent primary.
+  if (get_message_type(frame) == MessageType::kServerStatus) return true;
   return dispatch_message<WriteReply>(frame,
                                       [&](const WriteReply& reply) { writer_.handle_reply(server, reply); });
 }
