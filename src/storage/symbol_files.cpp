@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kImportWritebackBytes = uint64_t{512} << 10U;
 // Larger, because logged slots are often rewritten, and their writeback competes with the log's syncs.
 constexpr uint64_t kLoggedWritebackBytes = uint64_t{8} << 20U;
+constexpr uint64_t kMaxMergedBytes = uint64_t{256} << 10U;
 
 }  // namespace
 
@@ -74,13 +75,28 @@ absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_for_write(const Instance
 absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
   std::ranges::stable_sort(extents, {}, &Extent::location);
   Buffer merged;
-  for (auto extent = extents.begin(); extent != extents.end();) {
-    const FileLocation start = extent->location;
-    for (merged.clear(); extent != extents.end() && extent->location == start + merged.size(); ++extent) {
-      merged.insert(merged.end(), extent->data.begin(), extent->data.end());
+  for (auto first = extents.begin(); first != extents.end();) {
+    const FileLocation start = first->location;
+    uint64_t size = 0;
+    bool has_gap = false;
+    auto end = first;
+    for (; end != extents.end() && end->location < start + (size + kBlockBytes) && size < kMaxMergedBytes;
+         ++end) {
+      has_gap |= start + size < end->location;
+      size = std::max<uint64_t>(size, end->location.offset - start.offset + end->data.size());
     }
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(start.segment));
-    BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*file, start.offset, merged));
+    const std::span group(std::exchange(first, end), end);
+    if (merged.size() < size) merged.resize(size);
+    const MutableBytes range = MutableBytes(merged).first(size);
+    if (group.size() > 1 && (!has_gap || file->try_read(start.offset, range))) {
+      for (const Extent& extent : group)
+        std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
+      BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*file, start.offset, range));
+      continue;
+    }
+    for (const Extent& extent : group)
+      BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*file, extent.location.offset, extent.data));
   }
   return absl::OkStatus();
 }

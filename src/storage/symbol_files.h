@@ -44,7 +44,8 @@ class SymbolFiles {
 
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
   absl::StatusOr<std::shared_ptr<File>> open_for_write(const InstanceKey& segment);
-  // Writes adjacent extents with one call. Of two extents at one location, the later one wins.
+  // Writes extents that are less than a block apart with one call, which dirties no further block. Of two
+  // extents at one location, the later one wins.
   absl::Status write_extents(std::vector<Extent> extents);
   void schedule_import_writeback(const SlotRun& run);
 

@@ -46,7 +46,7 @@ struct ViewRecord {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRecord);
 
-// The deltas of one unit, or a fetched delta.
+// The deltas of whole units, or a fetched delta.
 struct PrepareRecord {
   struct Entry {
     RowKey row;
@@ -88,7 +88,7 @@ struct ProgressRecord {
 struct AbsorbRecord {
   static constexpr RecordType kType = RecordType::kAbsorb;
   StripeKey stripe;
-  std::vector<Version> versions;
+  absl::InlinedVector<Version, 16> versions;
   BATCHSTORE_FIELDS(stripe, versions)
 };
 

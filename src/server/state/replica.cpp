@@ -166,18 +166,19 @@ bool Replica::has_space_for_copies() const {
 
 void Replica::sync(Callback on_durable) {
   progress_timer_->cancel();
-  sync_start_times_.push_back(environment_.runtime.get_time());
-  store_->sync([this, index = state_->get_complete_index(), on_durable = std::move(on_durable)]() mutable {
+  syncs_.push_back({environment_.runtime.get_time(), state_->get_complete_index(), std::move(on_durable)});
+  store_->sync([this] {
+    Sync finished = std::move(syncs_.front());
+    syncs_.pop_front();
     last_sync_end_time_ = environment_.runtime.get_time();
-    sync_latency_ += (last_sync_end_time_ - sync_start_times_.front() - sync_latency_) / 8;
-    sync_start_times_.pop_front();
-    durable_index_ = index;
-    on_durable();
+    sync_latency_ += (last_sync_end_time_ - finished.start_time - sync_latency_) / 8;
+    durable_index_ = finished.complete_index;
+    finished.on_durable();
   });
 }
 
 Duration Replica::get_sync_delay() const {
-  return sync_start_times_.empty() ? Duration{} : environment_.runtime.get_time() - sync_start_times_.front();
+  return syncs_.empty() ? Duration{} : environment_.runtime.get_time() - syncs_.front().start_time;
 }
 
 Duration Replica::get_sync_latency() const {

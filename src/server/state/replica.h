@@ -62,6 +62,12 @@ class Replica : private StoreObserver {
  private:
   static constexpr uint64_t kMaxBufferedBytes = uint64_t{16} << 20U;
 
+  struct Sync {
+    Duration start_time{};
+    CommitIndex complete_index = 0;
+    Callback on_durable;
+  };
+
   void begin_replay() override;
   void replay_record(Bytes record) override;
   // Refuses another server's directory, if enough of it is readable to tell, and unknown records.
@@ -77,7 +83,7 @@ class Replica : private StoreObserver {
   std::unique_ptr<ReplicaState> state_;
   std::unique_ptr<SymbolStore> store_;
   std::unique_ptr<Timer> progress_timer_;
-  std::deque<Duration> sync_start_times_;
+  std::deque<Sync> syncs_;  // Unfinished.
   Duration sync_latency_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;

@@ -1,5 +1,7 @@
 #include "server/write/fold_worker.h"
 
+#include <ranges>
+
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
@@ -54,10 +56,15 @@ void FoldWorker::start_folds() {
     std::ranges::sort(due_stripes_, std::greater());
     has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction || is_urgent();
   }
-  while (!due_stripes_.empty() && active_count_ < kMaxActiveFolds && !replica_.is_write_buffer_full()) {
-    start_fold(due_stripes_.back());
-    due_stripes_.pop_back();
-  }
+  // Folds start in groups, whose cache misses overlap.
+  if (active_count_ > kMaxActiveFolds / 2 || replica_.is_write_buffer_full()) return;
+  const size_t count = std::min(due_stripes_.size(), kMaxActiveFolds - active_count_);
+  const std::span stripes = std::span(due_stripes_).last(count);
+  context_.state.get_ledger().prefetch_rows(count, [&](size_t index) {
+    return RowKey{stripes[index].stripe, stripes[index].table, DeltaLedger::kEverySlot};
+  });
+  for (const StripeKey stripe : std::views::reverse(stripes)) start_fold(stripe);
+  due_stripes_.resize(due_stripes_.size() - count);
 }
 
 void FoldWorker::start_fold(StripeKey stripe) {
