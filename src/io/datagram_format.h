@@ -21,7 +21,7 @@ struct DatagramHeader {
   static constexpr size_t kEncodedBytes = 21;
   static constexpr uint32_t kUrgencyOffset = 8;
   // The byte at kUrgencyOffset selects one socket of a listening node: an Urgency, or this.
-  static constexpr uint8_t kHandshakeQueue = 3;
+  static constexpr uint8_t kHandshakeQueue = 4;
   static constexpr size_t kMaxSegmentCount = 10;
 
   size_t get_segment_stride() const { return (body_size + segment_count - 1) / segment_count; }

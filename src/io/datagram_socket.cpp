@@ -40,7 +40,9 @@ absl::Status DatagramSocket::start_receiving(FileDescriptor socket, uint8_t queu
   socket_ = std::move(socket);
   max_datagrams_per_turn_ =
       queue == DatagramHeader::kHandshakeQueue ? kMaxHandshakesPerTurn : kMaxDatagramsPerTurn;
-  if (Urgency{queue} == Urgency::kDeferrable) poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
+  if (Urgency{queue} == Urgency::kBatched) polling_ = PollingPolicy(kMaxBatchDeferral);
+  if (Urgency{queue} == Urgency::kDeferrable || Urgency{queue} == Urgency::kBatched)
+    poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
   if (Urgency{queue} == Urgency::kControl) prioritize_input();
   return absl::OkStatus();
 }

@@ -33,10 +33,11 @@ constexpr std::string_view get_role_name(Role role) {
 }
 
 // A busy receiver may leave a kDeferrable datagram unread for kMaxDatagramDeferral, to handle several per
-// wake-up. That delays no other input. At a listening node, kControl datagrams have a queue of their own,
-// which is read in every turn.
-enum class Urgency : uint8_t { kImmediate, kDeferrable, kControl };
+// wake-up, and a kBatched one for kMaxBatchDeferral. That delays no other input. At a listening node,
+// kControl datagrams have a queue of their own, which is read in every turn.
+enum class Urgency : uint8_t { kImmediate, kDeferrable, kControl, kBatched };
 inline constexpr Duration kMaxDatagramDeferral = std::chrono::milliseconds(4);
+inline constexpr Duration kMaxBatchDeferral = std::chrono::milliseconds(16);
 
 // A frame whose content is `head` followed by `body`.
 struct SplitFrame {

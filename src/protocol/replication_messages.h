@@ -33,7 +33,7 @@ struct RowDelta {
 struct DeltaUnit {
   uint64_t sequence = 0;  // Identifies the unit within its sender's process.
   Epoch epoch = 0;        // In which the sender prepared it.
-  std::vector<RowDelta> deltas;
+  absl::InlinedVector<RowDelta, 1> deltas;
   BATCHSTORE_FIELDS(sequence, epoch, deltas)
 };
 
@@ -41,16 +41,18 @@ struct DeltaUnit {
 struct Prepare {
   static constexpr MessageType kType = MessageType::kPrepare;
   CommitIndex applied_index = 0;  // The sender's. No unit has committed at or before it.
-  std::vector<Bytes> units;       // Each is an encoded DeltaUnit.
-  BATCHSTORE_FIELDS(applied_index, units)
+  bool is_datagram = false;
+  absl::InlinedVector<Bytes, 1> units;  // Each is an encoded DeltaUnit.
+  BATCHSTORE_FIELDS(applied_index, is_datagram, units)
 };
 
 struct PrepareReply {
   static constexpr MessageType kType = MessageType::kPrepareReply;
   Epoch reachable_epoch = 0;  // Member::reachable_epoch of the holder, in its view when it logged the units.
   bool is_durable = false;    // Otherwise the units must be sent again.
-  std::vector<uint64_t> sequences;
-  BATCHSTORE_FIELDS(reachable_epoch, is_durable, sequences)
+  bool answers_datagram = false;
+  absl::InlinedVector<uint64_t, 1> sequences;
+  BATCHSTORE_FIELDS(reachable_epoch, is_durable, answers_datagram, sequences)
 };
 
 struct CommitEntry {
@@ -66,7 +68,7 @@ struct CommitUnit {
   Epoch prepare_epoch = 0;
   bool is_roll_forward = false;
   PositionSet copies;  // The holders that have synced it.
-  std::vector<CommitEntry> entries;
+  absl::InlinedVector<CommitEntry, 1> entries;
   BATCHSTORE_FIELDS(sequence, prepare_epoch, is_roll_forward, copies, entries)
 };
 

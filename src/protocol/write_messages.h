@@ -43,8 +43,9 @@ struct WriteRequest {
   WriteOperation operation;
   // Until the call times out. A write that has not started by then is answered with kBusy.
   Duration remaining_time = Duration::max();
+  bool is_single_row_call = false;
   std::vector<RowWrite> writes;
-  BATCHSTORE_FIELDS(operation, remaining_time, writes)
+  BATCHSTORE_FIELDS(operation, remaining_time, is_single_row_call, writes)
 };
 
 // An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk and

@@ -183,6 +183,7 @@ void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts
   servers_.get_server_link(server).send(
       WriteRequest{.operation = unsent_source_->prepare_operation(),
                    .remaining_time = unsent_source_->get_call().get_deadline() - context_.runtime.get_time(),
+                   .is_single_row_call = unsent_source_->get_id_count() == 1,
                    .writes = std::exchange(attempts, {})});
   contact_epochs_[server] = leader_.get_view().epoch;
 }

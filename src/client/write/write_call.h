@@ -27,6 +27,7 @@ class WriteCall final : public Call, private WriteSource {
  private:
   const WriteOperation& prepare_operation() override;
   const Call& get_call() const override { return *this; }
+  size_t get_id_count() const override { return arguments_.ids.size(); }
   size_t get_row_cost() const override;
   std::optional<Row> take_next_row(GroupId group) override;
   RowWrite make_row_write(uint32_t index) const override;

@@ -20,6 +20,7 @@ class WriteSource {
   virtual const Call& get_call() const = 0;
   // Is called for each request, just before it is sent.
   virtual const WriteOperation& prepare_operation() = 0;
+  virtual size_t get_id_count() const = 0;
   // Returns what each row counts against a window.
   virtual size_t get_row_cost() const = 0;
   // Returns the next row of `group`, which must be passed to complete_row, or nullopt if none is left.

@@ -59,10 +59,8 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kTermProbe:
       return dispatch_message<TermProbe>(frame, [&](auto& probe) { handle_term_probe(connection, probe); });
     case MessageType::kPrepare:
-      return dispatch_message<Prepare>(frame, [&](auto& prepare) {
-        return receiver_.handle_prepare(
-            prepare, [this, connection](auto& reply) { context_.send(connection, reply); });
-      });
+      return dispatch_message<Prepare>(
+          frame, [&](auto& prepare) { return receiver_.handle_prepare(connection, prepare); });
     case MessageType::kDeltaRequest:
       return dispatch_message<DeltaRequest>(
           frame, [&](auto& request) { return receiver_.handle_delta_request(connection, request); });

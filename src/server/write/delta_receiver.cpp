@@ -47,32 +47,78 @@ bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) 
   });
 }
 
-bool DeltaReceiver::handle_prepare(const Prepare& prepare,
-                                   absl::AnyInvocable<void(const PrepareReply&)> on_reply) {
-  PrepareReply reply{.reachable_epoch = context_.state.get_member().reachable_epoch, .is_durable = true};
-  DeltaUnit unit;
+bool DeltaReceiver::decode_units(const Prepare& prepare) {
+  size_t count = 0;
   for (const Bytes encoded : prepare.units) {
+    DeltaUnit& unit = count < units_.size() ? units_[count] : units_.emplace_back();
+    ++count;
     if (!wire::decode(encoded, unit) ||
         !std::ranges::all_of(unit.deltas, [&](const RowDelta& delta) { return is_intact(delta); })) {
       return false;
     }
-    reply.sequences.push_back(unit.sequence);
-    reply.is_durable = reply.is_durable && can_accept(unit, prepare.applied_index);
-    if (reply.is_durable) log_unit(unit, prepare.applied_index);
   }
-  if (reply.is_durable) {
-    replica_.sync([on_reply = std::move(on_reply), reply = std::move(reply)]() mutable { on_reply(reply); });
-  } else {
-    on_reply(reply);
-  }
+  units_.resize(count);
   return true;
 }
 
-void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
+bool DeltaReceiver::handle_prepare(const Prepare& prepare, ReplyCallback on_reply) {
+  if (!decode_units(prepare)) return false;
+  const DeltaLedger& ledger = context_.state.get_ledger();
+  ledger.prefetch_rows(units_.size(), [&](size_t index) {
+    return units_[index].deltas.empty() ? RowKey{} : units_[index].deltas.front().row;
+  });
+  PrepareReply refusal{.reachable_epoch = context_.state.get_member().reachable_epoch,
+                       .answers_datagram = prepare.is_datagram};
+  PrepareReply reply = refusal;
+  reply.is_durable = true;
+  std::erase_if(units_, [&](const DeltaUnit& unit) {
+    const bool is_accepted = can_accept(unit, prepare.applied_index);
+    (is_accepted ? reply : refusal).sequences.push_back(unit.sequence);
+    return !is_accepted;
+  });
+  for (const DeltaUnit& unit : units_) add_to_record(unit, prepare.applied_index);
+  log_record();
+  for (const DeltaUnit& unit : units_) {
+    for (const RowDelta& delta : unit.deltas) {
+      const Delta* logged = ledger.find_delta({delta.row, delta.version});
+      BATCHSTORE_CHECK(logged != nullptr && logged->bytes.size() == delta.bytes.size());  // I1.
+    }
+  }
+  if (!refusal.sequences.empty()) on_reply(refusal);
+  if (reply.sequences.empty()) return true;
+  unsynced_replies_.emplace_back(std::move(reply), std::move(on_reply));
+  replica_.sync([this] {
+    auto [synced_reply, send_reply] = std::move(unsynced_replies_.front());
+    unsynced_replies_.pop_front();
+    send_reply(synced_reply);
+  });
+  return true;
+}
+
+bool DeltaReceiver::handle_prepare(ConnectionId connection, const Prepare& prepare) {
+  return handle_prepare(prepare, [this, connection](const PrepareReply& reply) {
+    if (!reply.answers_datagram ||
+        !try_send_control_datagram(context_.environment.network, connection, reply))
+      context_.send(connection, reply);
+  });
+}
+
+void DeltaReceiver::log_record() {
+  if (!record_.deltas.empty()) replica_.log_record(record_);
+  record_.deltas.clear();
+}
+
+void DeltaReceiver::add_to_record(const DeltaUnit& unit, CommitIndex sender_index) {
+  const auto is_roll_forward = [&](const RowDelta& delta) {
+    return get_stamp_epoch(delta.version) != unit.epoch;
+  };
   // The unit may have committed without this holder, and a repair may have decoded it since.
-  PrepareRecord record{.epoch = unit.epoch,
-                       .may_be_absorbed = sender_index < repairer_.get_newest_read_index() ||
-                                          unit.epoch < context_.session.get_first_epoch()};
+  const bool may_be_absorbed = sender_index < repairer_.get_newest_read_index() ||
+                               unit.epoch < context_.session.get_first_epoch() ||
+                               std::ranges::any_of(unit.deltas, is_roll_forward);
+  if (record_.epoch != unit.epoch || record_.may_be_absorbed != may_be_absorbed) log_record();
+  record_.epoch = unit.epoch;
+  record_.may_be_absorbed = may_be_absorbed;
   for (const RowDelta& delta : unit.deltas) {
     const Delta* known = context_.state.get_ledger().find_delta({delta.row, delta.version});
     const bool has_bytes = known != nullptr && !known->bytes.empty();
@@ -81,17 +127,11 @@ void DeltaReceiver::log_unit(const DeltaUnit& unit, CommitIndex sender_index) {
       continue;
     }
     ++status_.deltas_prepared;
-    record.may_be_absorbed |= get_stamp_epoch(delta.version) != unit.epoch;  // A roll-forward.
-    record.deltas.push_back(make_record_entry(delta));
+    record_.deltas.push_back(make_record_entry(delta));
     if (has_bytes) {
       BATCHSTORE_PROBE("server.prepare_logged_without_delta");
-      record.deltas.back().bytes = {};
+      record_.deltas.back().bytes = {};
     }
-  }
-  if (!record.deltas.empty()) replica_.log_record(record);
-  for (const RowDelta& delta : unit.deltas) {
-    const Delta* logged = context_.state.get_ledger().find_delta({delta.row, delta.version});
-    BATCHSTORE_CHECK(logged != nullptr && logged->bytes.size() == delta.bytes.size());  // I1.
   }
 }
 

@@ -8,6 +8,8 @@ namespace batchstore {
 
 class DeltaReceiver {
  public:
+  using ReplyCallback = absl::AnyInvocable<void(const PrepareReply&)>;
+
   DeltaReceiver(const ServerContext& context, Replica& replica, ServerStatus& status,
                 const Repairer& repairer)
       : context_(context),
@@ -16,8 +18,10 @@ class DeltaReceiver {
         repairer_(repairer),
         initial_stable_index_(context.state.get_stable_index()) {}
 
-  // These return false if the message is malformed. `on_reply` runs inline if the units are refused.
-  bool handle_prepare(const Prepare& prepare, absl::AnyInvocable<void(const PrepareReply&)> on_reply);
+  // These return false if the message is malformed. `on_reply` runs inline for the units that are refused,
+  // and after a sync for the others.
+  bool handle_prepare(const Prepare& prepare, ReplyCallback on_reply);
+  bool handle_prepare(ConnectionId connection, const Prepare& prepare);
   bool handle_delta_request(ConnectionId connection, const DeltaRequest& request) const;
   bool log_fetched_deltas(std::span<const RowDelta> deltas);
 
@@ -27,13 +31,20 @@ class DeltaReceiver {
  private:
   bool is_intact(const RowDelta& delta) const;
   bool can_accept(const DeltaUnit& unit, CommitIndex sender_index) const;
-  void log_unit(const DeltaUnit& unit, CommitIndex sender_index);
+  bool decode_units(const Prepare& prepare);
+  // Consecutive units share a record, and so one allocation in the ledger.
+  void add_to_record(const DeltaUnit& unit, CommitIndex sender_index);
+  void log_record();
 
   const ServerContext& context_;
   Replica& replica_;
   ServerStatus& status_;
   const Repairer& repairer_;
   CommitIndex initial_stable_index_;  // Bounds the indexes of the deltas that earlier processes have folded.
+  std::deque<std::pair<PrepareReply, ReplyCallback>> unsynced_replies_;
+  // These are used only during handle_prepare, and keep their memory.
+  std::vector<DeltaUnit> units_;
+  PrepareRecord record_;
 };
 
 }  // namespace batchstore

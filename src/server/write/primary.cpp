@@ -248,7 +248,7 @@ void Primary::start_batch(RowId id, Row& row) {
   // A refusal reveals the row's state too, so a deposed primary must not give one.
   if (deltas.empty()) return replicator_.confirm_epoch(row.key, std::move(on_result));
   row.merge_deadline = context_.get_time() + kMergeIntervalPerHolder * row.holder_count;
-  replicator_.replicate_deltas(deltas, std::move(on_result));
+  replicator_.replicate_deltas(deltas, row.writes.front().request->is_single_row_call, std::move(on_result));
 }
 
 bool Primary::answer_from_history(QueuedWrite& write, const RowKey& key) {

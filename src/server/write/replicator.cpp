@@ -8,6 +8,12 @@ namespace {
 constexpr size_t kMaxPrepareBytes = size_t{256} << 10U;
 // A holder with more than this queued gets nothing for now. It fetches what commits meanwhile.
 constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
+// A holder that has answered none of this many datagrams gets the stream.
+constexpr uint8_t kMaxUnansweredDatagrams = 4;
+// With this many holders, wake-ups and syncs are most of an update's cost, so a busy holder lets PREPAREs
+// wait to share them. The primary then collects their scattered replies for kReplyCollectionTime per wake-up.
+constexpr size_t kMinBatchedHolders = 32;
+constexpr Duration kReplyCollectionTime = kMaxBatchDeferral / 16;
 
 }  // namespace
 
@@ -23,6 +29,7 @@ Replicator::Replicator(const ServerContext& context, Replica& replica, PeerLinks
         send_messages();
       })),
       resume_times_(context.environment.layout->get_parameters().position_count, Duration::min()),
+      unanswered_datagram_counts_(resume_times_.size()),
       reachable_epochs_(resume_times_.size()) {}
 
 // The holders' disks are about as full as this one, and each receives about as much as one primary sends.
@@ -36,23 +43,23 @@ bool Replicator::has_all_commits(const RowKey& row) const {
          !context_.state.get_ledger().has_missing_delta(row);
 }
 
-void Replicator::replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result) {
+void Replicator::replicate_deltas(std::span<const RowDelta> deltas, bool is_lone, ResultCallback on_result) {
   const RowDelta& anchor = deltas.front();
   BATCHSTORE_CHECK(context_.state.is_primary(anchor.row));  // I4.
-  std::vector<RowDelta> unit(deltas.begin(), deltas.end());
+  Deltas unit(deltas.begin(), deltas.end());
   for (RowDelta& delta : unit) {
     BATCHSTORE_CHECK(has_all_commits(delta.row) && delta.version == anchor.version);  // I3.
     delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
   }
-  start_unit(anchor.row, std::move(unit), false, std::move(on_result));
+  start_unit(anchor.row, std::move(unit), false, std::move(on_result)).may_use_datagrams = is_lone;
 }
 
 void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
   start_unit(row, {}, false, std::move(on_result));
 }
 
-void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
-                            ResultCallback on_result) {
+Replicator::Unit& Replicator::start_unit(const RowKey& row, Deltas deltas, bool is_roll_forward,
+                                         ResultCallback on_result) {
   DeltaUnit prepared{
       .sequence = next_sequence_++, .epoch = context_.get_epoch(), .deltas = std::move(deltas)};
   Unit& unit = units_[prepared.sequence] = {.commit = {.sequence = prepared.sequence,
@@ -61,7 +68,10 @@ void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, boo
                                             .row = row,
                                             .start_time = context_.get_time(),
                                             .on_result = std::move(on_result)};
-  if (prepared.deltas.empty()) return request_commit_if_ready(unit);
+  if (prepared.deltas.empty()) {
+    request_commit_if_ready(unit);
+    return unit;
+  }
   for (RowDelta& delta : prepared.deltas) {
     delta.hash = hash_bytes(delta.bytes);
     unit.commit.entries.push_back(
@@ -71,6 +81,7 @@ void Replicator::start_unit(const RowKey& row, std::vector<RowDelta> deltas, boo
   unit.holders = context_.state.get_tables().get_holders(row);
   unit_bytes_ += unit.count_bytes();
   send_timer_->set_deadline({});
+  return unit;
 }
 
 void Replicator::send_messages() {
@@ -79,6 +90,7 @@ void Replicator::send_messages() {
   for (auto entry = units_.lower_bound(std::exchange(first_unsent_sequence_, next_sequence_));
        entry != units_.end(); ++entry) {
     Unit& unit = entry->second;
+    if (std::exchange(unit.may_use_datagrams, false)) send_datagrams(unit);
     for (const Position holder : (unit.holders & context_.state.get_active()) - unit.recipients) {
       unsent_units[holder].push_back(&unit);
     }
@@ -91,6 +103,7 @@ void Replicator::send_messages() {
       for (size_t byte_count = 0; next != units.end() && byte_count < kMaxPrepareBytes; ++next) {
         byte_count += prepare.units.emplace_back((*next)->encoded_deltas).size();
         (*next)->recipients.insert(holder);
+        (*next)->datagram_recipients.erase(holder);
       }
       send_prepare(holder, prepare);
     }
@@ -100,6 +113,46 @@ void Replicator::send_messages() {
   unsent_request_.epoch = context_.get_epoch();
   context_.send(context_.session.get_leader_connection(), unsent_request_);
   unsent_request_.units.clear();
+}
+
+// A datagram costs less CPU time, and a busy holder can read several per wake-up. The commit skips
+// a holder that loses it, which then fetches the delta.
+void Replicator::send_datagrams(Unit& unit) {
+  PositionSet holders = unit.holders & context_.state.get_active();
+  if ((holders - context_.session.get_readable()).size() >= context_.session.get_admission().skip_limit)
+    return;
+  holders.erase(context_.state.get_position());
+  const Buffer encoded =
+      wire::encode(Prepare::kType, Prepare{context_.state.get_applied_index(), true, {unit.encoded_deltas}});
+  const SplitFrame frame{encoded};
+  const Urgency urgency = unit.holders.size() >= kMinBatchedHolders ? Urgency::kBatched : Urgency::kImmediate;
+  Network& network = context_.environment.network;
+  const Duration now = context_.get_time();
+  for (const Position holder : holders) {
+    if (now < resume_times_[holder]) continue;
+    const ConnectionId connection = links_.get_connection(holder);
+    uint8_t& unanswered_count = unanswered_datagram_counts_[holder];
+    if (unanswered_count == kMaxUnansweredDatagrams) {
+      BATCHSTORE_PROBE("primary.datagrams_suspended");
+      network.suspend_datagrams(connection, std::exchange(unanswered_count, 0));
+    } else if (frame.size() + kFrameOverheadBytes <= network.get_datagram_capacity(connection) &&
+               network.try_send_datagram(connection, {&frame, 1}, urgency)) {
+      ++unanswered_count;
+      unit.datagram_recipients.insert(holder);
+    }
+  }
+  unit.recipients |= unit.datagram_recipients;
+}
+
+void Replicator::resend_lost_datagrams() {
+  const Duration loss_time = context_.get_time() - context_.get_timing().lag_timeout;
+  for (auto& [sequence, unit] : units_) {
+    if (unit.start_time > loss_time) break;
+    if (unit.is_requested || unit.datagram_recipients.empty()) continue;
+    BATCHSTORE_PROBE("primary.datagrams_resent");
+    unit.recipients -= std::exchange(unit.datagram_recipients, {}) - unit.commit.copies;
+    schedule_resend();
+  }
 }
 
 void Replicator::send_prepare(Position holder, const Prepare& prepare) {
@@ -114,6 +167,7 @@ void Replicator::schedule_resend() {
 }
 
 void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply) {
+  if (reply.answers_datagram) unanswered_datagram_counts_[holder] = 0;
   // A holder discards its pending deltas when it rejoins.
   const bool is_copy =
       reply.is_durable && reply.reachable_epoch == context_.state.get_view().members[holder].reachable_epoch;
@@ -137,7 +191,12 @@ void Replicator::request_commit_if_ready(Unit& unit) {
   const size_t awaited_count = (lacking & context_.state.get_active()).size();
   const size_t skipped_count = awaited_count + (lacking & context_.state.get_unreachable()).size();
   // A roll-forward that only unreachable holders lack cannot commit, but its copies permit promotions.
-  if (awaited_count != 0 && skipped_count > context_.session.get_admission().skip_limit) return;
+  const size_t skip_limit = context_.session.get_admission().skip_limit;
+  if (awaited_count != 0 && skipped_count > skip_limit) {
+    if (unit.datagram_recipients.size() >= kMinBatchedHolders / 2 && skipped_count > 2 * skip_limit)
+      context_.environment.runtime.defer_input_until(context_.get_time() + kReplyCollectionTime);
+    return;
+  }
   if (awaited_count != 0) BATCHSTORE_PROBE("primary.holders_skipped");
   unit.is_requested = true;
   unsent_request_.units.push_back(unit.commit);
@@ -208,6 +267,7 @@ void Replicator::follow_leader(Epoch settled_epoch) {
     return !std::ranges::binary_search(assigned, DeltaId{unit.row, unit.commit.entries.front().version});
   });
   for (auto& [sequence, unit] : units_) request_commit_if_ready(unit);
+  resend_lost_datagrams();
   if (!assigned.empty()) start_roll_forwards();
 }
 
@@ -216,7 +276,7 @@ void Replicator::start_roll_forwards() {
   for (const auto& [sequence, unit] : units_) {
     for (const CommitEntry& entry : unit.commit.entries) started_rows.insert(entry.row);
   }
-  absl::btree_map<DeltaId, std::vector<RowDelta>> deltas_by_anchor;
+  absl::btree_map<DeltaId, Deltas> deltas_by_anchor;
   for (DeltaId id : context_.session.get_admission().roll_forwards) {
     std::optional<RowDelta> delta = receiver_.find_row_delta(id);
     // The leader has counted the reply of an earlier process. A new session corrects that.

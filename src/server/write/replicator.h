@@ -21,8 +21,9 @@ class Replicator {
   // the leader admits writes. Only then may the primary load the row or start one of the next two calls.
   bool can_write(const RowKey& row) const;
   // Commits `deltas`, which have the same stripe, slot, holders and version, together or not at all. Fills in
-  // their anchor_table and hash. A row has at most one call in progress.
-  void replicate_deltas(std::span<const RowDelta> deltas, ResultCallback on_result);
+  // their anchor_table and hash. A row has at most one call in progress. `is_lone` says that the client sent
+  // no other row at the same time, so that the holders get no burst.
+  void replicate_deltas(std::span<const RowDelta> deltas, bool is_lone, ResultCallback on_result);
   // Yields true if this server was the only primary of `row` at some time after the call.
   void confirm_epoch(const RowKey& row, ResultCallback on_result);
 
@@ -37,12 +38,15 @@ class Replicator {
   bool has_units() const { return !units_.empty(); }
 
  private:
+  using Deltas = decltype(DeltaUnit::deltas);
   struct Unit {
     CommitUnit commit;
     RowKey row;  // Of the first delta.
     Buffer encoded_deltas;
     PositionSet holders;
-    PositionSet recipients;  // They have been sent the unit, and have not refused it.
+    PositionSet recipients;           // They have been sent the unit, and have not refused it.
+    PositionSet datagram_recipients;  // Those of them that got only a datagram.
+    bool may_use_datagrams = false;   // Until its first PREPAREs are sent.
     Duration start_time{};
     bool is_requested = false;  // In the current epoch.
     ResultCallback on_result;
@@ -51,8 +55,7 @@ class Replicator {
   };
 
   bool has_all_commits(const RowKey& row) const;
-  void start_unit(const RowKey& row, std::vector<RowDelta> deltas, bool is_roll_forward,
-                  ResultCallback on_result);
+  Unit& start_unit(const RowKey& row, Deltas deltas, bool is_roll_forward, ResultCallback on_result);
   void start_roll_forwards();
   void abort_units(absl::FunctionRef<bool(const Unit&)> should_abort);
   void request_commit_if_ready(Unit& unit);
@@ -60,6 +63,9 @@ class Replicator {
   void schedule_resend();
   void send_messages();
   void send_prepare(Position holder, const Prepare& prepare);
+  void send_datagrams(Unit& unit);
+  // Makes the units whose datagrams have not brought a quorum in time use the streams.
+  void resend_lost_datagrams();
 
   const ServerContext& context_;
   Replica& replica_;
@@ -72,8 +78,9 @@ class Replicator {
   uint64_t next_sequence_ = 1;
   uint64_t first_unsent_sequence_ = 1;
   CommitRequest unsent_request_;
-  std::vector<Duration> resume_times_;   // By position: the holder gets nothing until then.
-  std::vector<Epoch> reachable_epochs_;  // By position, in the previous view.
+  std::vector<Duration> resume_times_;               // By position: the holder gets nothing until then.
+  std::vector<uint8_t> unanswered_datagram_counts_;  // By position, since it last answered one.
+  std::vector<Epoch> reachable_epochs_;              // By position, in the previous view.
 };
 
 }  // namespace batchstore

@@ -13,6 +13,7 @@ namespace batchstore {
 struct QueuedRequest {
   ConnectionId connection = 0;
   WriteOperation operation;
+  bool is_single_row_call = false;
   Buffer inputs;
   Duration arrival_time{};
   Duration deadline{};  // The client has given up by then.

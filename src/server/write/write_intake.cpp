@@ -24,6 +24,7 @@ std::vector<QueuedWrite> WriteIntake::admit_writes(ConnectionId connection, cons
   const auto queued_request = std::make_shared<QueuedRequest>(
       QueuedRequest{.connection = connection,
                     .operation = request.operation,
+                    .is_single_row_call = request.is_single_row_call,
                     .arrival_time = now,
                     .deadline = now + std::min(request.remaining_time, Duration::max() - now),
                     .unanswered_count = count,

@@ -196,7 +196,7 @@ TEST_F(DeposedLeader, LeavesNoServerThatPreparesInItsTerm) {
   for (const Epoch epoch : {old_epoch, new_epoch}) {
     const Buffer unit = wire::encode(DeltaUnit{.sequence = 1, .epoch = epoch});
     cluster_->message_client.send(cluster_->config.servers[0].address,
-                                  Prepare{make_stamp(new_epoch + 1, 0), {unit}});
+                                  Prepare{.applied_index = make_stamp(new_epoch + 1, 0), .units = {unit}});
     run_for(100ms);
   }
   cluster_->set_frame_hook(nullptr);
