@@ -105,5 +105,7 @@ def test_an_old_server_catches_up_on_a_table_that_spans_the_added_group(start_cl
         table.put(range(256), np.ones((256, 4)), timeout=20)
     finally:
         os.kill(process_id, signal.SIGCONT)
-    wait_until(lambda: cluster.list_nodes(role="server")[0].get("symbols_repaired"), "server-0 repairs symbols")
+    wait_until(
+        lambda: cluster.list_nodes(role="server")[0].get("symbols_repaired"), "server-0 repairs symbols"
+    )
     wait_until(lambda: len(cluster.list_nodes(state="in_sync")) == 14, "all servers are in sync")

@@ -18,7 +18,8 @@ set(rare_probes client.verification_failed copy.delta_missing copy.memory_full
                 delta.marked_unstable delta.pending_replaced
                 detector.partition_side_evicted membership.promotion_awaits_holder
                 recovery.stable_index_unconfirmed server.old_fence_refused
-                server.read_refused_for_missing_delta storage.direct_read storage.stale_slot)
+                server.read_refused_for_missing_delta snapshot.copied_before_repair snapshot.fold_awaits_space
+                storage.direct_read storage.stale_slot)
 add_simulation(small --count 500 --require-probes --optional-probes ${rare_probes})
 foreach(layout simplex31 simplex63 simplex127 simplex15,simplex15 parity3,parity3,parity3,parity3,parity3)
   add_simulation(${layout} --layout ${layout} --count 2)
