@@ -14,7 +14,8 @@ if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
   return()
 endif()
 # About 1 seed in 100 or fewer reaches each of these, so only a long run requires them.
-set(rare_probes client.verification_failed copy.delta_missing copy.memory_full
+set(rare_probes catalog.overtaken_request coordinator.lease_expired
+                client.verification_failed copy.delta_missing copy.memory_full
                 delta.marked_unstable delta.pending_replaced
                 detector.partition_side_evicted membership.promotion_awaits_holder
                 recovery.stable_index_unconfirmed server.old_fence_refused
