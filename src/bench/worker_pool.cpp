@@ -17,10 +17,6 @@ namespace {
 constexpr std::string_view kReady = "ready";
 constexpr int kPollMilliseconds = 20;
 constexpr Duration kConnectTimeout = std::chrono::seconds(5);
-// Limits the handshakes in progress, so that start-up does not look like a failure of the servers.
-constexpr size_t kMaxStartingWorkers = 8;
-// Likewise, each exit closes a connection to every server, and so wakes them all.
-constexpr size_t kMaxExitingWorkers = 4;
 
 void send_reply(int socket, std::string_view reply) {
   send(socket, reply.data(), reply.size(), MSG_NOSIGNAL);
@@ -37,7 +33,7 @@ Status serve_phases(const BenchContext& context, uint32_t index, int socket) {
   if (!client.ok()) return client.get_status();
   const Result<Table> table = client->open_table(context.options.table_name);
   if (!table.ok()) return table.get_status();
-  // A stalled server must not prevent a run that measures its effect.
+  // A group without a leader must not prevent a run that measures its effect.
   std::ignore = client->open_connections(kConnectTimeout);
   Worker worker(context, index, *client, *table);
   send_reply(socket, kReady);
@@ -55,25 +51,19 @@ absl::Status make_system_error(std::string_view action) {
 }  // namespace
 
 WorkerPool::~WorkerPool() {
-  size_t killed_count = 0;
-  for (size_t index = 0; index < children_.size(); ++index) {
-    for (; killed_count < std::min(index + kMaxExitingWorkers, children_.size()); ++killed_count) {
-      kill(children_[killed_count].process_id, SIGKILL);
-    }
-    const Child& child = children_[index];
+  for (const Child& child : children_) kill(child.process_id, SIGKILL);
+  for (const Child& child : children_) {
     waitpid(child.process_id, nullptr, 0);
     close(child.socket);
   }
 }
 
 absl::Status WorkerPool::start_workers() {
-  for (uint32_t index = 0; index < context_.options.worker_count + kMaxStartingWorkers; ++index) {
-    if (index >= kMaxStartingWorkers) {
-      BATCHSTORE_RETURN_IF_ERROR(wait_for_reply(index - kMaxStartingWorkers, nullptr));
-    }
-    if (index < context_.options.worker_count) {
-      BATCHSTORE_RETURN_IF_ERROR(start_worker(index));
-    }
+  for (uint32_t index = 0; index < context_.options.worker_count; ++index) {
+    BATCHSTORE_RETURN_IF_ERROR(start_worker(index));
+  }
+  for (size_t index = 0; index < children_.size(); ++index) {
+    BATCHSTORE_RETURN_IF_ERROR(wait_for_reply(index, nullptr));
   }
   return absl::OkStatus();
 }

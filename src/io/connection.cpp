@@ -128,7 +128,7 @@ void Connection::dispatch_frames(Bytes input) {
     }
     if (frame->empty()) break;
     if (reader_.has_renewal_frame()) {
-      if (is_accepted_) stream_->accept_renewal(*context_.shared.keys.get_key_ring(), *frame);
+      handle_renewal_frame(*frame);
       continue;
     }
     is_known_to_handler_ = true;
@@ -175,6 +175,7 @@ void Connection::finish_handshake_step(const HandshakeStep& step) {
       {id_, &handler_, socket_.get(), peer_role_, is_accepted_, stream_->is_encrypted()}, *step.keys);
   setup_.reset();
   state_ = State::kOpen;
+  if (!step.ticket.empty()) append_renewal_frame(step.ticket);
   if (!output_.empty()) schedule_flush();
   // The secrets may have changed during the handshake.
   const std::shared_ptr<const KeyRing> key_ring = context_.shared.keys.get_key_ring();
@@ -209,7 +210,16 @@ absl::Status Connection::admit_initiator() {
 void Connection::renew_credential(const KeyRing& key_ring) {
   const PresharedKey& key = key_ring.get_outgoing_key();
   if (state_ != State::kOpen || stream_->get_credential_id() == key.credential_id) return;
-  const Buffer payload = stream_->create_renewal(key);
+  append_renewal_frame(stream_->create_renewal(key));
+}
+
+void Connection::handle_renewal_frame(Bytes payload) {
+  KeyStore& keys = context_.shared.keys;
+  if (is_accepted_) return stream_->accept_renewal(*keys.get_key_ring(), payload);
+  keys.store_ticket(stream_->get_credential_id(), payload);
+}
+
+void Connection::append_renewal_frame(Bytes payload) {
   std::byte* frame = append_frame(payload.size(), kRenewalFrameFlag);
   if (frame == nullptr) return;
   std::ranges::copy(payload, frame);

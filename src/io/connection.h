@@ -107,6 +107,8 @@ class Connection final : private DescriptorHandler {
   void start_handshake_step(Bytes input);
   void finish_handshake_step(const HandshakeStep& step);
   absl::Status admit_initiator();
+  void handle_renewal_frame(Bytes payload);
+  void append_renewal_frame(Bytes payload);
   void schedule_flush();
   void discard_output(size_t size);
   void report_failure(const absl::Status& cause);

@@ -13,8 +13,9 @@ namespace batchstore {
 
 // The payload's size, plus a flag for the frames that the transport handles itself.
 using FrameHeader = uint32_t;
-inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;    // The cause for closing the connection.
-inline constexpr FrameHeader kRenewalFrameFlag = 1U << 30U;  // The proof of a rotated secret.
+inline constexpr FrameHeader kErrorFrameFlag = 1U << 31U;  // The cause for closing the connection.
+inline constexpr FrameHeader kRenewalFrameFlag =
+    1U << 30U;  // The proof of a rotated secret, or an acceptor's ticket.
 static_assert(sizeof(FrameHeader) == kFrameOverheadBytes);
 
 // The payload limit of the frames with a flag.

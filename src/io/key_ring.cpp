@@ -86,6 +86,7 @@ std::optional<PresharedKey> KeyRing::find_incoming_key(const std::string& identi
   if (credential == accepted_credentials_.end()) return std::nullopt;
   PresharedKey key{identity, {}, id, credential->role, !has_public_key && credential->role != Role::kNode};
   if (!ticket.empty()) {
+    BATCHSTORE_PROBE("ticket_opened");
     Ticket box;
     const bool is_valid =
         wire::decode(ticket, box) &&

@@ -41,6 +41,16 @@ std::shared_ptr<const KeyRing> KeyStore::get_key_ring() const {
   return key_ring_;
 }
 
+void KeyStore::store_ticket(CredentialId credential_id, Bytes ticket) {
+  const std::scoped_lock lock(mutex_);
+  ticket_ = {credential_id, Buffer(ticket.begin(), ticket.end())};
+}
+
+Buffer KeyStore::find_ticket(CredentialId credential_id) const {
+  const std::scoped_lock lock(mutex_);
+  return ticket_.first == credential_id ? ticket_.second : Buffer();
+}
+
 void KeyStore::watch_secret_file() {
   absl::Status last_status;
   std::unique_lock lock(mutex_);
@@ -66,6 +76,7 @@ absl::Status KeyStore::reload_secret_file() {
   auto key_ring = std::make_shared<KeyRing>(identity_.cluster_id, std::move(credentials));
   const std::scoped_lock lock(mutex_);
   key_ring_ = std::move(key_ring);
+  ticket_ = {};
   return absl::OkStatus();
 }
 

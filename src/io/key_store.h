@@ -34,6 +34,10 @@ class KeyStore {
 
   Role get_role() const { return identity_.get_role(); }
   std::shared_ptr<const KeyRing> get_key_ring() const;
+  // Keeps the newest ticket that a node has issued for the outgoing key of a credential.
+  void store_ticket(CredentialId credential_id, Bytes ticket);
+  // Returns an empty buffer if there is none.
+  Buffer find_ticket(CredentialId credential_id) const;
 
  private:
   void watch_secret_file();
@@ -44,6 +48,7 @@ class KeyStore {
   std::condition_variable stop_requested_;
   bool is_stopping_ = false;                 // Guarded by mutex_.
   std::shared_ptr<const KeyRing> key_ring_;  // Guarded by mutex_.
+  std::pair<CredentialId, Buffer> ticket_;   // Guarded by mutex_.
   std::thread thread_;
 };
 

@@ -24,7 +24,6 @@ struct LazyConnections::Handshake {
   bool holds_datagrams = false;
   std::vector<HeldDatagram> held_datagrams;
   size_t held_bytes = 0;
-  std::shared_ptr<const KeyRing> key_ring;
   std::optional<SessionHello> hello;  // Once the address is resolved. A late welcome still counts.
   uint32_t hello_count = 0;
   std::unique_ptr<Timer> timer;
@@ -145,15 +144,15 @@ void LazyConnections::start_handshake(Entry& entry, bool holds_datagrams) {
 
 void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
   Handshake& handshake = *entry.handshake;
-  handshake.key_ring = context_.shared.keys.get_key_ring();
   const std::optional<NetworkPath> route = find_network_path(address);
   if (!route) return fall_back_to_stream(entry);
   channels_.release_path(entry.path);
   entry.path = channels_.reserve_path(*route);
   if (entry.path.socket == nullptr) return fall_back_to_stream(entry);
   const TcpOptions& options = context_.options;
-  handshake.hello.emplace(entry.id ^ hello_id_mask_, handshake.key_ring->get_outgoing_key(),
-                          handshake.key_ring == ticket_key_ring_ ? Bytes(ticket_) : Bytes(),
+  const std::shared_ptr<const KeyRing> key_ring = context_.shared.keys.get_key_ring();
+  const PresharedKey& key = key_ring->get_outgoing_key();
+  handshake.hello.emplace(entry.id ^ hello_id_mask_, key, context_.shared.keys.find_ticket(key.credential_id),
                           SessionTerms{options.wire_versions, entry.path.packet_bytes,
                                        allows_cleartext(options.encryption, address)},
                           is_loopback(address) ? 0 : get_probe_bytes(entry.path.packet_bytes));
@@ -204,10 +203,6 @@ void LazyConnections::on_handshake_packet(DatagramSocket& /*socket*/, const IpAd
 void LazyConnections::finish_handshake(Entry& entry, const SessionKeys& keys) {
   const std::unique_ptr<Handshake> handshake = std::move(entry.handshake);
   has_received_welcome_ = true;
-  if (!keys.ticket.empty()) {
-    ticket_ = keys.ticket;
-    ticket_key_ring_ = handshake->key_ring;
-  }
   entry.credential_id = keys.credential_id;
   entry.failed_handshake_count = 0;
   entry.next_handshake_time = {};

@@ -53,8 +53,6 @@ class LazyConnections final : private DatagramChannels::SessionHandler {
   // Until some node has answered a hello, a timeout suggests that the network blocks UDP.
   bool has_received_welcome_ = false;
   bool has_timed_out_ = false;
-  Buffer ticket_;
-  std::shared_ptr<const KeyRing> ticket_key_ring_;
   std::unique_ptr<Timer> idle_timer_ = context_.loop.create_timer([this] { end_idle_sessions(); });
 };
 

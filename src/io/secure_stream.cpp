@@ -44,7 +44,7 @@ Secret compute_renewal_proof(const PresharedKey& key, const Secret& channel_bind
 
 absl::Status SecureStream::receive_handshake(const TlsContext& context, Bytes& input) {
   BATCHSTORE_RETURN_IF_ERROR(context.get_status());
-  if (!session_) session_ = std::make_unique<TlsSession>(context, *handshake_pool_, std::move(parameters_));
+  if (!session_) session_ = std::make_unique<TlsSession>(context, *handshake_pool_, parameters_);
   if (!input.empty() && handshake_input_size_ == 0) {
     has_tls_peer_ = input[0] == kHandshakeRecordType;
     BATCHSTORE_RETURN_IF_ERROR(check_first_input(input, initiator_role_.has_value()));
@@ -72,6 +72,9 @@ HandshakeStep SecureStream::advance_handshake(const TlsContext& context, Bytes i
   step.keys = session_->export_keys();
   step.unused_input.assign(input.begin(), input.end());
   channel_binding_ = step.keys->channel_binding;
+  const std::shared_ptr<const KeyRing> key_ring = std::move(parameters_.key_ring);
+  if (parameters_.is_acceptor && initiator_role_ != Role::kNode)
+    step.ticket = key_ring->create_ticket(*session_->get_key());
   session_->replace_pool(pool_);
   handshake_pool_.reset();
   if (session_->is_cleartext()) session_.reset();

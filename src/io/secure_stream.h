@@ -15,6 +15,7 @@ struct HandshakeStep {
   Buffer output;                     // For the peer.
   std::optional<ExportedKeys> keys;  // Set if the handshake is complete.
   Buffer unused_input;               // What followed its end.
+  Buffer ticket;                     // From an acceptor to a client, with the keys.
 };
 
 // Any thread may use a stream until its handshake is complete, and afterwards only the thread of `pool`.
@@ -48,7 +49,7 @@ class SecureStream {
   absl::Status receive_handshake(const TlsContext& context, Bytes& input);
 
   ChunkPool& pool_;
-  TlsParameters parameters_;  // Moves into the session.
+  TlsParameters parameters_;  // Has no key ring after the handshake.
   std::unique_ptr<ChunkPool> handshake_pool_ = std::make_unique<ChunkPool>();
   std::unique_ptr<TlsSession> session_;  // Null after the handshake of a cleartext stream.
   size_t encrypted_size_ = 0;            // The prefix of the plaintext whose records are not yet all sent.

@@ -7,8 +7,6 @@
 namespace batchstore {
 namespace {
 
-// Leaves room for a welcome with a ticket.
-constexpr size_t kMinHelloBytes = 256;
 constexpr uint16_t kMinPacketBytes = 504;
 
 enum class Purpose : uint8_t { kHello, kWelcome, kChannelId, kToAcceptor, kToInitiator };
@@ -36,8 +34,7 @@ struct Welcome {
   HandshakeHeader header;
   SessionTerms terms;
   Secret nonce;
-  Bytes ticket;
-  BATCHSTORE_FIELDS(header, terms, nonce, ticket)
+  BATCHSTORE_FIELDS(header, terms, nonce)
 };
 
 // The hello's authenticator stands for the whole hello.
@@ -81,7 +78,7 @@ SessionHello::SessionHello(uint64_t id, const PresharedKey& key, Bytes ticket, c
   const Hello hello{{.id = id}, terms, generate_secret(), key.identity, ticket};
   authenticator_ = derive_value(key_, Purpose::kHello, wire::encode(hello));
   packet_ = wire::encode(hello, authenticator_);
-  packet_.resize(std::max({packet_.size(), padded_bytes, kMinHelloBytes}));
+  packet_.resize(std::max(packet_.size(), padded_bytes));
 }
 
 std::optional<SessionKeys> SessionHello::open_welcome(Bytes packet) const {
@@ -95,7 +92,6 @@ std::optional<SessionKeys> SessionHello::open_welcome(Bytes packet) const {
   std::swap(keys.incoming, keys.outgoing);
   keys.credential_id = credential_id_;
   keys.initiator_role = role_;
-  keys.ticket.assign(welcome.ticket.begin(), welcome.ticket.end());
   return keys;
 }
 
@@ -104,7 +100,7 @@ std::optional<SessionWelcome> answer_hello(Bytes packet, const KeyRing& key_ring
   Hello hello;
   Secret authenticator;
   Bytes input = packet;
-  if (packet.size() < kMinHelloBytes || !wire::consume_value(input, hello)) return std::nullopt;
+  if (!wire::consume_value(input, hello)) return std::nullopt;
   const Bytes authenticated_bytes = packet.first(packet.size() - input.size());
   const std::optional<SessionTerms> terms = intersect_terms(hello.terms, own_terms);
   if (!terms || !wire::consume_value(input, authenticator)) return std::nullopt;
@@ -113,9 +109,8 @@ std::optional<SessionWelcome> answer_hello(Bytes packet, const KeyRing& key_ring
       authenticator != derive_value(key->key, Purpose::kHello, authenticated_bytes)) {
     return std::nullopt;
   }
-  const Buffer ticket = hello.ticket.empty() ? key_ring.create_ticket(*key) : Buffer();
   const Welcome welcome{
-      {.id = hello.header.id, .type = HandshakeHeader::Type::kWelcome}, *terms, generate_secret(), ticket};
+      {.id = hello.header.id, .type = HandshakeHeader::Type::kWelcome}, *terms, generate_secret()};
   const Buffer transcript = encode_transcript(authenticator, welcome);
   SessionWelcome answer{wire::encode(welcome, derive_value(key->key, Purpose::kWelcome, transcript)),
                         derive_keys(key->key, transcript, welcome)};

@@ -38,7 +38,6 @@ struct SessionKeys {
   SessionTerms terms;
   CredentialId credential_id = 0;
   Role initiator_role = Role::kReader;
-  Buffer ticket;  // Empty if the hello had one.
 };
 
 // The channel ids of a session's two directions differ in one bit.

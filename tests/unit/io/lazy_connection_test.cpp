@@ -36,17 +36,26 @@ INSTANTIATE_TEST_SUITE_P(IoThreads, LazyConnectionTest, combine_with_encryptions
 
 TEST_P(LazyConnectionTest, CarriesDatagramsAtOnceWithoutAStream) {
   start_node(make_datagram_only_options());
-  for (int count = 0; count < 2; ++count) {  // The second has a ticket.
-    const ConnectionId connection = connect_lazily();
-    EXPECT_GT(client_->get_datagram_capacity(connection), 4200);
-    const ConnectionId accepted = deliver_datagram(connection);
-    EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kClient);
-    ASSERT_TRUE(try_send_texts(*node_, accepted, {"reply"}));
-    const ReceivedFrame reply = wait_for_reply();
-    EXPECT_EQ(std::tuple(reply.connection, reply.peer_role, reply.text),
-              std::tuple(connection, Role::kNode, "reply"));
-  }
+  const ConnectionId connection = connect_lazily();
+  EXPECT_GT(client_->get_datagram_capacity(connection), 4200);
+  const ConnectionId accepted = deliver_datagram(connection);
+  EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kClient);
+  ASSERT_TRUE(try_send_texts(*node_, accepted, {"reply"}));
+  const ReceivedFrame reply = wait_for_reply();
+  EXPECT_EQ(std::tuple(reply.connection, reply.peer_role, reply.text),
+            std::tuple(connection, Role::kNode, "reply"));
   EXPECT_THAT(client_handler_.disconnects, IsEmpty());
+}
+
+TEST_P(LazyConnectionTest, TicketFromAnEarlierProcessSavesTheKeyExchange) {
+  start_node();
+  send_text(*node_, introduce_connection(connect_client()), "behind the ticket");
+  wait_for_reply();
+  node_.reset();
+  start_node(make_datagram_only_options());
+  const uint64_t initial_count = get_probe_counter("ticket_opened");
+  deliver_datagram(connect_lazily());
+  EXPECT_GT(get_probe_counter("ticket_opened"), initial_count);
 }
 
 TEST_P(LazyConnectionTest, HoldsNoMoreThanOneDatagramsCapacity) {

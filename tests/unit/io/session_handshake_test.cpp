@@ -19,8 +19,7 @@ class SessionHandshakeTest : public testing::Test {
   std::optional<SessionWelcome> answer(Bytes hello) const { return answer_hello(hello, *node_, kTerms); }
 
   Buffer obtain_ticket(const KeyRing& key_ring) const {
-    const SessionHello hello = create_hello(key_ring);
-    return hello.open_welcome(answer(hello.get_packet()).value().packet).value().ticket;
+    return node_->create_ticket(node_->find_incoming_key(key_ring.get_outgoing_key().identity).value());
   }
 
   const Secret node_secret_ = generate_secret();
@@ -39,7 +38,6 @@ TEST_F(SessionHandshakeTest, AgreesOnKeysPerDirectionWithAndWithoutATicket) {
     EXPECT_EQ(keys.outgoing.secret, welcome.keys.incoming.secret);
     EXPECT_EQ(keys.incoming.channel_id, welcome.keys.outgoing.channel_id);
     EXPECT_NE(keys.outgoing.secret, keys.incoming.secret);
-    EXPECT_NE(keys.ticket.empty(), ticket.empty());
     EXPECT_LE(welcome.packet.size(), hello.get_packet().size());
   }
 }

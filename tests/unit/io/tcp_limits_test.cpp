@@ -28,7 +28,7 @@ class TcpLimitsTest : public NetworkTest {
     FrameReader reader;
     absl::StatusOr<Bytes> frame = Bytes();
     std::byte byte{};
-    while (frame.ok() && frame->empty()) {
+    while (frame.ok() && (frame->empty() || reader.has_renewal_frame())) {
       BATCHSTORE_CHECK(run_until([&] { return recv(socket.get(), &byte, 1, MSG_DONTWAIT) == 1; }));
       Bytes input(&byte, 1);
       frame = reader.read_frame(input, kMaxFrameBytes, pool);
