@@ -54,7 +54,8 @@ void TermConfirmer::send_probe() {
   next_probe_time_ =
       now + std::max<Duration>(kProbeIntervalPerTarget * targets.size(), longest_wait / kProbesPerRoundTrip);
   for (const Position position : targets& group_.responsive) {
-    context_.send(group_.sessions[position].connection, TermProbe{group_.view.term, last_probe_.sequence});
+    send_term_probe(context_.environment.network, group_.sessions[position].connection,
+                    {group_.view.term, last_probe_.sequence, !last_probe_.has_spare_targets});
     ++context_.status.term_probes;
   }
   schedule_probe();

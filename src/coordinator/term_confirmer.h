@@ -7,7 +7,8 @@
 
 namespace batchstore {
 
-// A probe goes to a bare majority of the witnesses, and to all of them while an earlier probe is late.
+// A probe goes to a bare majority of the witnesses, in datagrams. While an earlier probe is late, it goes to
+// all of them over the streams.
 class TermConfirmer {
  public:
   using ResultCallback = absl::AnyInvocable<void(bool is_confirmed)>;

@@ -50,6 +50,9 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
 
   void handle_group_change(GroupId group) {
     schedule_send(groups_[group]);
+    // Requests cannot leave before the next tick, so they need not wake the process one by one.
+    if (std::ranges::none_of(groups_, &gateway::GroupRelay::is_awaiting_leader))
+      context_.runtime.defer_input_until(ticks_.get_next_time());
     std::vector<GroupId>& served = health_.served_groups;
     const auto entry = std::ranges::lower_bound(served, group);
     if (groups_[group].is_served() == (entry != served.end() && *entry == group)) return;

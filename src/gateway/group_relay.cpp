@@ -143,7 +143,7 @@ bool GroupRelay::handle_batch(const PlanBatch& batch) {
     status_.leader_latency.add_sample(context_.runtime.get_time() - *send_time);
   const bool is_valid = PlanStream::handle_batch(batch);
   close_client_batches(batch.context);
-  if (!queue_.empty()) on_change_();
+  on_change_();
   return is_valid;
 }
 

@@ -14,7 +14,7 @@ namespace batchstore::gateway {
 // the leader's watermark translates into one for each client.
 class GroupRelay final : private client::PlanStream {
  public:
-  // `on_change` runs when is_served or has_work may have changed.
+  // `on_change` runs when is_served, has_work or is_awaiting_leader may have changed.
   GroupRelay(client::ClientContext& context, GroupId group, GatewayStatus& status, Callback on_change);
 
   void on_topology_change() { leader_.on_topology_change(); }
@@ -27,6 +27,7 @@ class GroupRelay final : private client::PlanStream {
 
   // Returns whether send_requests would send anything.
   bool has_work() const;
+  bool is_awaiting_leader() const { return has_open_requests() || leader_.is_awaiting_view(); }
   // `tick` is PlanRequestBatch::tick.
   void send_requests(Duration tick);
 

@@ -192,7 +192,8 @@ struct TermProbe {
   static constexpr MessageType kType = MessageType::kTermProbe;
   Epoch term = 0;
   uint64_t sequence = 0;
-  BATCHSTORE_FIELDS(term, sequence)
+  bool allows_datagram = false;  // The leader repeats it over the stream if it is late.
+  BATCHSTORE_FIELDS(term, sequence, allows_datagram)
 };
 
 // Returns false, and sends nothing, unless datagrams pass on `connection` and `message` fits into one.
@@ -204,6 +205,11 @@ bool try_send_control_datagram(Network& network, ConnectionId connection, const 
   wire::encode_into(encoding.data(), Message::kType, message);
   const SplitFrame frame{encoding};
   return network.try_send_datagram(connection, {&frame, 1}, Urgency::kControl);
+}
+
+inline void send_term_probe(Network& network, ConnectionId connection, const TermProbe& probe) {
+  if (!probe.allows_datagram || !try_send_control_datagram(network, connection, probe))
+    send_message(network, connection, probe);
 }
 
 // The low half of a version or commit index must stay below 2^32; a new epoch resets it.

@@ -192,7 +192,7 @@ FenceReply Follower::make_report(bool includes_deltas) const {
 
 void Follower::handle_term_probe(ConnectionId connection, const TermProbe& probe) {
   if (connection == session_.get_leader_connection() && probe.term == context_.state.get_view().term) {
-    context_.send(connection, probe);
+    send_term_probe(context_.environment.network, connection, probe);
   } else {
     monitor_.send_probe_reply(connection);
   }
