@@ -22,29 +22,35 @@ Duration select_delay(std::vector<Duration> delays, size_t longer_count) {
 
 void FailureDetector::record_reply(Position position, Duration round_trip, Duration stall) {
   Record& record = records_[position];
-  record.peak_delay.record_delay(std::max(round_trip, stall));
+  record.peak_delay.record_delay(round_trip);
+  if (stall < record.stall) record.peak_delay.record_delay(record.stall);
+  record.stall = stall;
   record.round_trip += (round_trip - record.round_trip) / (round_trip > record.round_trip ? 16 : 64);
 }
 
 void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
-  std::vector<Duration> peaks;
-  std::vector<Duration> connected_delays;  // Load closes no connection.
+  const Timing& timing = config_.timing;
+  std::vector<Duration> samples;
+  for (const MemberDelay& delay : delays) {
+    const Record& record = records_[delay.position];
+    samples.push_back(std::max(record.peak_delay.get_peak(), record.stall));
+  }
+  timeout_margin_ = compute_timeout_margin(select_delay(samples, delays.size() / 2), timing.lag_timeout,
+                                           timing.eviction_timeout);
+
+  // More members than expected may have failed, so outstanding delays defer no removal beyond the eviction
+  // timeout.
+  const Duration max_outstanding_delay = (timing.eviction_timeout + timeout_margin_) / kFailureDelayFactor;
+  samples.clear();
   for (const MemberDelay& delay : delays) {
     PeakDelay& peak = records_[delay.position].peak_delay;
-    peaks.push_back(peak.get_peak());
-    if (delay.is_connected) connected_delays.push_back(std::max(peak.get_peak(), delay.get_longest()));
+    if (delay.is_connected)
+      samples.push_back(std::max(peak.get_peak(), std::min(delay.get_longest(), max_outstanding_delay)));
     peak.decay_peak();
   }
-  const Timing& timing = config_.timing;
-  timeout_margin_ = compute_timeout_margin(select_delay(std::move(peaks), delays.size() / 2),
-                                           timing.lag_timeout, timing.eviction_timeout);
   const LayoutParameters& parameters = classes_.get_parameters();
   const size_t max_failed_count = std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
-  const Duration timeout = timing.get_blocking_timeout() + timeout_margin_;
-  blocking_timeout_ =
-      timeout + compute_timeout_margin(select_delay(std::move(connected_delays), max_failed_count), timeout,
-                                       timing.eviction_timeout);
-  if (blocking_timeout_ > timeout) BATCHSTORE_PROBE("detector.overload_suspected");
+  min_failure_delay_ = kFailureDelayFactor * select_delay(samples, max_failed_count);
 }
 
 PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
@@ -71,11 +77,15 @@ MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> del
   }
   const PositionSet blocking = find_blocking_members(failures.lagging, work);
   for (const MemberDelay& delay : delays) {
-    const Duration blocking_timeout =
-        delay.is_connected ? blocking_timeout_ : timing.get_blocking_timeout() + timeout_margin_;
-    if (delay.get_longest() > timing.eviction_timeout + timeout_margin_ ||
-        (blocking.contains(delay.position) &&
-         (delay.is_stopping || delay.get_longest() > blocking_timeout))) {
+    const bool is_blocking = blocking.contains(delay.position);
+    const Duration timeout = (is_blocking ? std::min(timing.get_blocking_timeout(), timing.eviction_timeout)
+                                          : timing.eviction_timeout) +
+                             timeout_margin_;
+    if (delay.get_longest() <= timeout && !(is_blocking && delay.is_stopping)) continue;
+    // Load closes no connection.
+    if (delay.is_connected && !delay.is_stopping && delay.get_longest() <= min_failure_delay_) {
+      BATCHSTORE_PROBE("detector.overload_suspected");
+    } else {
       failures.failed.insert(delay.position);
     }
   }

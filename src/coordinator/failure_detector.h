@@ -44,16 +44,17 @@ class FailureDetector {
   // What the last detection added to every timeout, from the median member's peak delay. A load that slows
   // most members is no failure of any.
   Duration get_timeout_margin() const { return timeout_margin_; }
-  // The delay after which the last detection removed a connected member that blocks work. It also follows the
-  // slowest member that must be healthy, so a load that slows more members than can fail removes none.
-  Duration get_blocking_timeout() const { return blocking_timeout_; }
+  // The last detection removed no connected member with a shorter delay. It follows the slowest member that
+  // must be healthy, so a load that slows more members than can fail removes none.
+  Duration get_min_failure_delay() const { return min_failure_delay_; }
   // Returns the members of `readable` that answer far more slowly than the rest, slowest first and only as
   // many as leave at most f positions unused. Nearly every batch would wait for one of them.
   PositionSet find_slow_members(const PositionSet& readable) const;
 
  private:
   struct Record {
-    PeakDelay peak_delay;
+    PeakDelay peak_delay;   // Of the delays that have ended, and so were no failure.
+    Duration stall{};       // In the last reply.
     Duration round_trip{};  // Rises faster than it falls, since a server speeds up without reads.
   };
 
@@ -64,7 +65,7 @@ class FailureDetector {
   const ClusterConfig& config_;
   std::vector<Record> records_;
   Duration timeout_margin_{};
-  Duration blocking_timeout_ = config_.timing.get_blocking_timeout();
+  Duration min_failure_delay_{};
 };
 
 }  // namespace batchstore

@@ -228,7 +228,7 @@ std::optional<Position> Leader::find_session(ServerId server) {
 void Leader::handle_server_disconnect(ServerId server) { find_session(server); }
 
 void Leader::contact_server(ServerId server) {
-  const bool can_send = context_.links.prepare_link(server);
+  const bool can_send = context_.links.prepare_link(server, monitor_.get_blocking_timeout());
   const std::optional<Position> position = find_session(server);
   if (!can_send) return;
   if (position) return send_heartbeat(*position);

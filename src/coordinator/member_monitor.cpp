@@ -41,10 +41,15 @@ void MemberMonitor::update_failed_members() {
                          .is_throttled = group_.is_throttled()};
   if (work.is_throttled) BATCHSTORE_PROBE("leader.writes_throttled");
   const MemberFailures previous = std::exchange(failures_, detector_.detect_failures(measure_delays(), work));
-  const PositionSet partitioned = partitions_.find_partitioned_members(failures_.silent, context_.get_time(),
-                                                                       detector_.get_blocking_timeout());
+  const PositionSet partitioned =
+      partitions_.find_partitioned_members(failures_.silent, context_.get_time(), get_blocking_timeout());
   failures_.failed |= partitioned;
   log_changes(previous, partitioned);
+}
+
+Duration MemberMonitor::get_blocking_timeout() const {
+  return std::max(context_.get_timing().get_blocking_timeout() + detector_.get_timeout_margin(),
+                  detector_.get_min_failure_delay());
 }
 
 void MemberMonitor::log_changes(const MemberFailures& previous, const PositionSet& partitioned) const {

@@ -16,6 +16,8 @@ class MemberMonitor {
   void update_failed_members();
 
   const PositionSet& get_lagging() const { return failures_.lagging; }
+  // No connected member with a shorter delay is removed under the current load.
+  Duration get_blocking_timeout() const;
   // Returns the positions with a session that answer in time.
   PositionSet find_responsive_members() const;
   PositionSet find_readable_members() const;

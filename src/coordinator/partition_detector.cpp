@@ -6,29 +6,47 @@ namespace batchstore {
 
 PositionSet PartitionDetector::find_partitioned_members(const PositionSet& excluded_positions, Duration now,
                                                         Duration timeout) {
-  // Load delays a Prepare, but only a partition keeps it from arriving while both ends probe their peers.
-  // A new view may abort it instead.
-  if (probed_link_ && (get_stalled_holders(probed_link_->reporter).contains(probed_link_->holder) ||
-                       group_.view.epoch != probed_link_->epoch)) {
-    const Duration age = now - probed_link_->start_time;
-    const bool has_expired = age >= timeout + group_.config.timing.get_settle_timeout();
-    if (age < timeout || (!has_expired && is_congested(*probed_link_))) return {};
-    const PositionSet side = choose_side(*probed_link_, excluded_positions);
-    if (!side.empty() || has_expired) probed_link_.reset();
-    return side;
+  // Load delays a Prepare, but only a partition keeps it from arriving. A new view may abort it instead.
+  if (probed_link_ && !get_stalled_holders(probed_link_->reporter).contains(probed_link_->holder) &&
+      (!probed_link_->is_probing || group_.view.epoch == probed_link_->epoch)) {
+    probed_link_.reset();
   }
-  probed_link_.reset();
+  if (!probed_link_) choose_link(excluded_positions, now);
+  if (!probed_link_) return {};
+  ProbedLink& link = *probed_link_;
+  if (link.is_probing) return evaluate_probes(excluded_positions, now, timeout);
+  // The reporter has already waited for the blocking timeout.
+  if (now - link.progress_time + group_.config.timing.get_blocking_timeout() < timeout) return {};
+  link.is_probing = true;
+  link.progress_time = now;
+  probe_requests_.insert(link.reporter);
+  probe_requests_.insert(link.holder);
+  return {};
+}
+
+void PartitionDetector::choose_link(const PositionSet& excluded_positions, Duration now) {
   const PositionSet members = group_.active - group_.lagging - excluded_positions;
   for (const Position reporter : members) {
     const PositionSet stalled = get_stalled_holders(reporter) & members;
     if (stalled.empty()) continue;
     probed_link_ = {
-        .reporter = reporter, .holder = *stalled.begin(), .start_time = now, .epoch = group_.view.epoch};
-    probe_requests_.insert(reporter);
-    probe_requests_.insert(probed_link_->holder);
-    break;
+        .reporter = reporter, .holder = *stalled.begin(), .epoch = group_.view.epoch, .progress_time = now};
+    return;
   }
-  return {};
+}
+
+PositionSet PartitionDetector::evaluate_probes(const PositionSet& excluded_positions, Duration now,
+                                               Duration timeout) {
+  ProbedLink& link = *probed_link_;
+  const PositionSet reporter_misses = get_unreachable_members(link.reporter) - excluded_positions;
+  const PositionSet holder_misses = get_unreachable_members(link.holder) - excluded_positions;
+  const size_t unanswered_count = reporter_misses.size() + holder_misses.size();
+  if (unanswered_count < std::exchange(link.unanswered_count, unanswered_count)) link.progress_time = now;
+  // Each member is on one side of a partition, so one end reaches it. Otherwise the probes may only be slow.
+  const Duration margin =
+      reporter_misses.intersects(holder_misses) ? group_.config.timing.get_settle_timeout() : Duration{};
+  if (now - link.progress_time < timeout + margin) return {};
+  return choose_side(*std::exchange(probed_link_, std::nullopt), excluded_positions);
 }
 
 bool PartitionDetector::take_probe_request(Position position) {
@@ -52,12 +70,6 @@ PositionSet PartitionDetector::get_unreachable_members(Position position) const 
     if (std::ranges::count(peers, group_.view.members[peer].server) != 0) members.insert(peer);
   }
   return members;
-}
-
-// Each member is on one side of a partition, so one end of a link across it reaches that member.
-bool PartitionDetector::is_congested(const ProbedLink& link) const {
-  const PositionSet missed = get_unreachable_members(link.reporter) & get_unreachable_members(link.holder);
-  return 2 * missed.size() >= group_.active.size();
 }
 
 // If a partition separates two sets, such as hosts or racks, each end of a link across it misses the other

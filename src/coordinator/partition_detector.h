@@ -10,8 +10,9 @@ class PartitionDetector {
  public:
   explicit PartitionDetector(const GroupState& group) : group_(group) {}
 
-  // Has both ends of one stalled link probe their peers. Returns the members to evict if they have missed
-  // each other for `timeout`. Ignores `excluded_positions`. Call once per heartbeat interval.
+  // Has both ends of a link that is stalled for `timeout` probe their peers. Returns the members to evict if
+  // the ends miss each other, and have reached no further peer for `timeout`. Ignores `excluded_positions`.
+  // Call once per heartbeat interval.
   PositionSet find_partitioned_members(const PositionSet& excluded_positions, Duration now, Duration timeout);
   // Returns true once per request that the member should probe its peers.
   bool take_probe_request(Position position);
@@ -22,15 +23,19 @@ class PartitionDetector {
   struct ProbedLink {
     Position reporter = 0;
     Position holder = 0;
-    Duration start_time{};
-    Epoch epoch = 0;
+    Epoch epoch = 0;  // When it was chosen.
+    bool is_probing = false;
+    Duration progress_time{};  // When it was chosen, the probes began, or one was answered.
+    size_t unanswered_count = 0;
   };
 
   const PositionSet& get_stalled_holders(Position reporter) const {
     return group_.sessions[reporter].reply.health.stalled_holders;
   }
   PositionSet get_unreachable_members(Position position) const;
-  bool is_congested(const ProbedLink& link) const;
+  void choose_link(const PositionSet& excluded_positions, Duration now);
+  // Requires probed_link_, and resets it once its probes have ended.
+  PositionSet evaluate_probes(const PositionSet& excluded_positions, Duration now, Duration timeout);
   PositionSet choose_side(const ProbedLink& link, const PositionSet& excluded_positions) const;
 
   const GroupState& group_;

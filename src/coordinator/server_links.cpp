@@ -24,7 +24,7 @@ std::optional<ServerId> ServerLinks::find_server(ConnectionId connection) const 
   return entry == connections_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool ServerLinks::prepare_link(ServerId server) {
+bool ServerLinks::prepare_link(ServerId server, Duration min_timeout) {
   const Timing& timing = environment_.config.timing;
   const Duration now = environment_.runtime.get_time();
   ServerLink& link = links_.at(server);
@@ -32,7 +32,8 @@ bool ServerLinks::prepare_link(ServerId server) {
   // connection is kept longer: replacing it takes a view change.
   const Duration timeout =
       2 * timing.get_settle_timeout() + (link.has_replied ? timing.eviction_timeout : Duration{});
-  if (link.connection != 0 && std::min(link.get_silence(now), now - link.connect_time) > timeout) {
+  if (link.connection != 0 &&
+      std::min(link.get_silence(now), now - link.connect_time) > std::max(timeout, min_timeout)) {
     close_link(server);
   }
   if (link.connection == 0) {

@@ -41,8 +41,9 @@ class ServerLinks {
   // The first frame of each connection.
   const TopologyFrame& get_topology() const { return topology_; }
 
-  // Reconnects if it is time to. Returns false if a message should not be sent now.
-  bool prepare_link(ServerId server);
+  // Reconnects if it is time to. Returns false if a message should not be sent now. A connection that is
+  // silent for less than `min_timeout` is kept.
+  bool prepare_link(ServerId server, Duration min_timeout = {});
 
   void send_probe(ServerId server, const LeaderProbe& probe);
   // Clears `heartbeat.is_datagram` if it must use the stream.

@@ -31,21 +31,12 @@ void PeerProber::on_frame(ConnectionId connection, Role /*peer_role*/, Bytes /*f
   context_.environment.network.close(connection);
   absl::erase_if(unanswered_probes_,
                  [&](const auto& entry) { return entry.second.connection == connection; });
-  // While replies keep arriving, the others may only be queued behind them.
-  const Duration now = context_.get_time();
-  for (auto& [server, probe] : unanswered_probes_) {
-    if (!is_overdue(probe, now)) probe.start_time = now;
-  }
-}
-
-bool PeerProber::is_overdue(const Probe& probe, Duration now) const {
-  return now - probe.start_time >= context_.get_timing().lag_timeout;
 }
 
 std::vector<ServerId> PeerProber::list_unreachable_peers() const {
   std::vector<ServerId> peers;
   for (const auto& [server, probe] : unanswered_probes_) {
-    if (is_overdue(probe, context_.get_time())) peers.push_back(server);
+    if (context_.get_time() - probe.start_time >= context_.get_timing().lag_timeout) peers.push_back(server);
   }
   return peers;
 }

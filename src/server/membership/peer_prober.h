@@ -24,7 +24,6 @@ class PeerProber final : private NetworkHandler {
 
   void send_probes();
   void send_probe(ServerId server, Probe& probe);
-  bool is_overdue(const Probe& probe, Duration now) const;
   void on_frame(ConnectionId connection, Role peer_role, Bytes frame) override;
   void on_disconnect(ConnectionId /*connection*/, const absl::Status& /*cause*/) override {}
 

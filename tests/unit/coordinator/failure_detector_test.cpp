@@ -62,6 +62,14 @@ TEST_F(FailureDetectorTest, RemovesMoreMembersThanCanFailAfterTheEvictionTimeout
   EXPECT_EQ(detect_failures(6, {.silence = 2001ms}).failed, make_range(0, 6));
 }
 
+TEST_F(FailureDetectorTest, OutlastsTheEvictionTimeoutOnlyAfterLongStallsHaveEnded) {
+  for (Position position = 0; position < 6; ++position) detector_.record_reply(position, 0ms, 3s);
+  EXPECT_EQ(detect_failures(6, {.stall = 3s}).failed, make_range(0, 6));
+  for (Position position = 0; position < 6; ++position) detector_.record_reply(position, 0ms, 0s);
+  EXPECT_TRUE(detect_failures(1, {.stall = 11s}).failed.empty());
+  EXPECT_EQ(detect_failures(1, {.stall = 12s}).failed, make_range(0, 1));
+}
+
 TEST_F(FailureDetectorTest, ExtendsAllTimeoutsWhileMostMembersHaveBeenSlow) {
   for (Position position = 0; position < 8; ++position) detector_.record_reply(position, 300ms, 0ms);
   EXPECT_TRUE(detect_failures(3, {.silence = 700ms}).lagging.empty());
