@@ -1,5 +1,5 @@
-// Measures how many plan requests per second one running leader answers. Each connection keeps one request
-// for uniformly random rows of the cluster's first table in flight, and reads no symbol.
+// Measures how many plan requests per second one running leader answers. Each connection keeps one message of
+// requests for uniformly random rows of the cluster's first table in flight, and reads no symbol.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -23,6 +23,7 @@ struct Options {
   uint32_t thread_count = 6;
   uint32_t connection_count = 300;
   uint32_t item_count = 32;
+  uint32_t batch_size = 1;
   uint32_t seconds = 5;
 };
 
@@ -66,11 +67,20 @@ class PlanLoad : private NetworkHandler {
     if (decode_message(frame, reply_)) {
       if (reply_.is_not_leader)
         on_disconnect(0, absl::FailedPreconditionError("--coordinator no longer leads"));
-      if (reply_.plans.empty()) return;
-      ++(reply_.plans[0].code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
+      for (const EncodedPlan& plan : reply_.plans)
+        ++(plan.code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
+      if (reply_.plans.empty() || reply_.plans.back().request_id % options_.batch_size != 0) return;
     } else {
       adopt_catalog(frame);
     }
+    batch_.requests.clear();
+    for (Buffer& storage : encoded_requests_)
+      batch_.requests.push_back(encode_plan_request(draw_request(), storage));
+    send_message(*network_, connection, batch_);
+    batch_.first_request_id += options_.batch_size;
+  }
+
+  const PlanRequest& draw_request() {
     request_.items.clear();
     while (request_.items.size() < options_.item_count) {
       const RowLocation row = placement_.value().locate_row(loop_->generate_random() % row_count_);
@@ -78,10 +88,7 @@ class PlanLoad : private NetworkHandler {
       request_.items.push_back(
           {row.stripe, row.pattern, layout_->get_plain_position(row.pattern, row.slot), row.slot});
     }
-    send_message(*network_, connection,
-                 PlanRequestBatch{.group = config_.coordinators[options_.coordinator].group,
-                                  .first_request_id = ++request_.request_id,
-                                  .requests = {encode_plan_request(request_, encoded_request_)}});
+    return request_;
   }
 
   void adopt_catalog(Bytes frame) {
@@ -108,8 +115,9 @@ class PlanLoad : private NetworkHandler {
   std::unique_ptr<Network> network_;
   std::optional<Placement> placement_;
   uint64_t row_count_ = 0;
-  PlanRequest request_;
-  Buffer encoded_request_;
+  PlanRequest request_{.allows_copies = true};
+  std::vector<Buffer> encoded_requests_{options_.batch_size};
+  PlanRequestBatch batch_{.group = config_.coordinators.at(options_.coordinator).group};
   PlanBatch reply_;
 };
 
@@ -122,6 +130,8 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--connections", options.connection_count);
   app.add_option("--items", options.item_count, "Rows per request");
+  app.add_option("--batch", options.batch_size, "Requests per message, as from a gateway")
+      ->check(CLI::Range(size_t{1}, kMaxPlanBatchRequests));
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 

@@ -60,6 +60,7 @@ struct Arguments {
   double initial_load = 0.95;
   double precision = 0.01;
   bool is_cold = false;
+  bool counts_cpu_time = false;
   double takeover_round = 0;
 };
 
@@ -84,12 +85,12 @@ void print_trial(double load_fraction, const TrialReport& trial) {
              "load={:.3f} {} rows={:.0f} p50={:.1f} p99={:.1f} max={:.0f} late_rounds={:.0f} "
              "sustained={} tokens={:.1f} maintenance={:.1f} "
              "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f} "
-             "leader_messages={:.2f} term_probes={:.2f}\n",
+             "leader_messages={:.2f} term_probes={:.2f} leader_cpu={:.2f} gateway_cpu={:.2f}\n",
              load_fraction, trial.has_passed ? "passed" : "failed", trial.row_rate, trial.p50_latency,
              trial.p99_latency, trial.max_latency, trial.late_rounds, trial.is_sustained, trial.token_rate,
              trial.maintenance_rate, trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate,
              trial.lent_round_rate, trial.busy_rate, trial.plan_rate, trial.leader_message_rate,
-             trial.term_probe_rate);
+             trial.term_probe_rate, trial.leader_utilization, trial.gateway_utilization);
 }
 
 // Returns the result as text.
@@ -97,6 +98,7 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
   SimulatedBench bench(cluster, arguments.bench);
   const auto server_count = static_cast<double>(cluster.servers.size());
   const double down_count = std::round(kWorkloads.at(arguments.workload).down_fraction * server_count);
+  if (arguments.counts_cpu_time) bench.add_processors();
   bench.kill_servers(static_cast<size_t>(down_count));
   if (cluster.monitor.get_violation()) return {};
   LoadOptions load = make_load(arguments, cluster.config);
@@ -135,6 +137,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--hot-copy-bytes", arguments.cluster.limits.hot_copy_bytes,
                  "Per server; 0 turns copies off");
   app.add_option("--gateways", arguments.cluster.gateway_count, "With 0, clients ask the leaders");
+  app.add_flag("--count-cpu", arguments.counts_cpu_time, "Give each coordinator and gateway one core");
   app.add_flag("--cold", arguments.is_cold, "Include the warm-up in the measurement");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
   for (CLI::Option* option :

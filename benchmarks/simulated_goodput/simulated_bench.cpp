@@ -13,6 +13,10 @@ constexpr Duration kTimeout = std::chrono::seconds(30);
 constexpr double kMaxLateFraction = 0.01;
 constexpr int kLateRoundsOutsideSearch = 1000;
 
+// Work is charged by the bytes of the messages. See journal/gateways.md for the measurements.
+constexpr Processor::Costs kLeaderCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(7000)};
+constexpr Processor::Costs kGatewayCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(2500)};
+
 }  // namespace
 
 SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options)
@@ -21,6 +25,8 @@ SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& op
   for (uint32_t worker = 0; worker < options.worker_count; ++worker) {
     worker % options.workers_per_host == 0 ? cluster.add_client(options.client)
                                            : cluster.add_client_beside(cluster.clients.back());
+    // As a real client does, it then gets the topology once instead of from every leader.
+    cluster.clients.back().restart_with_config({.coordinators = cluster.config.coordinators});
   }
   if (!cluster.wait_until_quiescent(kTimeout)) return;
   const TableOptions table_options{.row_count = options.row_count, .dimension = options.row_bytes / 4};
@@ -39,6 +45,14 @@ SimulatedBench::SimulatedBench(SimulatedCluster& cluster, const BenchOptions& op
                                        [](const Status&) {});
   }
   events_.run_for(std::chrono::milliseconds(300));
+}
+
+void SimulatedBench::add_processors() {
+  Links& links = cluster_.world.links;
+  for (const Node& node : cluster_.coordinators)
+    links.get_host(node.get_name()).processor = std::make_shared<Processor>(kLeaderCosts);
+  for (const Node& node : cluster_.gateways)
+    links.get_host(node.get_name()).processor = std::make_shared<Processor>(kGatewayCosts);
 }
 
 void SimulatedBench::kill_servers(size_t count) {
@@ -167,7 +181,14 @@ void SimulatedBench::add_counters(double factor, TrialReport& report) const {
     add_count(report.token_rate, status.symbols_served + status.maintenance_tokens);
     add_count(report.maintenance_rate, status.maintenance_tokens);
   }
+  const auto add_busy_time = [&](double& utilization, const Node& node, size_t node_count) {
+    if (const auto& processor = cluster_.world.links.get_host(node.get_name()).processor)
+      utilization += factor * convert_to_rounds(processor->get_busy_time()) / static_cast<double>(node_count);
+  };
+  for (const Node& gateway : cluster_.gateways)
+    add_busy_time(report.gateway_utilization, gateway, cluster_.gateways.size());
   for (const CoordinatorNode& coordinator : cluster_.coordinators) {
+    add_busy_time(report.leader_utilization, coordinator, cluster_.config.group_count);
     const CoordinatorStatus status = coordinator.get_status();
     add_count(report.coded_read_rate, status.coded_reads);
     add_count(report.copy_read_rate, status.copy_reads);

@@ -37,6 +37,9 @@ struct TrialReport {
   double plan_rate = 0;
   double leader_message_rate = 0;  // From and to clients and gateways.
   double term_probe_rate = 0;
+  // The mean share of a core, after add_processors.
+  double leader_utilization = 0;
+  double gateway_utilization = 0;
 };
 
 // Reports wrong rows, stale rows and a failed start to the cluster's monitor.
@@ -45,6 +48,8 @@ class SimulatedBench {
   // Creates an empty table and the workers.
   SimulatedBench(SimulatedCluster& cluster, const BenchOptions& options);
 
+  // Makes coordinators and gateways pay for their packets and their work.
+  void add_processors();
   void kill_servers(size_t count);
   TrialReport run_trial(const LoadOptions& load, const TrialOptions& options);
 
