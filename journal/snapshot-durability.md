@@ -40,6 +40,10 @@ rule covers it, and an assertion checks after each PREPARE that the ledger has i
 Reading the conditions of a final restore showed one more gap: a commit that was rolled forward did not raise the inherited index, so the restore could become final before that commit
 was stable. It now does. No seed or script had shown it.
 
+A later seed found that a snapshot could hold a row beyond its own end. Its entry was written, the table grew, a write to an added row was prepared during the pause, and a new leader rolled it
+forward before the group had its cut. A restore then kept that row, which a rebuilt server would have set to zeros. A resize, and likewise a new optimizer state, now waits for the seal. Copying the table's size at
+the seal was rejected, because a group that the table grows into has a final cut from the start.
+
 ## Model
 
 `snapshots.pml` is separate from the replication model, whose larger instances already do not finish. Its three small instances have 0.3 to 1.0 million states, and each of its 15 rules fails one when removed.

@@ -52,6 +52,7 @@ class CatalogEditor {
       return refuse_change(ReplyCode::kUnknownTable, "snapshot \"{}\" has no {} state", parent->name,
                            get_optimizer_name(command.optimizer));
     }
+    if (has_unsealed_snapshot(*parent)) return defer_change(*parent);
     const TableOptions options = get_state_options(parent->options, command.optimizer);
     if (const absl::Status status = validate_table(parent->name, options); !status.ok())
       return refuse_change(ReplyCode::kInvalidArgument, "optimizer state: {}", std::string(status.message()));
@@ -83,6 +84,7 @@ class CatalogEditor {
                            command.row_count, table->name, table->options.row_count, kMaxRowCount);
     }
     if (command.row_count == table->options.row_count) return {};
+    if (has_unsealed_snapshot(*table)) return defer_change(*table);
     for (TableSpec& other : catalog_.tables) {
       if (other.id == table->id || other.parent_id == table->id)
         grow_table(other, command.row_count, group_count_);
@@ -129,6 +131,19 @@ class CatalogEditor {
   }
 
  private:
+  // A snapshot has the rows and optimizer states of its entry, but until its seal a recovery may still commit
+  // a write into it. So the table gains neither meanwhile.
+  bool has_unsealed_snapshot(const TableSpec& table) const {
+    return std::ranges::any_of(catalog_.tables, [&](const TableSpec& other) {
+      return other.source_id == table.id && other.state == TableState::kCutting;
+    });
+  }
+
+  static CatalogReply defer_change(const TableSpec& table) {
+    return refuse_change(ReplyCode::kVersionMismatch, "a snapshot of table \"{}\" is being created",
+                         table.name);
+  }
+
   static CatalogReply check_named_table(const TableSpec* table) {
     if (table == nullptr || !is_published(table->state) || table->is_temporary())
       return refuse_change(ReplyCode::kUnknownTable, "the table was dropped");

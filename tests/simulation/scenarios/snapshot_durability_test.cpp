@@ -81,6 +81,27 @@ TEST_F(SnapshotDurability, ANewLeaderEvictsNoServerWhileSilentOnesMayLackSymbols
   EXPECT_EQ(cluster_->get_view(0).get_positions(MemberState::kOut).size(), 0);
 }
 
+TEST_F(SnapshotDurability, ATableGainsNoRowsOrOptimizerStatesBeforeTheSeal) {
+  start_cluster({.layout_server_count = 14});
+  create_source({.row_count = 60, .dimension = 4});
+  intercept_frames(MessageType::kProgressReply, FrameAction::kHold);
+  start_snapshot("checkpoint");
+  wait_until([&] { return cluster_->get_catalog().tables.back().state == TableState::kCutting; });
+  const std::vector<TableSpec> tables = cluster_->get_catalog().tables;
+  size_t success_count = 0;
+  for (const CatalogCommand& command : std::vector<CatalogCommand>{
+           ResizeTable{source_, 1000}, CreateOptimizerState{source_, OptimizerKind::kAdagrad}}) {
+    cluster_->clients[1].start_command(command, kCallTimeout, [&](const Result<Catalog>& catalog) {
+      success_count += catalog.ok() ? 1 : 0;
+    });
+  }
+  run_for(500ms);
+  EXPECT_EQ(cluster_->get_catalog().tables, tables);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_snapshot().options.row_count, 60);
+  wait_until([&] { return success_count == 2; });
+}
+
 TEST_F(SnapshotDurability, AnUndecodableSnapshotBlocksNoCatchUp) {
   start_cluster({.code = "replica3"});
   create_source({.row_count = 60, .dimension = 4});
