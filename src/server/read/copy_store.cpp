@@ -20,22 +20,22 @@ CopyStore::CopyStore(const ServerEnvironment& environment, const DeltaLedger& le
 bool CopyStore::handle_load(ConnectionId connection, CopyLoad load) {
   if (load.copy == 0 || load.sources.empty() || load.record_bytes < sizeof(RowTrailer)) return false;
   const CopyId id = load.copy;
-  if (!copies_.contains(id)) {
-    if (status_.hot_copy_bytes + load.record_bytes > environment_.config.limits.hot_copy_bytes) {
-      BATCHSTORE_PROBE("copy.memory_full");
-      ++status_.failed_copy_loads;
-      send_report({.load = std::move(load), .leader = connection}, /*is_loaded=*/false);
-      return true;
-    }
-    status_.hot_copy_bytes += load.record_bytes;
-  } else if (copies_[id].load.record_bytes != load.record_bytes) {
-    return false;
-  }
   schedule_sweep();
   Copy& copy = copies_[id];
+  if (copy.reserved_bytes != 0 && copy.reserved_bytes != load.record_bytes) return false;
   copy.load = load;
   copy.leader = connection;
   copy.use_time = sweep_time_;
+  if (copy.reserved_bytes == 0) {
+    if (status_.hot_copy_bytes + load.record_bytes > environment_.config.limits.hot_copy_bytes) {
+      BATCHSTORE_PROBE("copy.memory_full");
+      ++status_.failed_copy_loads;
+      send_report(copy, /*is_loaded=*/false);
+      resume_waiters(id);  // The empty entry refuses the reads that were planned with this load.
+      return true;
+    }
+    status_.hot_copy_bytes += copy.reserved_bytes = load.record_bytes;
+  }
   ++copy.load_count;
   loader_.start_load(std::move(load), [this, id](Buffer record) { finish_load(id, std::move(record)); });
   return true;
@@ -155,7 +155,7 @@ void CopyStore::sweep_copies() {
     Copy& copy = entry->second;
     if (copy.load_count == 0 && sweep_time_ > copy.use_time + kIdleLoadTimeouts * loader_.get_timeout()) {
       if (!copy.record.empty()) send_report(copy, /*is_loaded=*/false);
-      status_.hot_copy_bytes -= copy.load.record_bytes;
+      status_.hot_copy_bytes -= copy.reserved_bytes;
       entry = copies_.erase(entry);
     } else {
       if (copy.load.is_holder && !copy.record.empty()) apply_committed_deltas(copy);

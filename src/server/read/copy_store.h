@@ -27,7 +27,8 @@ class CopyStore {
     CopyLoad load;  // The last one.
     ConnectionId leader = 0;
     Buffer record;  // At a committed version. Empty until a load succeeds, and after the copy is lost.
-    uint32_t load_count = 0;  // In progress.
+    uint32_t load_count = 0;      // In progress.
+    uint32_t reserved_bytes = 0;  // Of hot_copy_bytes. 0 if its loads were refused.
     Duration use_time{};
   };
   struct Waiter {

@@ -105,6 +105,27 @@ TEST_F(HotCopies, AreOffWithoutMemory) {
   EXPECT_TRUE(grants_.empty());
 }
 
+TEST_F(HotCopies, ThatFindNoMemoryMakeNoReadWait) {
+  start_with_row({.limits = {.hot_copy_bytes = 1500}});
+  read_at_rate(6, 50);
+  std::optional<std::pair<std::string, CopyId>> refused;
+  should_hold_ = [&](const FrameInfo& info) {
+    if (CopyReport report; decode_message(info.frame, report) && !report.is_loaded)
+      refused = {std::string(info.source), report.copy};
+    return false;
+  };
+  read_at_rate(6, 100, /*id=*/kRow + 1);
+  should_hold_ = nullptr;
+  ASSERT_TRUE(refused);
+  const uint64_t wait_count = get_probe_count("copy.read_awaits_load");
+  const uint64_t refusal_count = get_probe_count("copy.read_refused");
+  const auto server = std::ranges::find(cluster_->config.servers, refused->first, &NodeConfig::name);
+  cluster_->message_client.send(server->address, ReadRequest{.copy_items = {{.copy = refused->second}}});
+  run_for(5ms);
+  EXPECT_EQ(get_probe_count("copy.read_awaits_load"), wait_count);
+  EXPECT_EQ(get_probe_count("copy.read_refused"), refusal_count + 1);
+}
+
 TEST_F(HotCopies, ReleaseTheirMemoryWhenTheRowCools) {
   start_with_row({.code = "replica3", .layout_server_count = 9});
   const auto count_bytes = [&] {

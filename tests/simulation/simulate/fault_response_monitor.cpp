@@ -18,7 +18,9 @@ bool has_same_role(const Member& left, const Member& right) {
 }  // namespace
 
 FaultResponseMonitor::FaultResponseMonitor(SimulatedCluster& cluster)
-    : cluster_(cluster), initial_failed_load_count_(count_failed_loads()) {
+    : cluster_(cluster),
+      initial_failed_load_count_(count_failed_loads()),
+      initial_refusal_count_(get_probe_counts()["copy.memory_full"]) {
   const Catalog catalog = cluster.get_catalog();
   // No change has waited for a group that is not active, so it may have an older catalog.
   const uint32_t active_count =
@@ -62,8 +64,11 @@ void FaultResponseMonitor::check_counters() {
   if (const uint64_t count = count_repairs() - initial_repair_count_; count != 0)
     cluster_.monitor.report_violation(
         fmt::format("{} symbols were repaired in a phase without faults", count));
-  // A source whose queue is full refuses a load like any other read.
-  if (has_replaced_rows_ || cluster_.config.limits.queued_reads < Limits{}.queued_reads) return;
+  // A source refuses a load if its queue is full, or if it had no memory for its own copy.
+  if (has_replaced_rows_ || cluster_.config.limits.queued_reads < Limits{}.queued_reads ||
+      get_probe_counts()["copy.memory_full"] != initial_refusal_count_) {
+    return;
+  }
   if (const uint64_t count = count_failed_loads() - initial_failed_load_count_; count != 0)
     cluster_.monitor.report_violation(fmt::format("{} copy loads failed in a phase without faults", count));
 }

@@ -25,6 +25,7 @@ class FaultResponseMonitor {
   std::vector<Fence> last_fences_;  // By group.
   uint64_t initial_repair_count_ = count_repairs();
   uint64_t initial_failed_load_count_;
+  uint64_t initial_refusal_count_;
   bool has_replaced_rows_ = false;  // By a drop or a restore, which fails the loads in progress.
 };
 
