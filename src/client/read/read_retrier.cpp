@@ -89,7 +89,8 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
 
 void ReadRetrier::watch_reads(ReadBatch& batch) {
   batch.plan.loss_timeout = compute_loss_timeout(batch);
-  batch.set_timer(batch.plan.arrival_time + get_hedge_delay(batch));
+  // The lookup awaits the last round anyway, so an earlier hedge would gain nothing.
+  batch.set_timer(std::max(batch.plan.arrival_time + get_hedge_delay(batch), batch.plan.last_round_time));
 }
 
 void ReadRetrier::check_late_reads(ReadBatch& batch) {

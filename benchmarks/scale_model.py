@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Measures the scale model: 480 servers at a budget of 500, and 300 workers that are new in each case.
+
+Needs an otherwise idle 32-core machine, since it counts the CPU time of all processes. TMPDIR selects the disk.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+SERVER_COUNT = 480
+START_DELAY_SECONDS = 7  # Release 0.4.0 needs it to connect.
+LOOKUPS = "--zipf 1.1 --update-rate 200 --cache-bytes 0 --rate"
+CACHES = "--zipf 1.1 --update-rate 200 --cache-bytes 25165824 --workers-per-host 8 --rate"
+CASES = {
+    "updates": "--zipf 0 --update-rate 200 --cache-bytes 0 --rate 64",
+    "reference": f"{LOOKUPS} 150000",
+    "busy": f"{LOOKUPS} 210000",
+    "roofline": f"{LOOKUPS} 290000",
+    "overload": f"{LOOKUPS} 600000",
+    "caches": f"{CACHES} 800000",
+    "caches_high": f"{CACHES} 1200000",
+    "tenfold_updates": "--zipf 1.1 --update-rate 2000 --cache-bytes 0 --rate 150000",
+}
+REPORT_FIELDS = {
+    "p50": "batch_p50_ms",
+    "p99": "batch_p99_ms",
+    "write_p99": "write_p99_ms",
+    "failed": "failed_batches",
+    "hedges": "hedged_reads",
+    "busy": "busy_replies",
+    "wrong": "wrong_rows",
+    "stale": "stale_rows",
+}
+
+
+def read_cpu_seconds() -> float:
+    user, nice, system, _, _, interrupt, soft_interrupt = map(
+        int, Path("/proc/stat").read_text().split()[1:8]
+    )
+    return (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_busy_cores(seconds: float) -> float:
+    initial_seconds = read_cpu_seconds()
+    time.sleep(seconds)
+    return (read_cpu_seconds() - initial_seconds) / seconds
+
+
+class ScaleModel:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.bench = ("bench", "--cluster", directory / "cluster.toml", "--rows", 200_000)
+
+    def start_command(self, *arguments: object) -> "subprocess.Popen[bytes]":
+        return subprocess.Popen([self.executable, *map(str, arguments)], stdout=subprocess.PIPE)
+
+    def run_command(self, *arguments: object) -> bytes:
+        command = [str(argument) for argument in (self.executable, *arguments)]
+        return subprocess.run(command, capture_output=True, check=True).stdout
+
+    def count_evictions(self) -> int:
+        """Returns the evictions by the present leaders."""
+        status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
+        return sum(group["evictions"] for group in status["groups"])
+
+    def run_case(self, options: str, seconds: int) -> dict[str, Any]:
+        start_time = time.time() + START_DELAY_SECONDS
+        timing = ("--seconds", seconds, "--timeout", 5, "--start-at", start_time)
+        process = self.start_command(
+            *self.bench, *options.split(), *timing, "--workers", 300, "--seed", 1, "--timeline", "--json"
+        )
+        time.sleep(start_time + 2 - time.time())
+        busy_cores = measure_busy_cores(seconds - 2)
+        report = json.loads(process.communicate()[0])
+        steady_intervals = report["timeline"][20 : 10 * seconds]
+        return {
+            "rows/s": sum(interval["verified_rows"] for interval in steady_intervals) / (seconds - 2),
+            **{name: report[field] for name, field in REPORT_FIELDS.items()},
+            "cpu_ms/s": 1000 * busy_cores,
+            "first_p99": max(interval["batch_p99_ms"] for interval in report["timeline"][:20]),
+        }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", default=list(CASES), help=f"any of {', '.join(CASES)}")
+    parser.add_argument("--executable", type=Path, default=Path("build/release/batchstore"))
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        model = ScaleModel(arguments.executable, Path(name))
+        size = ("--servers", SERVER_COUNT, "--read-budget", 500)
+        model.run_command("cluster", "up", "--dir", name, *size, *arguments.cluster_options.split())
+        try:
+            model.run_command(*model.bench, "--load-only")
+            os.sync()
+            print(f"idle cpu_ms/s={1000 * measure_busy_cores(3):.0f}")
+            for case in arguments.cases:
+                result = model.run_case(CASES[case], arguments.seconds)
+                print(case, *(f"{field}={value:.0f}" for field, value in result.items()), flush=True)
+            print(f"evictions={model.count_evictions()}")
+        finally:
+            model.run_command("cluster", "down", "--dir", name)
+
+
+if __name__ == "__main__":
+    main()

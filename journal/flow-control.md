@@ -1,0 +1,72 @@
+# One flow controller
+
+## Problem
+
+Admission counted only tokens. When CPU time or packets were the limit, nothing bounded the work in progress. Three alternating runs of the
+scale model from new clients, on an idle 32-core machine, completed 4,000, 80,000 and 160,000 of 210,000 offered rows/s with 0.4.0.
+Four mechanisms limited lookups (`LookupQueue`, `ReadWindow`, `ReadAdmission`, `is_plan_late`), and none counted a row until it arrived.
+
+## Which signal
+
+Only the last option was built. The others were rejected by these arguments.
+
+| option | objection |
+|---|---|
+| A fixed number of lookups | Four prevented the collapse, but fill no 100 ms path. |
+| BBR: twice the delivery rate times the lowest round trip | On VMs the median lookup takes over ten times the lowest round trip without any overload, so the window would be below one lookup. |
+| Vegas: a fixed number of queued lookups per client | The total queue grows with the client count. The 9 to 16 that those VMs need are 1 s of queue for 300 clients on one machine. |
+| Probing for throughput | Each of 300 clients gains from a larger window, until all lose. |
+| **A target queueing delay,** as in Swift and FAST | Independent of the client count. The target is a constant, 100 ms, because no ratio to the lowest latency separates jitter from overload. |
+
+The price is that a light client sees about 100 ms of queue while others overload the CPUs. The leader's horizon still holds token overload to 50 rounds.
+
+Growth uses target / delay, and decrease (base + target) / (base + delay). The first alone would oscillate on a long path, since its gain is the
+ratio of the round trip to the target. The second alone would take ten round trips to open a 100 ms path.
+
+## What the simulator found
+
+Hosts now have a `Processor`, with a cost per packet, frame and byte. `resource_overload_test.cpp` draws the bottleneck (each server's core, one
+shared core, the leader, or the clients' link), the load and the trigger. The first controller failed 9 of 96 such tests, some by collapse.
+
+| fault | symptom | fix | failures afterwards |
+|---|---|---|---|
+| A window that had never been full shrank from its nominal size, and admitted more work meanwhile. The loss timeout was fixed when a read was sent. | Queues of 1 s; thousands of queued reads counted as lost; 15 to 65% of capacity. | A decrease starts from the most rows that the window has held. The loss timeout follows the current latency. | 2 of 192 |
+| Each row was a sample. | Without a read budget, one server's queue grew for seconds, since 14 of 15 samples asked for growth; 45% of capacity. | One sample per plan: its slowest read. | 0 of 400 |
+
+The first row also changed the recovery test, which had allowed less time than the backlog needs to drain.
+An earlier rule, that a window grows only while half full, grew by a third per round trip instead of doubling, because rows complete in bursts.
+
+## Hedges without a plan
+
+A hedge now stays in its batch, so a row is in one batch at a time, and the code that reconciled attempts across batches is gone.
+`server_stalls --warmup 1 --seconds 1.5`, seed 1, in ms:
+
+| case | 0.4.0: p50, p99, hedges | now |
+|---|---|---|
+| Round trip 0.2 ms, servers paused 5% of the time | 2.7, 22.5, 48,000 | 2.4, 9.0, 46,000 |
+| Round trip 12 ms, paused 14% | 58.6, 98.3, 53,000 | 58.4, 108.5, 6,500 |
+
+The second p99 is 10% worse, for an eighth of the hedges: the delay now grows with the queueing, which keeps hedges out of an overload.
+
+**Wrong guess:** that all retries could stay on datagrams. Two of 400 seeds timed out, because restarted servers ignored the datagrams of old
+connections. The first retry is a datagram, and later ones use the stream. A hedge also went to a member that the leader knew to be slow, so
+plans now leave those out of their readable positions.
+
+## Serving before the round
+
+A server whose bucket is full answers its next read at once. Spending half of the bucket in that way would save more wake-ups, but would make
+bursts of 8 symbols in one round normal, so it was not built. At 98% of the roofline in `simulated_goodput`, p50 and p99 went from 8.1 and 15.6
+rounds to 8.0 and 15.5: at that load a bucket is rarely full.
+
+## Result
+
+That change, with the relative failure detection and the datagram heartbeats, but before datagram sessions and gateways (0e15929). Three alternating runs
+of the scale model from new clients on an idle machine, in thousand rows/s completed and p99 in ms. The host disturbed the first run of 0.4.0.
+
+| offered | 0.4.0 | 0e15929 |
+|---|---|---|
+| 150,000 | 20, 149, 149; 7,537, 98, 46 | 149 each; 30, 19, 25 |
+| 210,000 | 4, 80, 160; timeouts | 209 each; 184, 406, 553 |
+| 290,000 | 39, 118, 191; timeouts | 236, 274, 272; 4,424, 1,794, 2,327 |
+
+At 290,000 it sent 48,000 to 126,000 hedges. Since then, a read is not hedged before its plan's last round, which the lookup awaits anyway.
