@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures the scale model: 480 servers at a budget of 500, and 300 workers that are new in each case.
 
-Needs an otherwise idle 32-core machine, since it counts the CPU time of all processes. TMPDIR selects the disk.
+Needs an otherwise idle 32-core machine, since it counts the CPU time of all processes.
+TMPDIR selects the disk.
 """
 
 import argparse

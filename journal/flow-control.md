@@ -36,6 +36,10 @@ shared core, the leader, or the clients' link), the load and the trigger. The fi
 The first row also changed the recovery test, which had allowed less time than the backlog needs to drain.
 An earlier rule, that a window grows only while half full, grew by a third per round trip instead of doubling, because rows complete in bursts.
 
+**Wrong guess:** that a lost datagram means congestion, as in TCP. It halved the window, and its wait counted as a latency sample. On a path that loses
+30 to 100% of its datagrams, the window fell to its minimum and the loss timeout grew to a quarter of the call's, so one seed in 1,000 timed out. Only answered
+reads are samples now. Queues show as delay before they overflow.
+
 ## Hedges without a plan
 
 A hedge now stays in its batch, so a row is in one batch at a time, and the code that reconciled attempts across batches is gone.
@@ -54,9 +58,18 @@ plans now leave those out of their readable positions.
 
 ## Serving before the round
 
-A server whose bucket is full answers its next read at once. Spending half of the bucket in that way would save more wake-ups, but would make
-bursts of 8 symbols in one round normal, so it was not built. At 98% of the roofline in `simulated_goodput`, p50 and p99 went from 8.1 and 15.6
-rounds to 8.0 and 15.5: at that load a bucket is rarely full.
+At first, only a server with a full bucket answered its next read at once. At 98% of the roofline in `simulated_goodput` that changed nothing,
+since a bucket is rarely full there. Now the top quarter of the bucket may be spent early. No (term, round) repeats, and the limit of w + 16 symbols stays.
+105 encrypted servers at a budget of 500, two alternating runs on a shared machine:
+
+| rows/s | early tokens | wake-ups per row | nodes' CPU time per row, µs | p50, ms |
+|---|---|---|---|---|
+| 33,000 | 1 | 1.03, 1.05 | 56.7, 56.6 | 5.2, 5.4 |
+| | 4 | 0.88, 0.90 | 46.3, 49.5 | 4.7, 3.7 |
+| 55,000 | 1 | 1.02 | 48.1, 44.5 | 7.4 |
+| | 4 | 0.80 | 41.1, 38.4 | 3.9, 5.2 |
+
+Eight gained little more, and would leave less for the jitter of reads that are due.
 
 ## Result
 

@@ -47,7 +47,7 @@ class CongestionWindow {
 
   // A window grows only to twice the cost that it has held.
   void record_completion(size_t cost, double factor);
-  // For work that was answered with BUSY, was lost, or timed out.
+  // For work that was answered with BUSY, or timed out.
   void record_overload(size_t cost);
 
  private:

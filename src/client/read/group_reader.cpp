@@ -91,8 +91,7 @@ void GroupReader::on_view_change() {
 void GroupReader::settle_batch(ReadBatch& batch) {
   if (batch.get_phase() == ReadBatch::Phase::kReading && batch.get_open_count() == 0 &&
       batch.plan.timing.row_count != 0) {
-    batch.get_flow().record_batch(std::exchange(batch.plan.timing, {}),
-                                  context_.runtime.get_time() - batch.plan.last_round_time);
+    batch.get_flow().record_batch(std::exchange(batch.plan.timing, {}));
   }
   batch.is_complete() ? release_batch(batch) : batch.update_window();
   context_.flow_controller.schedule_steps();

@@ -37,9 +37,10 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
           .row_count = plan.row_count};
 }
 
-void ReadFlow::record_row(Duration now, const PlanTiming& timing, Duration latency, Duration round_delay) {
+void ReadFlow::record_row(Duration now, PlanTiming& timing, Duration latency, Duration round_delay) {
   read_base_.add_sample(now, latency);
   update_quantile(timing.read_count, latency - round_delay);
+  timing.slowest_read = std::max(timing.slowest_read, latency - round_delay);
 }
 
 // The steps up and down cancel when kLatencyQuantile of the samples are below the estimate. The reads of one
@@ -51,7 +52,8 @@ void ReadFlow::update_quantile(size_t read_count, Duration latency) {
                             kMinHedgeDelay / (2 * kQueueDelayFactor));
 }
 
-void ReadFlow::record_batch(const PlanTiming& timing, Duration latency) {
+void ReadFlow::record_batch(const PlanTiming& timing) {
+  const Duration latency = timing.slowest_read;
   const Duration queue_delay =
       timing.plan_queue_delay + std::max(latency - read_base_.get_value(), Duration{});
   const double factor = compute_window_factor(queue_delay, timing.target_delay,

@@ -13,7 +13,8 @@ struct PlanTiming {
   Duration target_delay{};
   double max_window_factor = 0;  // What the plan's backlog allows.
   size_t read_count = 0;
-  size_t row_count = 0;  // Cache hits included.
+  size_t row_count = 0;     // Cache hits included.
+  Duration slowest_read{};  // After its round.
 };
 
 class ReadFlow {
@@ -34,14 +35,10 @@ class ReadFlow {
   };
   PlanTiming record_plan(Duration now, const PlanSample& plan);
   // A row arrived `latency` after its plan, and was granted a round that started `round_delay` after it.
-  void record_row(Duration now, const PlanTiming& timing, Duration latency, Duration round_delay);
-  // A read is still unanswered `latency` after its round, and will give no other sample.
-  void record_abandoned_read(const PlanTiming& timing, Duration latency) {
-    update_quantile(timing.read_count, latency);
-  }
-  // No read of a plan is awaited any more, `latency` after its last round. The window follows this slowest
-  // read: a mean would let one server's queue grow without limit.
-  void record_batch(const PlanTiming& timing, Duration latency);
+  void record_row(Duration now, PlanTiming& timing, Duration latency, Duration round_delay);
+  // No read of a plan is awaited any more. The window follows the slowest that was answered. A mean would let
+  // one server's queue grow without limit, and a lost read may have met a lossy path rather than a queue.
+  void record_batch(const PlanTiming& timing);
 
   // Returns how long after its round a read is late.
   Duration get_hedge_delay() const;

@@ -63,7 +63,7 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
   if (attempt.is_hedge) {
     ReadAttempt& original = batch.get_attempts()[attempt.item];
     original.needs_plan = true;
-  } else if (failure == ReadFailure::kBusy || failure == ReadFailure::kLost) {
+  } else if (failure == ReadFailure::kBusy) {
     batch.get_flow().get_window().record_overload(1);
   }
   if (!batch.close_attempt(attempt)) return;
@@ -120,7 +120,6 @@ void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
       continue;
     BATCHSTORE_PROBE("client.retried_lost_datagram");
     sender_.report_late_read(batch, read, now);
-    batch.get_flow().record_abandoned_read(batch.plan.timing, now - read.round_time);
     retry_attempt(batch, batch.get_attempt(read), ReadFailure::kLost);
   }
 }
@@ -183,8 +182,6 @@ void ReadRetrier::hedge_attempt(ReadBatch& batch, uint32_t attempt_index, const 
     if (late.is_hedge) {
       BATCHSTORE_PROBE("client.replaced_stalled_hedge");
       batch.close_attempt(late);
-    } else {
-      batch.get_flow().record_abandoned_read(batch.plan.timing, now - batch.get_reads(late)[0].round_time);
     }
     return batch.add_hedge(item, *set, view_, now);
   }

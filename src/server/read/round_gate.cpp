@@ -73,10 +73,11 @@ bool RoundGate::is_expired(Round round, Duration lifetime, Duration now) const {
   return lifetime != Duration{} && now - get_round_start(round) > lifetime;
 }
 
-// An early read takes a token that would overflow the bucket, so it delays no other.
+// Most reads then need one wake-up instead of two. The rest of the bucket absorbs the jitter of due reads.
 Duration RoundGate::get_service_time(Round round, bool is_read) const {
   const Duration granted_time = std::max(get_round_start(round), get_token_time(1));
-  return is_read ? std::min(granted_time, bucket_full_time_) : granted_time;
+  return is_read ? std::min(granted_time, get_token_time(environment_.config.limits.token_burst * 3 / 4 + 1))
+                 : granted_time;
 }
 
 void RoundGate::spend_token(Round round, StripeKey stripe, bool is_maintenance, Duration now) {

@@ -59,15 +59,13 @@ TEST_F(RoundGateTest, RefusesAUsedRoundAnotherTermAndRoundsBeforeItsFirstHeartbe
   EXPECT_EQ(read_symbol(~Round{0}), Admission::kInvalidGrant);
 }
 
-TEST_F(RoundGateTest, ServesEarlyReadsAtOnePerRoundWithoutTheBurst) {
+TEST_F(RoundGateTest, EarlyReadsTakeAQuarterOfTheBurstAndThenOneTokenPerRound) {
   start_gate(16);
-  EXPECT_EQ(read_symbol(kStart + 30), Admission::kPassed);
-  for (Round round = kStart + 31; round < kStart + 40; ++round)
-    EXPECT_EQ(read_symbol(round), Admission::kMustQueue);
+  for (Round round = kStart + 30; round < kStart + 44; ++round) read_symbol(round);
+  EXPECT_EQ(tokens_.size(), 4U);
   run_rounds(12);
-  ASSERT_EQ(tokens_.size(), 10U);
-  for (size_t index = 1; index < tokens_.size(); ++index)
-    EXPECT_GE(tokens_[index].time - tokens_[index - 1].time, kRound);
+  ASSERT_EQ(tokens_.size(), 14U);
+  EXPECT_GE(tokens_.back().time - tokens_.front().time, 10 * kRound);
 }
 
 TEST_F(RoundGateTest, ExpiredReadsCostNoToken) {
@@ -122,7 +120,7 @@ TEST_F(RoundGateTest, ReportsItsLagAndItsNewestRead) {
 
 TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
   config_.limits.queued_reads = 2;
-  start_gate(16);
+  start_gate(2);
   EXPECT_EQ(read_symbol(kStart), Admission::kPassed);
   EXPECT_EQ(read_symbol(kStart + 5), Admission::kMustQueue);
   EXPECT_EQ(read_symbol(kStart + 6), Admission::kMustQueue);
@@ -130,7 +128,7 @@ TEST_F(RoundGateTest, AnswersBusyWhenItsQueueIsFull) {
 }
 
 TEST_F(RoundGateTest, ANewTermFailsQueuedReads) {
-  start_gate(16);
+  start_gate(2);
   read_symbol(kStart);
   read_symbol(kStart + 5);
   gate_->observe_heartbeat(2, Duration{});
