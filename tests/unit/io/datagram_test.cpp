@@ -66,6 +66,22 @@ TEST_P(DatagramTest, DeliversDeferrableDatagramsWhilePollingAndAfterAnIdlePeriod
   }
 }
 
+TEST_P(DatagramTest, ControlDatagramOvertakesABacklogOfOthers) {
+  constexpr size_t kBacklogCount = 400;
+  open_channel();
+  const ConnectionId flooding = client_->connect_lazily(port_.get_address(), client_handler_);
+  ASSERT_TRUE(try_send_texts(*client_, flooding, {"first"}));
+  ASSERT_TRUE(run_until([&] { return !std::exchange(node_handler_.frames, {}).empty(); }));
+  for (size_t index = 0; index < kBacklogCount; ++index)
+    ASSERT_TRUE(try_send_texts(*client_, flooding, {"read"}));
+  ASSERT_TRUE(try_send_texts(*client_, outgoing_, {"heartbeat"}, Urgency::kControl));
+  const auto find_heartbeat = [&] {
+    return std::ranges::find(node_handler_.frames, "heartbeat", &ReceivedFrame::text);
+  };
+  ASSERT_TRUE(run_until([&] { return find_heartbeat() != node_handler_.frames.end(); }));
+  EXPECT_LT(find_heartbeat() - node_handler_.frames.begin(), kBacklogCount / 2);
+}
+
 TEST_P(DatagramTest, HasNoCapacityIfTheProbeIsNotAnswered) {
   start_node();
   introduce_connection(outgoing_ = connect_client());
