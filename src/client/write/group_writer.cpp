@@ -49,6 +49,7 @@ void GroupWriter::release_window(const Write& write) {
 
 void GroupWriter::remove_source(const WriteSource& source, bool has_open_rows) {
   window_.remove_source(source);
+  if (window_.can_start_rows()) set_timer({});
   if (!has_open_rows) return;
   const bool has_timed_out = context_.runtime.get_time() >= source.get_call().get_deadline();
   absl::erase_if(writes_, [&](const auto& entry) {

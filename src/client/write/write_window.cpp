@@ -21,36 +21,45 @@ void WriteWindow::leave_queue(Entry& entry) {
   overdue_calls_.erase(std::exchange(entry.turn, 0));
 }
 
-bool WriteWindow::has_room(size_t byte_count) const {
-  const size_t open_bytes = window_.get_open_cost() + byte_count;
-  return open_bytes <= 2 * get_size() && open_bytes + suspended_bytes_ <= 2 * kMaxBytes;
+size_t WriteWindow::get_size(const Entry& entry) const {
+  const size_t call_bytes = entry.source->get_id_count() * entry.source->get_row_cost();
+  return std::clamp(window_.get_size(), std::min(call_bytes, kInitialBytes), kMaxBytes);
 }
 
-bool WriteWindow::can_start_rows() const {
-  return (!ready_calls_.empty() || !overdue_calls_.empty()) && has_room(get_size() / 2);
+bool WriteWindow::has_room(const Entry& entry, size_t byte_count) const {
+  const size_t open_bytes = window_.get_open_cost() + byte_count;
+  return open_bytes <= 2 * get_size(entry) && open_bytes + suspended_bytes_ <= 2 * kMaxBytes;
 }
 
 // An overdue call goes last. Otherwise a standing queue would start every call just before its deadline.
+std::optional<CallId> WriteWindow::find_next_call() const {
+  if (!ready_calls_.empty()) return ready_calls_.begin()->second;
+  return overdue_calls_.empty() ? std::nullopt : std::optional(overdue_calls_.rbegin()->second);
+}
+
+bool WriteWindow::can_start_rows() const {
+  const std::optional<CallId> id = find_next_call();
+  return id && has_room(entries_.at(*id), get_size(entries_.at(*id)) / 2);
+}
+
 void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
-  if (!can_start_rows()) return;
-  while (!ready_calls_.empty() && has_room(1)) {
-    Entry& entry = entries_.at(ready_calls_.begin()->second);
+  while (can_start_rows()) {
+    Entry& entry = entries_.at(*find_next_call());
     const Call& call = entry.source->get_call();
-    if (!entry.has_started && now - call.get_start_time() > call.get_deadline() - now) {
+    if (!ready_calls_.empty() && !entry.has_started &&
+        now - call.get_start_time() > call.get_deadline() - now) {
       overdue_calls_.insert(ready_calls_.extract(ready_calls_.begin()));
     } else {
       fill_window(entry, start_next_row);
     }
   }
-  while (!overdue_calls_.empty() && has_room(1))
-    fill_window(entries_.at(overdue_calls_.rbegin()->second), start_next_row);
 }
 
 void WriteWindow::fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
   entry.has_started = true;
   leave_queue(entry);
-  while (entry.open_bytes < get_size()) {
-    if (!has_room(1)) return make_ready(entry);
+  while (entry.open_bytes < get_size(entry)) {
+    if (!has_room(entry, 1)) return make_ready(entry);
     if (!start_next_row(*entry.source)) return remove_source(*entry.source);
     entry.open_bytes += entry.source->get_row_cost();
     window_.add_open_cost(entry.source->get_row_cost());
@@ -73,14 +82,13 @@ void WriteWindow::remove_row(const WriteSource& source) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   entry.open_bytes -= source.get_row_cost();
-  if (entry.turn == 0 && entry.open_bytes <= get_size() / 2) make_ready(entry);
+  if (entry.turn == 0 && entry.open_bytes <= get_size(entry) / 2) make_ready(entry);
 }
 
 void WriteWindow::record_completion(const WriteSource& source, Duration now, Duration latency) {
   base_latency_.add_sample(now, latency);
   const Duration base = base_latency_.get_value();
-  window_.record_completion(source.get_row_cost(),
-                            compute_window_factor(latency - base, kTargetQueueDelay, base));
+  window_.record_completion(source.get_row_cost(), compute_window_factor(latency - base, kTargetDelay, base));
 }
 
 }  // namespace batchstore::client

@@ -11,7 +11,9 @@
 namespace batchstore::client {
 
 // One call may fill the window, and all calls together twice the window, so a large call holds up no other.
-// Calls take turns, and each refills only half a window or more, so that requests stay large.
+// Calls take turns, and each refills only half a window or more, so that requests stay large. For the same
+// reason a call's window is at least its own size, up to kInitialBytes: small batches cost several times the
+// CPU time per row, so a smaller window would lower the throughput.
 class WriteWindow {
  public:
   static constexpr size_t kInitialBytes = size_t{2} << 20U;
@@ -34,10 +36,11 @@ class WriteWindow {
   void record_completion(const WriteSource& source, Duration now, Duration latency);
   // A row was answered with BUSY, or timed out.
   void record_overload(const WriteSource& source) { window_.record_overload(source.get_row_cost()); }
-  size_t get_size() const { return std::min(window_.get_size(), kMaxBytes); }
 
  private:
   static constexpr size_t kMinBytes = 4096;
+  // Above that of lookups, because a sync may take that long whatever the load.
+  static constexpr Duration kTargetDelay = kTargetQueueDelay * 5 / 2;
 
   struct Entry {
     WriteSource* source = nullptr;
@@ -46,7 +49,10 @@ class WriteWindow {
     bool has_started = false;
   };
 
-  bool has_room(size_t byte_count) const;
+  size_t get_size(const Entry& entry) const;
+  bool has_room(const Entry& entry, size_t byte_count) const;
+  // Returns the call whose turn it is.
+  std::optional<CallId> find_next_call() const;
   void make_ready(Entry& entry);
   void leave_queue(Entry& entry);
   void fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row);

@@ -164,17 +164,29 @@ TEST_F(RowWrite, WindowIsBoundedAndPassesToWaitingCalls) {
   EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
 }
 
-TEST_F(RowWrite, WindowGrowsWhileWritesAreFastAndShrinksWhileTheyQueue) {
+TEST_F(RowWrite, WindowGrowsWhileWritesAreFastAndKeepsLargeBatchesWhileTheyAreSlow) {
   const std::vector<int64_t> ids = list_first_ids(30'000);
   for (int count = 0; count < 30; ++count) start_write(WriteKind::kPut, ids, 60s);
   for (int count = 0; count < 4; ++count) complete_round_trip(1ms);
   const auto fast_count = static_cast<double>(complete_round_trip(1ms));
   EXPECT_GE(fast_count, count_window_rows(WriteWindow::kMaxBytes));
   EXPECT_LE(fast_count, count_window_rows(2 * WriteWindow::kMaxBytes) + 1);
-  for (int count = 0; count < 10; ++count) complete_round_trip(4 * kTargetQueueDelay);
+  for (int count = 0; count < 8; ++count) complete_round_trip(800ms);
   const auto slow_count = static_cast<double>(complete_round_trip(1ms));
+  EXPECT_GE(slow_count, count_window_rows(WriteWindow::kInitialBytes));
+  EXPECT_LE(slow_count, count_window_rows(2 * WriteWindow::kInitialBytes) + 1);
+}
+
+TEST_F(RowWrite, SmallCallsWaitInTheClientWhileWritesQueue) {
+  start_write(WriteKind::kPut, {kRow});
+  complete_round_trip(1ms);
+  const std::vector<int64_t> ids = list_first_ids(50);
+  for (int count = 0; count < 2000; ++count) start_write(WriteKind::kPut, ids, 60s);
+  const size_t first_count = complete_round_trip(800ms);
+  for (int count = 0; count < 6; ++count) complete_round_trip(800ms);
+  const size_t slow_count = complete_round_trip(1ms);
   EXPECT_GT(slow_count, 0);
-  EXPECT_LT(slow_count, fast_count / 20);
+  EXPECT_LT(slow_count, first_count / 10);
 }
 
 TEST_F(RowWrite, BusyIsRetriedAtTheNamedTimeWithTheRemainingTimeout) {
