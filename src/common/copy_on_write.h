@@ -20,6 +20,7 @@ class CopyOnWrite {
 
   const Value& operator*() const { return *value_; }
   const Value* operator->() const { return value_.get(); }
+  bool is_shared() const { return is_shared_; }
   // Invalidates earlier references to the value.
   Value& edit_value() {
     if (is_shared_) value_ = std::make_shared<Value>(*value_);

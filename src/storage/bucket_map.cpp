@@ -38,7 +38,9 @@ const BucketSummary* BucketMap::find_summary(uint64_t bucket) const {
 
 BucketSummary& BucketMap::edit_summary(uint64_t bucket) {
   if (leaves_.empty()) leaves_.try_emplace(0);
-  Leaf& leaf = std::prev(leaves_.upper_bound(bucket))->second.edit_value();
+  CopyOnWrite<Leaf>& owner = std::prev(leaves_.upper_bound(bucket))->second;
+  if (owner.is_shared()) cloned_bytes_ += owner->buckets.size() * (sizeof bucket + sizeof(BucketSummary));
+  Leaf& leaf = owner.edit_value();
   const size_t index = leaf.find_lower_bound(bucket);
   if (index < leaf.buckets.size() && leaf.buckets[index] == bucket) return leaf.summaries[index];
   if (leaf.buckets.size() == kMaxLeafBuckets) {

@@ -19,6 +19,8 @@ class BucketMap {
   // Visits the buckets from `first_bucket` on in increasing order, while `visit` returns true.
   void visit_summaries(uint64_t first_bucket,
                        absl::FunctionRef<bool(uint64_t, const BucketSummary&)> visit) const;
+  // Returns the size of all leaves that edits have cloned.
+  uint64_t get_cloned_bytes() const { return cloned_bytes_; }
 
  private:
   struct Leaf {
@@ -33,6 +35,7 @@ class BucketMap {
 
   // By the lowest bucket that a leaf may hold, which is 0 for the first.
   absl::btree_map<uint64_t, CopyOnWrite<Leaf>> leaves_;
+  uint64_t cloned_bytes_ = 0;
 };
 
 }  // namespace batchstore::storage

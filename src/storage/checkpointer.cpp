@@ -123,6 +123,7 @@ void Checkpointer::start_checkpoint() {
         if (is_compaction) store_.log.truncate_obsolete_file();
         if (has_imports) store_.log.append_entry(RequireCheckpointEntry{log_start.position.generation});
         is_running_ = false;
+        cloned_bytes_ = 0;
         for (Callback& on_durable : waiters) store_.log.sync(std::move(on_durable));
         schedule_if_due();
       });

@@ -28,6 +28,10 @@ class Checkpointer {
   // Call after the log has grown. A checkpoint that is due starts in a later turn.
   void record_change();
   void count_imported_bytes(uint64_t byte_count);
+  // Call for the parts of the index that a change has cloned.
+  void count_cloned_bytes(uint64_t byte_count) { cloned_bytes_ += is_running_ ? byte_count : 0; }
+  // Returns the memory that only the running checkpoint may still need.
+  uint64_t get_cloned_bytes() const { return cloned_bytes_; }
   // Calls `on_durable`, never inline, once all imports and log entries so far are durable.
   void sync_imports(Callback on_durable);
   // Schedules a checkpoint after which the log files are truncated, unless that would free little space.
@@ -51,6 +55,7 @@ class Checkpointer {
   const uint64_t min_log_bytes_;
   double stagger_factor_;        // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t imported_bytes_ = 0;  // Since the last capture.
+  uint64_t cloned_bytes_ = 0;
   CheckpointSize last_size_;
   std::atomic<uint64_t> stored_pending_bytes_;  // In the checkpoint that is on the disk.
   Duration last_start_time_;

@@ -98,7 +98,9 @@ class FileSymbolStore final : public SymbolStore {
   void write_symbol(TableId table_id, StripeId stripe, uint64_t tag, Bytes symbol, Bytes record) override {
     const TableIndex& table = get_table(table_id);
     if (!table.has_tag(stripe)) space_.count_accepted_bytes(get_slot_bytes(table.get_shape()));
+    const uint64_t cloned_bytes = table.get_cloned_bytes();
     writer_.write_symbol(table, stripe, tag, symbol, record);
+    checkpointer_.count_cloned_bytes(table.get_cloned_bytes() - cloned_bytes);
   }
 
   void lose_symbol(TableId table, StripeId stripe) override {
@@ -157,7 +159,7 @@ class FileSymbolStore final : public SymbolStore {
   }
 
   uint64_t get_buffered_bytes() const override {
-    return log_.get_buffered_bytes() + buffer_.get_buffered_bytes();
+    return log_.get_buffered_bytes() + buffer_.get_buffered_bytes() + checkpointer_.get_cloned_bytes();
   }
 
   StoreSpace get_space() override { return space_.get_space(); }

@@ -180,7 +180,8 @@ class SymbolStore {
   virtual std::optional<StripeId> find_next_symbol(TableId table, StripeId stripe) const = 0;
   virtual uint64_t get_symbol_count() const = 0;
   virtual uint64_t get_table_symbol_count(TableId table) const = 0;
-  // Returns the bytes accepted and not yet written out, for backpressure.
+  // Returns the memory that is freed once the changes so far and the running checkpoint are written out, for
+  // backpressure.
   virtual uint64_t get_buffered_bytes() const = 0;
   // Returns an estimate, and refreshes it and the reserve in the background. Call it many times per second.
   virtual StoreSpace get_space() = 0;

@@ -18,6 +18,7 @@ class TableIndex {
   const TableShape& get_shape() const { return definition_.shape; }
   uint64_t get_instance() const { return definition_.instance; }
   uint64_t get_symbol_count() const { return symbol_count_; }
+  uint64_t get_cloned_bytes() const { return buckets_.get_cloned_bytes(); }
   uint64_t get_bucket(StripeId stripe) const { return stripe / get_shape().bucket_stripes; }
   size_t get_index_in_bucket(StripeId stripe) const { return stripe % get_shape().bucket_stripes; }
 
