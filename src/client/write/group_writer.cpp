@@ -28,9 +28,17 @@ GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool&
       next_request_id_(context.runtime.generate_random()),
       timer_(context.runtime.create_timer([this] { process_due_writes(); })) {}
 
+WriteWindow& GroupWriter::get_window(const WriteSource& source) {
+  return source.get_call_cost() <= kMaxSmallCallBytes ? small_call_window_ : large_call_window_;
+}
+
+void GroupWriter::schedule_start(const WriteSource& source) {
+  if (get_window(source).can_start_rows()) set_timer({});
+}
+
 void GroupWriter::add_source(WriteSource& source) {
-  window_.add_source(source);
-  if (window_.can_start_rows()) set_timer({});
+  get_window(source).add_source(source);
+  schedule_start(source);
 }
 
 bool GroupWriter::start_next_row(WriteSource& source) {
@@ -42,19 +50,19 @@ bool GroupWriter::start_next_row(WriteSource& source) {
 }
 
 void GroupWriter::release_window(const Write& write) {
-  if (write.is_suspended) window_.resume_row(*write.source);
-  window_.remove_row(*write.source);
-  if (window_.can_start_rows()) set_timer({});
+  if (write.is_suspended) get_window(*write.source).resume_row(*write.source);
+  get_window(*write.source).remove_row(*write.source);
+  schedule_start(*write.source);
 }
 
 void GroupWriter::remove_source(const WriteSource& source, bool has_open_rows) {
-  window_.remove_source(source);
-  if (window_.can_start_rows()) set_timer({});
+  get_window(source).remove_source(source);
+  schedule_start(source);
   if (!has_open_rows) return;
   const bool has_timed_out = context_.runtime.get_time() >= source.get_call().get_deadline();
   absl::erase_if(writes_, [&](const auto& entry) {
     if (entry.second.source != &source) return false;
-    if (has_timed_out && !entry.second.is_suspended) window_.record_overload(source);
+    if (has_timed_out && !entry.second.is_suspended) get_window(source).record_overload(source);
     release_window(entry.second);
     return true;
   });
@@ -107,8 +115,8 @@ void GroupWriter::set_timer(Duration time) {
 
 void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
   leader_.refresh_view();
-  if (!std::exchange(write.is_suspended, true)) window_.suspend_row(*write.source);
-  if (window_.can_start_rows()) set_timer({});
+  if (!std::exchange(write.is_suspended, true)) get_window(*write.source).suspend_row(*write.source);
+  schedule_start(*write.source);
   write.server.reset();
   write.last_code = code;
   const auto [entry, is_new] = retry_times_.try_emplace(write.retry_count++);
@@ -120,7 +128,7 @@ void GroupWriter::schedule_retry(Write& write, ReplyCode code) {
 
 void GroupWriter::retry_after_busy(Write& write, Duration retry_time) {
   ++context_.statistics.busy_replies;
-  window_.record_overload(*write.source);
+  get_window(*write.source).record_overload(*write.source);
   write.server.reset();
   write.last_code = ReplyCode::kBusy;
   set_due_time(write, retry_time);
@@ -130,7 +138,8 @@ void GroupWriter::process_due_writes() {
   const Duration now = context_.runtime.get_time();
   timer_deadline_ = Duration::max();
   absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
-  window_.start_rows(now, [this](WriteSource& source) { return start_next_row(source); });
+  for (WriteWindow* window : {&small_call_window_, &large_call_window_})
+    window->start_rows(now, [this](WriteSource& source) { return start_next_row(source); });
   absl::btree_set<ServerId> silent_servers;
   std::vector<uint64_t> abandoned_ids;
   for (auto& [request_id, write] : writes_) {
@@ -172,7 +181,7 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
     send_attempts(*primary, attempts);
   if (write.attempt_count++ != 0) ++context_.statistics.write_retries;
-  if (std::exchange(write.is_suspended, false)) window_.resume_row(*write.source);
+  if (std::exchange(write.is_suspended, false)) get_window(*write.source).resume_row(*write.source);
   write.send_time = now;
   ++write.doubt_count;
   write.server = primary;
@@ -222,7 +231,8 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
   if (entry == writes_.end()) return;
   Write& write = entry->second;
   if (result.code == ReplyCode::kOk) {
-    if (write.attempt_count == 1) window_.record_completion(*write.source, now, now - write.send_time);
+    if (write.attempt_count == 1)
+      get_window(*write.source).record_completion(*write.source, now, now - write.send_time);
     return complete_write(entry, {}, result.version);
   }
   if (!result.is_in_doubt && write.doubt_count > 0) --write.doubt_count;

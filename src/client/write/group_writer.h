@@ -24,6 +24,8 @@ class GroupWriter {
   void on_view_change();
 
  private:
+  static constexpr size_t kMaxSmallCallBytes = size_t{32} << 10U;
+
   struct Write {
     WriteSource* source = nullptr;
     RowLocation location;
@@ -41,6 +43,8 @@ class GroupWriter {
   using Writes = absl::btree_map<uint64_t, Write>;  // By request id.
 
   std::optional<ServerId> find_primary_server(const Write& write) const;
+  WriteWindow& get_window(const WriteSource& source);
+  void schedule_start(const WriteSource& source);
   bool start_next_row(WriteSource& source);
   void release_window(const Write& write);
   void set_timer(Duration time);
@@ -61,7 +65,9 @@ class GroupWriter {
   PositionSet primary_candidates_;
   PositionSet lagging_;
   uint64_t next_request_id_;
-  WriteWindow window_;
+  // A small call does not wait for the batches of large ones.
+  WriteWindow small_call_window_{kMaxSmallCallBytes};
+  WriteWindow large_call_window_{WriteWindow::kLargeBatchBytes};
   Writes writes_;
   // During process_due_writes: the attempts of unsent_source_ that are not yet in a request.
   WriteSource* unsent_source_ = nullptr;

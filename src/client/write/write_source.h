@@ -23,6 +23,7 @@ class WriteSource {
   virtual size_t get_id_count() const = 0;
   // Returns what each row counts against a window.
   virtual size_t get_row_cost() const = 0;
+  size_t get_call_cost() const { return get_id_count() * get_row_cost(); }
   // Returns the next row of `group`, which must be passed to complete_row, or nullopt if none is left.
   virtual std::optional<Row> take_next_row(GroupId group) = 0;
   // Leaves request_id and since unset.

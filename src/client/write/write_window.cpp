@@ -3,27 +3,22 @@
 namespace batchstore::client {
 
 void WriteWindow::add_source(WriteSource& source) {
-  make_ready(entries_[source.get_call().get_id()] = {.source = &source});
+  entries_[source.get_call().get_id()] = {.source = &source};
+  ready_calls_.insert(source.get_call().get_id());
 }
 
 void WriteWindow::remove_source(const WriteSource& source) {
-  auto entry = entries_.extract(source.get_call().get_id());
-  if (!entry.empty()) leave_queue(entry.mapped());
+  if (entries_.erase(source.get_call().get_id()) != 0) leave_queue(source.get_call().get_id());
 }
 
-void WriteWindow::make_ready(Entry& entry) {
-  entry.turn = ++last_turn_;
-  ready_calls_[entry.turn] = entry.source->get_call().get_id();
-}
-
-void WriteWindow::leave_queue(Entry& entry) {
-  ready_calls_.erase(entry.turn);
-  overdue_calls_.erase(std::exchange(entry.turn, 0));
+void WriteWindow::leave_queue(CallId id) {
+  ready_calls_.erase(id);
+  overdue_calls_.erase(id);
 }
 
 size_t WriteWindow::get_size(const Entry& entry) const {
-  const size_t call_bytes = entry.source->get_id_count() * entry.source->get_row_cost();
-  return std::clamp(window_.get_size(), std::min(call_bytes, kInitialBytes), kMaxBytes);
+  const size_t call_bytes = entry.source->get_call_cost();
+  return std::clamp(window_.get_size(), std::min(call_bytes, kLargeBatchBytes), kMaxBytes);
 }
 
 bool WriteWindow::has_room(const Entry& entry, size_t byte_count) const {
@@ -33,13 +28,17 @@ bool WriteWindow::has_room(const Entry& entry, size_t byte_count) const {
 
 // An overdue call goes last. Otherwise a standing queue would start every call just before its deadline.
 std::optional<CallId> WriteWindow::find_next_call() const {
-  if (!ready_calls_.empty()) return ready_calls_.begin()->second;
-  return overdue_calls_.empty() ? std::nullopt : std::optional(overdue_calls_.rbegin()->second);
+  if (!ready_calls_.empty()) return *ready_calls_.begin();
+  return overdue_calls_.empty() ? std::nullopt : std::optional(*overdue_calls_.rbegin());
 }
 
 bool WriteWindow::can_start_rows() const {
   const std::optional<CallId> id = find_next_call();
-  return id && has_room(entries_.at(*id), get_size(entries_.at(*id)) / 2);
+  if (!id) return false;
+  const Entry& entry = entries_.at(*id);
+  const size_t batch_bytes = std::clamp(entry.source->get_call_cost(), get_size(entry) / 2, get_size(entry));
+  // The last row of a batch may exceed the window.
+  return has_room(entry, batch_bytes - std::min(batch_bytes, entry.source->get_row_cost()) + 1);
 }
 
 void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
@@ -57,9 +56,10 @@ void WriteWindow::start_rows(Duration now, absl::FunctionRef<bool(WriteSource&)>
 
 void WriteWindow::fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row) {
   entry.has_started = true;
-  leave_queue(entry);
+  const CallId id = entry.source->get_call().get_id();
+  leave_queue(id);
   while (entry.open_bytes < get_size(entry)) {
-    if (!has_room(entry, 1)) return make_ready(entry);
+    if (!has_room(entry, 1)) return void(ready_calls_.insert(id));
     if (!start_next_row(*entry.source)) return remove_source(*entry.source);
     entry.open_bytes += entry.source->get_row_cost();
     window_.add_open_cost(entry.source->get_row_cost());
@@ -82,7 +82,7 @@ void WriteWindow::remove_row(const WriteSource& source) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   entry.open_bytes -= source.get_row_cost();
-  if (entry.turn == 0 && entry.open_bytes <= get_size(entry) / 2) make_ready(entry);
+  if (entry.open_bytes <= get_size(entry) / 2) ready_calls_.insert(found->first);
 }
 
 void WriteWindow::record_completion(const WriteSource& source, Duration now, Duration latency) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "client/flow/congestion_window.h"
@@ -11,13 +12,15 @@
 namespace batchstore::client {
 
 // One call may fill the window, and all calls together twice the window, so a large call holds up no other.
-// Calls take turns, and each refills only half a window or more, so that requests stay large. For the same
-// reason a call's window is at least its own size, up to kInitialBytes: small batches cost several times the
-// CPU time per row, so a smaller window would lower the throughput.
+// The oldest call goes first, and refills only half a window or more, so that requests stay large. For the
+// same reason a call's window is at least its own size, up to kLargeBatchBytes: small batches cost several
+// times the CPU time per row, so a smaller window would lower the throughput.
 class WriteWindow {
  public:
-  static constexpr size_t kInitialBytes = size_t{2} << 20U;
+  static constexpr size_t kLargeBatchBytes = size_t{2} << 20U;
   static constexpr size_t kMaxBytes = size_t{6} << 20U;
+
+  explicit WriteWindow(size_t initial_bytes) : window_(kMinBytes, initial_bytes) {}
 
   void add_source(WriteSource& source);
   // Starts no further row of `source`. Its open rows must still be passed to remove_row.
@@ -45,25 +48,22 @@ class WriteWindow {
   struct Entry {
     WriteSource* source = nullptr;
     size_t open_bytes = 0;
-    uint64_t turn = 0;  // Its key in ready_calls_ or overdue_calls_, or 0 while it waits for its own rows.
     bool has_started = false;
   };
 
   size_t get_size(const Entry& entry) const;
   bool has_room(const Entry& entry, size_t byte_count) const;
-  // Returns the call whose turn it is.
+  // Returns the call that starts rows next.
   std::optional<CallId> find_next_call() const;
-  void make_ready(Entry& entry);
-  void leave_queue(Entry& entry);
+  void leave_queue(CallId id);
   void fill_window(Entry& entry, absl::FunctionRef<bool(WriteSource&)> start_next_row);
 
-  CongestionWindow window_{kMinBytes, kInitialBytes};
+  CongestionWindow window_;
   BaseLatency base_latency_;
   size_t suspended_bytes_ = 0;
   absl::btree_map<CallId, Entry> entries_;  // Of the calls that may have rows left to start.
-  absl::btree_map<uint64_t, CallId> ready_calls_;
-  absl::btree_map<uint64_t, CallId> overdue_calls_;  // They have waited for half their timeout.
-  uint64_t last_turn_ = 0;
+  absl::btree_set<CallId> ready_calls_;     // They do not wait for their own rows.
+  absl::btree_set<CallId> overdue_calls_;   // They have waited for half their timeout.
 };
 
 }  // namespace batchstore::client

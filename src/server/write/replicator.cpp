@@ -145,7 +145,8 @@ void Replicator::send_datagrams(Unit& unit) {
 }
 
 void Replicator::resend_lost_datagrams() {
-  const Duration loss_time = context_.get_time() - context_.get_timing().lag_timeout;
+  const Duration loss_time =
+      context_.get_time() - std::max(context_.get_timing().lag_timeout, 2 * datagram_latency_);
   for (auto& [sequence, unit] : units_) {
     if (unit.start_time > loss_time) break;
     if (unit.is_requested || unit.datagram_recipients.empty()) continue;
@@ -175,6 +176,9 @@ void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply
     const auto entry = units_.find(sequence);
     if (entry == units_.end()) continue;
     Unit& unit = entry->second;
+    if (reply.answers_datagram)
+      datagram_latency_ =
+          std::max(context_.get_time() - unit.start_time, datagram_latency_ - datagram_latency_ / 64);
     if (is_copy) {
       unit.commit.copies.insert(holder);
       request_commit_if_ready(unit);

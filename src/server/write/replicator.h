@@ -77,6 +77,7 @@ class Replicator {
   uint64_t unit_bytes_ = 0;         // The sum of Unit::count_bytes.
   uint64_t next_sequence_ = 1;
   uint64_t first_unsent_sequence_ = 1;
+  Duration datagram_latency_{};  // The decaying peak of the time until a datagram is answered.
   CommitRequest unsent_request_;
   std::vector<Duration> resume_times_;               // By position: the holder gets nothing until then.
   std::vector<uint8_t> unanswered_datagram_counts_;  // By position, since it last answered one.

@@ -153,7 +153,7 @@ TEST_F(RowWrite, FailureWaitsUntilTheOtherRowsAreSettled) {
 
 TEST_F(RowWrite, WindowIsBoundedAndPassesToWaitingCalls) {
   const std::vector<int64_t> ids = list_first_ids(30'000);
-  const double window_row_count = count_window_rows(WriteWindow::kInitialBytes);
+  const double window_row_count = count_window_rows(WriteWindow::kLargeBatchBytes);
   const PendingCall& first = start_write(WriteKind::kPut, ids);
   EXPECT_NEAR(count_sent_writes(), window_row_count, 1);
   for (int count = 0; count < 4; ++count) start_write(WriteKind::kPut, ids);
@@ -173,20 +173,21 @@ TEST_F(RowWrite, WindowGrowsWhileWritesAreFastAndKeepsLargeBatchesWhileTheyAreSl
   EXPECT_LE(fast_count, count_window_rows(2 * WriteWindow::kMaxBytes) + 1);
   for (int count = 0; count < 8; ++count) complete_round_trip(800ms);
   const auto slow_count = static_cast<double>(complete_round_trip(1ms));
-  EXPECT_GE(slow_count, count_window_rows(WriteWindow::kInitialBytes));
-  EXPECT_LE(slow_count, count_window_rows(2 * WriteWindow::kInitialBytes) + 1);
+  EXPECT_GE(slow_count, count_window_rows(WriteWindow::kLargeBatchBytes));
+  EXPECT_LE(slow_count, count_window_rows(2 * WriteWindow::kLargeBatchBytes) + 1);
 }
 
 TEST_F(RowWrite, SmallCallsWaitInTheClientWhileWritesQueue) {
   start_write(WriteKind::kPut, {kRow});
   complete_round_trip(1ms);
-  const std::vector<int64_t> ids = list_first_ids(50);
-  for (int count = 0; count < 2000; ++count) start_write(WriteKind::kPut, ids, 60s);
-  const size_t first_count = complete_round_trip(800ms);
+  for (int count = 0; count < 1000; ++count) start_write(WriteKind::kPut, {kRow}, 60s);
+  const size_t fast_count = complete_round_trip(800ms);
   for (int count = 0; count < 6; ++count) complete_round_trip(800ms);
   const size_t slow_count = complete_round_trip(1ms);
   EXPECT_GT(slow_count, 0);
-  EXPECT_LT(slow_count, first_count / 10);
+  EXPECT_GT(static_cast<double>(fast_count), count_window_rows(40 << 10));
+  // Halving and adding 4 KiB settles at 8 KiB, and all calls together may use twice that.
+  EXPECT_LT(static_cast<double>(slow_count), count_window_rows(20 << 10));
 }
 
 TEST_F(RowWrite, BusyIsRetriedAtTheNamedTimeWithTheRemainingTimeout) {
@@ -203,8 +204,7 @@ TEST_F(RowWrite, BusyIsRetriedAtTheNamedTimeWithTheRemainingTimeout) {
 
 TEST_F(RowWrite, RowsOfAnUnreachablePrimaryLeaveTheWindowToOthers) {
   view_.members[get_plain_position(kRow)].state = MemberState::kUnreachable;
-  const std::vector<int64_t> ids(static_cast<size_t>(count_window_rows(WriteWindow::kInitialBytes)), kRow);
-  for (int count = 0; count < 3; ++count) start_write(WriteKind::kAdd, ids);
+  for (int count = 0; count < 1000; ++count) start_write(WriteKind::kAdd, {kRow});
   start_write(WriteKind::kPut, {kRow + 1});
   EXPECT_EQ(take_message<WriteRequest>().message.writes.at(0).row, kRow + 1);
 }
@@ -213,9 +213,9 @@ TEST_F(RowWrite, ACallThatWaitedForHalfItsTimeoutStartsLast) {
   const std::vector<int64_t> ids = list_first_ids(30'000);
   const PendingCall& first = start_write(WriteKind::kPut, ids);
   const PendingCall& second = start_write(WriteKind::kPut, ids);
-  start_write(WriteKind::kPut, {1}, 100ms);
+  start_write(WriteKind::kAdd, std::vector<int64_t>(200, 1), 100ms);
   run_for(60ms);
-  start_write(WriteKind::kPut, {2}, 100ms);
+  start_write(WriteKind::kAdd, std::vector<int64_t>(200, 2), 100ms);
   count_sent_writes();
   core_->cancel_call(first.id);
   core_->cancel_call(second.id);
@@ -223,7 +223,7 @@ TEST_F(RowWrite, ACallThatWaitedForHalfItsTimeoutStartsLast) {
   std::map<uint64_t, uint64_t> request_ids;  // By row.
   for (const auto& request : network_.take_messages<WriteRequest>())
     request_ids[request.message.writes.at(0).row] = request.message.writes.at(0).request_id;
-  EXPECT_EQ(request_ids.at(1), request_ids.at(2) + 1);
+  EXPECT_EQ(request_ids.at(1), request_ids.at(2) + 200);
 }
 
 }  // namespace
