@@ -54,6 +54,7 @@ void FlowController::add_call(Entry& call) {
   while (size_class.flows.size() < call.parts.size())
     size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
   for (ReadPart& part : call.parts) part.flow = &size_class.flows[part.group];
+  call.has_waited = !size_class.recent_calls.empty() || find_blocked_part(call) != nullptr;
   size_class.recent_calls[get_arrival_key(call)] = &call;
   ++waiting_count_;
   schedule_steps();

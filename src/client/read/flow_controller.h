@@ -23,7 +23,8 @@ class FlowController {
     std::span<ReadPart> parts;  // By group.
     size_t class_index = 0;
     bool has_started = false;
-    bool is_overdue = false;  // It spent over half of its timeout here before its first step.
+    bool has_waited = false;  // For earlier calls, before its first step.
+    bool is_overdue = false;  // Over half of its timeout passed before its first step.
   };
 
   // `config` and `layout` are read at each use.

@@ -53,7 +53,8 @@ Status ReadCall::describe_timeout() const {
   const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
   if (blocked_part != nullptr && !flow_entry_.has_started)
     status = groups_[blocked_part->group]->get_reader().describe_delay(*blocked_part, RetryCause::kBusy);
-  const RetryCause cause = flow_entry_.is_overdue ? RetryCause::kBusy : RetryCause::kNone;
+  const RetryCause cause =
+      flow_entry_.has_waited && flow_entry_.is_overdue ? RetryCause::kBusy : RetryCause::kNone;
   size_t done_count = 0;
   for (const ReadPart& part : parts_) {
     done_count += part.done_count;
