@@ -5,6 +5,7 @@
 #include "client/catalog/catalog_call.h"
 #include "client/catalog/table_registry.h"
 #include "client/connect_call.h"
+#include "client/export/row_list_call.h"
 #include "client/import/import_call.h"
 #include "client/links/server_router.h"
 #include "client/read/decode_call.h"
@@ -137,6 +138,13 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
       Role::kClient, client::CallRegistry::kNoDeadline,
       TableSpec{.name = name, .options = options, .replaces_existing = if_exists == IfExists::kReplace},
       std::move(source), part, std::move(on_complete));
+}
+
+CallId ClientCore::list_written_rows(const TableSpec& table, const RowListArguments& arguments,
+                                     RowList& result, Duration deadline, StatusCallback on_complete) {
+  const auto entry = state_->tables.get_table(table);
+  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, *entry, entry, arguments,
+                                                       result, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "batchstore/client.h"
+#include "client/export/row_list.h"
 #include "client/read/peer_reader.h"
 #include "code/layout.h"
 #include "config/cluster_config.h"
@@ -69,6 +70,10 @@ class ClientCore final : public PeerReader {
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
                       IfExists if_exists = IfExists::kFail);
+
+  // Costs no tokens. `result` must stay valid until `on_complete` runs.
+  CallId list_written_rows(const TableSpec& table, const RowListArguments& arguments, RowList& result,
+                           Duration deadline, StatusCallback on_complete);
 
   CallId open_connections(Duration deadline, StatusCallback on_complete);
 

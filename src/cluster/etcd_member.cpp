@@ -8,9 +8,11 @@
 
 #include "cluster/etcd_rendezvous.h"
 #include "cluster/listen_address.h"
+#include "cluster/node.h"
 #include "cluster/process.h"
 #include "common/errors.h"
 #include "etcd/etcd_maintenance.h"
+#include "io/socket.h"
 
 namespace batchstore {
 namespace {
@@ -66,6 +68,19 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
   return command;
 }
 
+bool has_data(const NodeConfig& member) {
+  std::error_code error;
+  return std::filesystem::exists(member.data_directory / "member" / "wal", error) || error;
+}
+
+// Members on loopback addresses share this machine, so their directories show whether any has run.
+bool is_new_loopback_cluster(const EtcdConfig& etcd) {
+  return std::ranges::all_of(etcd.members, [](const NodeConfig& member) {
+    const std::optional<IpAddress> address = parse_ip_address(get_host(member));
+    return address && is_loopback(*address) && !has_data(member);
+  });
+}
+
 bool has_waiting_majority(const EtcdConfig& etcd, const NodeConfig& member) {
   const auto is_waiting = [&](const NodeConfig& peer) {
     return peer.name == member.name || is_member_waiting(peer);
@@ -94,9 +109,7 @@ absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& 
   for (const char* name : {"HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"})
     unsetenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet.
   BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, member));
-  std::error_code error;
-  const bool has_data = std::filesystem::exists(member.data_directory / "member" / "wal", error) || error;
-  if (!has_data && config.etcd.members.size() > 1) {
+  if (!has_data(member) && config.etcd.members.size() > 1 && !is_new_loopback_cluster(config.etcd)) {
     BATCHSTORE_ASSIGN_OR_RETURN(const EtcdStartMode mode, wait_for_start_mode(config, member));
     if (mode == EtcdStartMode::kExistingCluster) command.emplace_back("--initial-cluster-state=existing");
   }

@@ -30,6 +30,8 @@ enum class MessageType : uint8_t {
   kGatewayProbe,
   kGatewayHealth,
   kGatewayStatus,
+  kRowListRequest,
+  kRowListReply,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,

@@ -16,6 +16,7 @@ inline Role get_required_role(Bytes frame) {
     case MessageType::kPlanRequestBatch:
     case MessageType::kGatewayProbe:
     case MessageType::kReadRequest:
+    case MessageType::kRowListRequest:
     case MessageType::kViewRequest:
     case MessageType::kStatusRequest:
       return Role::kReader;

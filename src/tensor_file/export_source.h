@@ -6,6 +6,8 @@
 
 namespace batchstore {
 
+inline constexpr auto kProgressInterval = std::chrono::milliseconds(100);
+
 // A table or one of its optimizer states. No handle follows a name.
 struct SourceTable {
   OptimizerKind optimizer = OptimizerKind::kSgd;  // kSgd, which has no state, stands for the table's rows.

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "protocol/import_part_messages.h"
+#include "tensor_file/backup_ids.h"
 #include "tensor_file/backup_writer.h"
 #include "tensor_file/batch_sizer.h"
 #include "tensor_file/export_source.h"
@@ -17,9 +18,10 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxLookupsInFlight = 4;
-constexpr auto kProgressInterval = std::chrono::milliseconds(100);
 
 struct Lookup {
+  size_t source_index = 0;
+  uint64_t end_row_count = 0;  // The progress once it is written. A backup counts the ids that it skips.
   std::vector<int64_t> ids;
   Buffer rows;
   std::vector<uint64_t> versions;  // For a backup.
@@ -87,15 +89,18 @@ class Exporter {
     absl::Status status = options_.is_written_only ? open_backup(path) : open_matrix(path);
     while (status.ok() && written_row_count_ < get_total_row_count()) {
       if (lookups_.size() < kMaxLookupsInFlight && requested_row_count_ < get_total_row_count()) {
-        status = start_lookup();
+        if (Status result = start_lookup(); !result.ok()) return result;
         continue;
       }
       if (!report_progress()) return {ErrorCode::kCancelled, "the export was cancelled"};
       std::vector<Operation>& operations = lookups_.front().operations;
+      if (operations.empty()) {
+        status = write_oldest_lookup();
+        continue;
+      }
       const std::optional<Status> result = operations.back().wait_for(kProgressInterval);
       if (result && !result->ok() && !(backup_ && result->code == ErrorCode::kUnwrittenRow)) return *result;
       if (result) operations.pop_back();
-      if (operations.empty()) status = write_oldest_lookup();
     }
     if (status.ok()) status = backup_ ? backup_->commit_file() : output_.commit_file();
     if (status.ok()) report_progress();
@@ -152,37 +157,51 @@ class Exporter {
     return output_.append_bytes(std::as_bytes(std::span(header)));
   }
 
-  absl::Status start_lookup() {
-    Lookup lookup = std::move(unused_lookup_);
-    const SourceTable& source = sources_[requested_row_count_ / row_count_];
+  // Fills in the ids, and advances requested_row_count_.
+  Status choose_ids(Lookup& lookup) {
     const uint64_t first_index = requested_row_count_ % row_count_;
+    if (backup_) {
+      if (first_index == 0)
+        backup_ids_.emplace(sources_[lookup.source_index], first_id_, first_id_ + row_count_);
+      Status status = backup_ids_->take_ids(
+          sizer_.get_row_count(), [&] { return report_progress(); }, lookup.ids);
+      requested_row_count_ += backup_ids_->get_next_id() - first_id_ - first_index;
+      return status;
+    }
     lookup.ids.resize(std::min(sizer_.get_row_count(), row_count_ - first_index));
+    requested_row_count_ += lookup.ids.size();
+    if (ids_reader_)
+      return convert_file_status(ids_reader_->read_ids(first_index, lookup.ids, shape_.row_count));
+    std::iota(lookup.ids.begin(), lookup.ids.end(), first_index);
+    return {};
+  }
+
+  Status start_lookup() {
+    Lookup lookup = std::move(unused_lookup_);
+    lookup.source_index = requested_row_count_ / row_count_;
+    if (Status status = choose_ids(lookup); !status.ok()) return status;
+    const SourceTable& source = sources_[lookup.source_index];
+    lookup.end_row_count = requested_row_count_;
     lookup.rows.resize(lookup.ids.size() * get_source_row_bytes(source));
     if (backup_) lookup.versions.resize(lookup.ids.size());
-    if (ids_reader_) {
-      BATCHSTORE_RETURN_IF_ERROR(ids_reader_->read_ids(first_index, lookup.ids, shape_.row_count));
-    } else {
-      std::iota(lookup.ids.begin(), lookup.ids.end(), first_id_ + first_index);
-    }
-    requested_row_count_ += lookup.ids.size();
     lookup.start_time = Clock::now();
-    lookup.operations.push_back(source.table.get_async(lookup.ids, lookup.rows,
-                                                       {.versions = lookup.versions, .is_background = true}));
-    if (source.base) start_base_lookup(*source.base, lookup);
+    if (!lookup.ids.empty()) {
+      lookup.operations.push_back(source.table.get_async(
+          lookup.ids, lookup.rows, {.versions = lookup.versions, .is_background = true}));
+      if (source.base) start_base_lookup(*source.base, lookup);
+    }
     lookups_.push_back(std::move(lookup));
-    return absl::OkStatus();
+    return {};
   }
 
   absl::Status write_oldest_lookup() {
     unused_lookup_ = std::move(lookups_.front());
     lookups_.pop_front();
-    const size_t row_count = unused_lookup_.ids.size();
-    sizer_.record_completion(row_count, unused_lookup_.start_time);
-    const size_t source_index = written_row_count_ / row_count_;
-    written_row_count_ += row_count;
+    sizer_.record_completion(unused_lookup_.ids.size(), unused_lookup_.start_time);
+    written_row_count_ = unused_lookup_.end_row_count;
     clear_unchanged_versions(unused_lookup_);
     if (backup_)
-      return backup_->append_rows(source_index, unused_lookup_.ids, unused_lookup_.rows,
+      return backup_->append_rows(unused_lookup_.source_index, unused_lookup_.ids, unused_lookup_.rows,
                                   unused_lookup_.versions);
     return output_.append_bytes(unused_lookup_.rows);
   }
@@ -198,7 +217,8 @@ class Exporter {
   BatchSizer sizer_{get_source_row_bytes(std::ranges::max(sources_, {}, get_source_row_bytes))};
   std::optional<TensorReader> ids_reader_;
   OutputFile output_;
-  std::optional<BackupWriter> backup_;  // If set, output_ is unused.
+  std::optional<BackupWriter> backup_;   // If set, output_ is unused.
+  std::optional<BackupIds> backup_ids_;  // Of the source that is being requested.
   std::deque<Lookup> lookups_;
   Lookup unused_lookup_;  // Its buffers are reused by the next lookup.
 };

@@ -255,3 +255,26 @@ def test_base_must_be_an_older_snapshot_of_the_table(source, tmp_path):
             export_parts(older, tmp_path, 1, since=name)
     with pytest.raises(batchstore.NotFoundError):
         export_parts(older, tmp_path, 1, since="missing")
+
+
+def test_a_backup_reads_only_the_written_or_changed_rows(shared_cluster, source, target, tmp_path):
+    def count_served_symbols():
+        return sum(node["symbols_served"] for node in shared_cluster.list_nodes())
+
+    table = source.create_table("items", 2**32, 3, "float16")
+    ids = np.unique(np.random.default_rng(2).integers(2**32, size=1000))
+    rows = make_matrix(len(ids), 3).astype("float16")
+    table.put(ids, rows)
+    old = table.create_snapshot("old")
+    table.resize(2**33)
+    table.put([*ids[:9], 2**33 - 1], np.ones((10, 3)))
+    rows[:9] = 1
+    new = table.create_snapshot("new")
+    first_count = count_served_symbols()
+    paths = export_parts(old, tmp_path, 2)
+    second_count = count_served_symbols()
+    paths += export_parts(new, tmp_path, 1, since="old")
+    assert second_count - first_count < 10_000
+    assert count_served_symbols() - second_count < 500
+    copy = target.import_table("items", paths, progress=False)
+    np.testing.assert_array_equal(copy.get([*ids, 2**33 - 1]), [*rows, [1, 1, 1]])

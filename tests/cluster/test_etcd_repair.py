@@ -143,7 +143,6 @@ def test_the_flags_follow_the_version_of_etcd(tmp_path, version, prefix):
     cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in choose_loopback_hosts(3)))
     (tmp_path / "etcd").write_text(f'#!/bin/sh\necho "etcd Version: {version}" "$@"\n')
     (tmp_path / "etcd").chmod(0o755)
-    (Path(cluster.get_node("etcd-0")["data_dir"]) / "member/wal").mkdir(parents=True)
     command = ("etcd", "--cluster", cluster.cluster_file, "--name", "etcd-0")
     assert f" {prefix}peer-skip-client" in run_batchstore(*command, env={"PATH": str(tmp_path)}).stdout
 

@@ -12,6 +12,7 @@
 #include "protocol/metadata_messages.h"
 #include "protocol/plan_messages.h"
 #include "protocol/replication_messages.h"
+#include "protocol/row_list_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/topology.h"
 #include "protocol/write_messages.h"
@@ -76,6 +77,8 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(PrepareReply)
     BATCHSTORE_MESSAGE_CASE(CommitRequest)
     BATCHSTORE_MESSAGE_CASE(CommitReply)
+    BATCHSTORE_MESSAGE_CASE(RowListRequest)
+    BATCHSTORE_MESSAGE_CASE(RowListReply)
     BATCHSTORE_MESSAGE_CASE(DigestRequest)
     BATCHSTORE_MESSAGE_CASE(DigestReply)
     BATCHSTORE_MESSAGE_CASE(DrainRequest)

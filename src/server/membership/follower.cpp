@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/read/row_list.h"
 #include "server/repair/digests.h"
 
 namespace batchstore {
@@ -33,6 +34,10 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kImportRequest:
       return dispatch_message<ImportRequest>(
           frame, [&](auto& request) { imports_.handle_request(connection, request); });
+    case MessageType::kRowListRequest:
+      return dispatch_message<RowListRequest>(frame, [&](auto& request) {
+        context_.send(connection, list_rows(context_, replica_.get_store(), request));
+      });
     case MessageType::kStatusRequest:
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     case MessageType::kMetadataRequest:

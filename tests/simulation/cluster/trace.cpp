@@ -14,6 +14,7 @@
 #include "protocol/leader_announcement.h"
 #include "protocol/leader_messages.h"
 #include "protocol/plan_messages.h"
+#include "protocol/row_list_messages.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore::simulation {
@@ -123,6 +124,8 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(CopyLoad);
   TRACE_TYPE(CopyReport);
   TRACE_TYPE(GroupLoad);
+  TRACE_TYPE(RowListRequest);
+  TRACE_TYPE(RowListReply);
   TRACE_TYPE(DigestRequest);
   TRACE_TYPE(DigestReply);
   TRACE_TYPE(HistoryRequest);

@@ -126,7 +126,24 @@ class Snapshots : public testing::TestWithParam<uint64_t> {
     snapshots_.pop_back();
   }
 
+  // A backup of `table` must get every row in which `rows` differ from `base_rows`.
+  void check_row_list(const TableSpec& table, const Rows& rows, TableId base_table, const Rows& base_rows) {
+    RowList list;
+    const auto start_list = [&](StatusCallback on_complete) {
+      reader_.get_core().list_written_rows(table, {.base_table = base_table, .end_row = kRowCount}, list,
+                                           get_deadline(reader_), std::move(on_complete));
+    };
+    ASSERT_EQ(cluster_.run_call<Status>(start_list, kRecoveryTimeout).message, "");
+    for (const int64_t id : ids_)
+      EXPECT_TRUE(rows[id] == base_rows[id] || std::ranges::binary_search(list.rows, id)) << id;
+  }
+
   void check_all_tables() {
+    check_row_list(table_, get_rows_after(last_number_), 0, Rows(kRowCount));
+    for (const auto& [snapshot, rows] : snapshots_) {
+      check_row_list(snapshot, rows, 0, Rows(kRowCount));
+      check_row_list(snapshots_.back().first, snapshots_.back().second, snapshot.id, rows);
+    }
     for (ClientNode* client : {&reader_, &writer_}) {
       ASSERT_EQ(read_rows(table_, *client), get_rows_after(last_number_));
       for (const auto& [snapshot, rows] : snapshots_) ASSERT_EQ(read_rows(snapshot, *client), rows);

@@ -1,0 +1,13 @@
+// Lists the rows that a server's symbols and deltas may contain. Reads no symbols, so it needs no tokens.
+#pragma once
+
+#include "protocol/row_list_messages.h"
+#include "server/server_context.h"
+#include "storage/symbol_store.h"
+
+namespace batchstore {
+
+// Does a bounded amount of work.
+RowListReply list_rows(const ServerContext& context, const SymbolStore& store, const RowListRequest& request);
+
+}  // namespace batchstore
