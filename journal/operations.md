@@ -115,3 +115,10 @@ On one 32-core VM, `time batchstore cluster up --dir D --servers 480` takes 3.5 
 On one loaded 32-core VM with 480 servers, `cluster restart --parallel 24` restarted all 485 nodes in 22 s. Meanwhile
 `bench --rows 5000 --cache-bytes 0 --zipf 1.1 --rate 20000 --workers 4 --seconds 45 --update-rate 50` saw no failed
 lookup or write; its p99 was 242 ms and its slowest batch 518 ms (one run).
+
+## The default number of gateways
+
+One function serves `cluster up`, `plan` and `expand`: none below 200 servers, then one per 60, at most 32. It counts servers, not
+groups, because a leader's lookup rate follows the whole cluster's capacity: 15 groups of `simplex7` carry less than one of 225.
+The reference cluster gets the 8 with which the bare pattern was measured, and 32 is where the tick stops growing. The threshold of 200
+is not measured; it gives gateways to the smallest cluster with the default code.
