@@ -6,7 +6,7 @@
 #include "bench/goodput_search.h"
 #include "bench/server_samples.h"
 #include "bench/worker_pool.h"
-#include "cluster/cluster_session.h"
+#include "cluster/status/cluster_session.h"
 #include "common/errors.h"
 
 namespace batchstore {

@@ -1,9 +1,9 @@
 #include <fstream>
 
 #include "cli/cluster_commands.h"
-#include "cluster/audit_checker.h"
-#include "cluster/audit_log.h"
-#include "cluster/status_format.h"
+#include "cluster/audit/audit_checker.h"
+#include "cluster/audit/audit_log.h"
+#include "cluster/status/status_format.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "cluster/cluster_creation.h"
+#include "cluster/plan/cluster_creation.h"
 
 namespace batchstore {
 

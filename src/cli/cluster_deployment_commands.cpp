@@ -2,10 +2,10 @@
 #include <thread>
 
 #include "cli/cluster_commands.h"
-#include "cluster/deployment_plan.h"
-#include "cluster/maintenance.h"
+#include "cluster/plan/deployment_plan.h"
 #include "cluster/polling.h"
-#include "cluster/status_format.h"
+#include "cluster/remote/cluster_deployment.h"
+#include "cluster/status/status_format.h"
 #include "config/text_file.h"
 
 namespace batchstore {

@@ -1,9 +1,9 @@
 // `cluster up`, `down`, `start-node` and `stop-node`.
 #include "cli/cluster_commands.h"
-#include "cluster/cluster_session.h"
-#include "cluster/local_cluster.h"
-#include "cluster/owner_watchdog.h"
+#include "cluster/local/local_cluster.h"
+#include "cluster/local/owner_watchdog.h"
 #include "cluster/polling.h"
+#include "cluster/status/cluster_session.h"
 #include "common/errors.h"
 
 namespace batchstore {

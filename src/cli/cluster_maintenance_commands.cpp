@@ -1,7 +1,7 @@
 // `cluster drain`, `undrain`, `replace`, `restart`, and the commands that repair etcd.
 #include "cli/cluster_commands.h"
-#include "cluster/maintenance.h"
-#include "cluster/metadata_backup.h"
+#include "cluster/maintenance/maintenance.h"
+#include "cluster/maintenance/metadata_backup.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "etcd/etcd_maintenance.h"

@@ -1,8 +1,8 @@
 // `cluster secrets issue`, `add`, `switch` and `retire`.
 #include "cli/cluster_commands.h"
-#include "cluster/cluster_secrets.h"
-#include "cluster/node_supervisor.h"
-#include "cluster/plan_history.h"
+#include "cluster/local/node_supervisor.h"
+#include "cluster/plan/cluster_secrets.h"
+#include "cluster/plan/plan_history.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
 

@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "cli/cluster_commands.h"
-#include "cluster/cluster_session.h"
-#include "cluster/status_format.h"
+#include "cluster/status/cluster_session.h"
+#include "cluster/status/status_format.h"
 #include "common/errors.h"
 
 namespace batchstore {

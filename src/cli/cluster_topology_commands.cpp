@@ -1,9 +1,9 @@
 // `cluster expand`, `replace-host`, `remove-host` and `set-read-budget`.
 #include "cli/cluster_commands.h"
-#include "cluster/deployment_plan.h"
-#include "cluster/expansion.h"
-#include "cluster/host_change.h"
-#include "cluster/status_format.h"
+#include "cluster/maintenance/expansion.h"
+#include "cluster/maintenance/host_change.h"
+#include "cluster/plan/deployment_plan.h"
+#include "cluster/status/status_format.h"
 #include "common/errors.h"
 #include "config/config_schema.h"
 

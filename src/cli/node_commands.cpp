@@ -8,11 +8,11 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "cluster/audit_log.h"
-#include "cluster/descriptor_budget.h"
-#include "cluster/etcd_member.h"
-#include "cluster/listen_address.h"
+#include "cluster/audit/audit_log.h"
 #include "cluster/node.h"
+#include "cluster/startup/descriptor_budget.h"
+#include "cluster/startup/etcd_member.h"
+#include "cluster/startup/listen_address.h"
 #include "common/errors.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"

@@ -3,8 +3,8 @@
 #include <array>
 #include <set>
 
-#include "cluster/host_list.h"
-#include "cluster/port_reservation.h"
+#include "cluster/local/port_reservation.h"
+#include "cluster/plan/host_list.h"
 #include "common/errors.h"
 #include "config/config_validation.h"
 

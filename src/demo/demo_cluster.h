@@ -1,7 +1,7 @@
 // A local cluster that exists as long as this object.
 #pragma once
 
-#include "cluster/local_cluster.h"
+#include "cluster/local/local_cluster.h"
 
 namespace batchstore {
 

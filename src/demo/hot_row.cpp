@@ -6,8 +6,8 @@
 
 #include "bench/bench_options.h"
 #include "bench/row_content.h"
-#include "cluster/audit_checker.h"
-#include "cluster/audit_log.h"
+#include "cluster/audit/audit_checker.h"
+#include "cluster/audit/audit_log.h"
 #include "config/config_file.h"
 #include "demo/demo_cluster.h"
 #include "io/event_loop.h"

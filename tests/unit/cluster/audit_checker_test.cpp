@@ -1,4 +1,4 @@
-#include "cluster/audit_checker.h"
+#include "cluster/audit/audit_checker.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

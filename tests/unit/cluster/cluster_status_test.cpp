@@ -1,9 +1,9 @@
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 
 #include <gmock/gmock.h>
 
-#include "cluster/cluster_creation.h"
-#include "cluster/status_format.h"
+#include "cluster/plan/cluster_creation.h"
+#include "cluster/status/status_format.h"
 #include "config/cluster_layout.h"
 
 namespace batchstore {

@@ -1,4 +1,4 @@
-#include "cluster/host_list.h"
+#include "cluster/plan/host_list.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/listen_address.h"
+#include "cluster/startup/listen_address.h"
 
 #include <gmock/gmock.h>
 #include <ifaddrs.h>

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "cluster/cluster_creation.h"
+#include "cluster/local/port_reservation.h"
 #include "cluster/node.h"
-#include "cluster/port_reservation.h"
+#include "cluster/plan/cluster_creation.h"
 #include "config/config_file.h"
 
 namespace batchstore {

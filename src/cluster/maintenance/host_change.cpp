@@ -1,0 +1,93 @@
+#include "cluster/maintenance/host_change.h"
+
+#include <algorithm>
+
+#include "cluster/maintenance/maintenance.h"
+#include "cluster/plan/topology.h"
+#include "common/errors.h"
+#include "config/config_validation.h"
+
+namespace batchstore {
+namespace {
+
+bool has_host(const ClusterConfig& config, const std::string& host) {
+  return find_host_nodes(config, host).ok();
+}
+
+absl::Status check_spare_count(const ClusterStatus& status, const std::string& host) {
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    size_t position_count = 0;
+    size_t spare_count = 0;
+    for (const NodeStatus& node : status.nodes) {
+      if (node.node.config->group != group) continue;
+      if (is_on_host(*node.node.config, host)) {
+        position_count += node.position ? 1 : 0;
+      } else if (node.state == NodeState::kSpare && !node.is_drained) {
+        ++spare_count;
+      }
+    }
+    if (position_count <= spare_count) continue;
+    return make_failed_precondition(
+        "{} holds {} positions of group {}, which has {} running spares on other hosts; add servers with "
+        "`cluster expand`, or use `cluster replace-host`",
+        host, position_count, group, spare_count);
+  }
+  return absl::OkStatus();
+}
+
+// A member that moves starts without data, and copies it from the majority.
+absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatus& status,
+                                 const std::vector<Node>& nodes) {
+  const auto is_running_member = [&](const Node& node) {
+    return node.role == NodeRole::kEtcd && status.get_node(node).is_running();
+  };
+  const auto leaving_count = std::ranges::count_if(nodes, is_running_member);
+  const auto remaining_count = std::ranges::count_if(list_nodes(config), is_running_member) - leaving_count;
+  if (leaving_count == 0 || 2 * remaining_count > std::ssize(config.etcd.members)) return absl::OkStatus();
+  return make_failed_precondition("etcd has no majority without the host: {} of its {} members run elsewhere",
+                                  remaining_count, config.etcd.members.size());
+}
+
+}  // namespace
+
+absl::StatusOr<TopologyEdit> replace_host(const ClusterConfig& config, const ClusterStatus& status,
+                                          const std::string& host, const Host& replacement) {
+  if (!is_valid_host(replacement.name))
+    return make_invalid_argument("'{}' is not a host name or an IP address", replacement.name);
+  if (!has_host(config, host) && has_host(config, replacement.name) && config.address_revision != 0)
+    return TopologyEdit{config};
+  BATCHSTORE_ASSIGN_OR_RETURN(std::vector<Node> nodes, find_host_nodes(config, host));
+  if (has_host(config, replacement.name))
+    return make_invalid_argument("{} already has nodes of this cluster", replacement.name);
+  for (const Node& node : nodes) {
+    if (!status.get_node(node).is_running()) continue;
+    return make_failed_precondition(
+        "{} is running on {}; stop the host's nodes first, or use `cluster remove-host`", node.get_name(),
+        host);
+  }
+  TopologyEdit edit{config, std::move(nodes)};
+  ++edit.config.address_revision;
+  rename_host(host, replacement, edit.config);
+  BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(edit.config));
+  return edit;
+}
+
+absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterStatus& status,
+                                         const std::string& host, Duration timeout) {
+  const ClusterConfig& config = session.get_config();
+  const auto is_host_server = [&](const NodeConfig& server) { return is_on_host(server, host); };
+  if (!has_host(config, host) && std::ranges::any_of(config.servers, is_host_server))
+    return TopologyEdit{config};
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes, find_host_nodes(config, host));
+  BATCHSTORE_RETURN_IF_ERROR(check_spare_count(status, host));
+  BATCHSTORE_RETURN_IF_ERROR(check_etcd_majority(config, status, nodes));
+  TopologyEdit edit{config, nodes};
+  ++edit.config.address_revision;
+  BATCHSTORE_RETURN_IF_ERROR(vacate_host(host, edit.config));
+  std::vector<Node> servers = nodes;
+  std::erase_if(servers, [](const Node& node) { return node.role != NodeRole::kServer; });
+  BATCHSTORE_RETURN_IF_ERROR(release_positions(session, servers, timeout));
+  return edit;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,150 @@
+#include "cluster/maintenance/metadata_backup.h"
+
+#include "cluster/maintenance/blocking_store.h"
+#include "cluster/polling.h"
+#include "common/bytes.h"
+#include "config/config_file.h"
+#include "config/text_file.h"
+#include "metadata/metadata_rebuild.h"
+
+namespace batchstore {
+namespace {
+
+constexpr size_t kMaxBackupBytes = size_t{64} << 20U;
+
+struct Backup {
+  std::string cluster_id;
+  std::vector<Buffer> views;  // By group.
+  Buffer catalog;             // A complete CatalogHead. Version 1 left it empty if no table was ever created.
+  BATCHSTORE_FIELDS(cluster_id, views, catalog)
+};
+
+absl::Status create_key(BlockingStore& store, const std::string& key, const Buffer& value) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const MetadataEntry stored, store.read_key(key));
+  if (stored.value == value) return absl::OkStatus();
+  if (stored.revision != 0)
+    return make_failed_precondition("etcd already has another value for the key {}", key);
+  return store.compare_and_swap(key, 0, value);
+}
+
+absl::StatusOr<Backup> read_backup(const ClusterConfig& config, const std::filesystem::path& path) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string content, read_text_file(path, kMaxBackupBytes));
+  const Bytes text = std::as_bytes(std::span(content));
+  const Buffer bytes(text.begin(), text.end());
+  Backup backup;
+  uint64_t hash = 0;
+  if (!wire::decode(bytes, backup, hash) || hash != hash_bytes(wire::encode(backup))) {
+    return make_invalid_argument("{} is damaged or is not a metadata backup", path.string());
+  }
+  if (backup.cluster_id != config.cluster_id || backup.views.size() != config.group_count) {
+    return make_invalid_argument("{} is a backup of cluster {}, not of {}", path.string(), backup.cluster_id,
+                                 config.cluster_id);
+  }
+  return backup;
+}
+
+absl::Status check_nodes(const ClusterStatus& status, const Backup& backup) {
+  for (const NodeStatus& node : status.nodes) {
+    // It remembers a revision of the old etcd, which the new one could reach with another value.
+    if (node.get_coordinator_status() != nullptr) {
+      return make_failed_precondition("{} is running; stop all coordinators first", node.node.get_name());
+    }
+    const ServerStatus* server = node.get_server_status();
+    if (server == nullptr) continue;
+    const MetadataEntry entry{backup.views[node.node.config->group], /*revision=*/1};
+    BATCHSTORE_ASSIGN_OR_RETURN(const auto view, decode_metadata<GroupView>(entry));
+    if (server->epoch > view.value.epoch) {
+      return make_failed_precondition("the backup is outdated: it has epoch {}, but {} has seen epoch {}; {}",
+                                      view.value.epoch, node.node.get_name(), server->epoch, kRebuildAdvice);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// After `cluster down`, this lets one command repair a local cluster. A node that fails to start counts as
+// silent.
+void start_local_storage_nodes(ClusterSession& session, Duration timeout) {
+  std::vector<Node> nodes = list_deployed_nodes(session.get_config());
+  const bool is_local = is_local_cluster(session.get_config());
+  std::erase_if(nodes, [&](const Node& node) {
+    return node.role == NodeRole::kCoordinator || !(is_local || session.get_supervisor().has_started(node));
+  });
+  if (nodes.empty()) return;
+  if (const absl::Status status = session.start_nodes(nodes, timeout); !status.ok()) {
+    fmt::print(stderr, "warning: {}\n", std::string(status.message()));
+  }
+}
+
+absl::StatusOr<ClusterMetadata> collect_metadata(ClusterSession& session) {
+  for (const GroupStatus& group : session.query_status().groups) {
+    if (group.leader)
+      return make_failed_precondition("{} is leading; stop it and its standbys first",
+                                      group.leader->get_name());
+  }
+  std::vector<std::optional<MetadataReply>> replies;
+  for (NodeReply& reply :
+       session.get_client().query_metadata(list_nodes(session.get_config(), NodeRole::kServer))) {
+    MetadataReply* metadata = reply.ok() ? std::get_if<MetadataReply>(&*reply) : nullptr;
+    replies.push_back(metadata == nullptr ? std::nullopt : std::optional(std::move(*metadata)));
+  }
+  return compute_metadata(session.get_config(), session.get_parameters(), replies);
+}
+
+}  // namespace
+
+absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem::path& path,
+                              ReadConsistency consistency) {
+  BlockingStore store;
+  BATCHSTORE_RETURN_IF_ERROR(store.open(config, consistency));
+  Backup backup{config.cluster_id};
+  for (GroupId group = 0; group < config.group_count; ++group) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const MetadataEntry view, store.read_key(get_view_key(group)));
+    backup.views.push_back(view.value);
+    if (backup.views.back().empty()) return make_failed_precondition("etcd has no view of group {}", group);
+  }
+  // Read last, the catalog is at least as new as the one that each view was fenced with.
+  BATCHSTORE_ASSIGN_OR_RETURN(const Catalog catalog, store.read_catalog());
+  backup.catalog = encode_metadata(CatalogHead{catalog});
+  const Buffer content = wire::encode(backup, hash_bytes(wire::encode(backup)));
+  return write_text_file(path, {reinterpret_cast<const char*>(content.data()), content.size()});
+}
+
+absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const Backup backup, read_backup(session.get_config(), path));
+  BATCHSTORE_RETURN_IF_ERROR(check_nodes(session.query_status(), backup));
+  BlockingStore store;
+  BATCHSTORE_RETURN_IF_ERROR(store.open(session.get_config(), ReadConsistency::kLinearizable));
+  BATCHSTORE_RETURN_IF_ERROR(create_key(store, kCatalogKey, backup.catalog));
+  for (GroupId group = 0; group < backup.views.size(); ++group) {
+    BATCHSTORE_RETURN_IF_ERROR(create_key(store, get_view_key(group), backup.views[group]));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Catalog> rebuild_metadata(ClusterSession& session, Duration timeout) {
+  start_local_storage_nodes(session, timeout);
+  BlockingStore store;
+  BATCHSTORE_RETURN_IF_ERROR(store.open(session.get_config(), ReadConsistency::kLinearizable));
+  BATCHSTORE_RETURN_IF_ERROR(wait_until(timeout, [&] { return store.read_key(kCatalogKey).status(); }));
+  // The revisions are read before the servers are asked, so a coordinator that starts to lead meanwhile fails
+  // a swap.
+  std::vector<std::string> keys = {kCatalogKey};
+  for (GroupId group = 0; group < session.get_config().group_count; ++group)
+    keys.push_back(get_view_key(group));
+  std::vector<MetadataEntry> entries;
+  for (const std::string& key : keys) {
+    BATCHSTORE_ASSIGN_OR_RETURN(entries.emplace_back(), store.read_key(key));
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterMetadata metadata, collect_metadata(session));
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index != 0 && metadata.views[index - 1].members.empty()) continue;
+    const Buffer value = index == 0 ? encode_metadata(CatalogHead{metadata.catalog})
+                                    : encode_metadata(metadata.views[index - 1]);
+    BATCHSTORE_RETURN_IF_ERROR(
+        add_error_context("cannot write the key " + keys[index] + "; repeat the command",
+                          store.compare_and_swap(keys[index], entries[index].revision, value)));
+  }
+  return metadata.catalog;
+}
+
+}  // namespace batchstore

@@ -1,0 +1,21 @@
+// Copies a cluster's keys between etcd and a file, or rebuilds them from the servers. See docs/operations.md.
+#pragma once
+
+#include "cluster/status/cluster_session.h"
+#include "etcd/etcd_store.h"
+
+namespace batchstore {
+
+absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem::path& path,
+                              ReadConsistency consistency);
+
+// Refuses a backup that is older than a running server's view, and overwrites no key. Can be repeated after a
+// failure.
+absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path);
+
+// Replaces etcd's content by what the servers have logged, and returns the new catalog. First starts the
+// servers and etcd members that run from the session's directory. Refuses while a group has a leader. Can be
+// repeated after a failure.
+absl::StatusOr<Catalog> rebuild_metadata(ClusterSession& session, Duration timeout);
+
+}  // namespace batchstore

@@ -1,0 +1,218 @@
+// Servers, gateways and clients take the topology from the coordinators, and coordinators hand over without a
+// gap. So a change restarts only those.
+#include "cluster/maintenance/topology_change.h"
+
+#include "cluster/maintenance/maintenance.h"
+#include "cluster/plan/cluster_creation.h"
+#include "cluster/plan/etcd_certificates.h"
+#include "cluster/plan/plan_history.h"
+#include "cluster/plan/support_files.h"
+#include "common/errors.h"
+#include "config/config_file.h"
+#include "config/text_file.h"
+#include "protocol/topology.h"
+
+namespace batchstore {
+namespace {
+
+void warn_on_error(const absl::Status& status) {
+  if (!status.ok()) fmt::print(stderr, "batchstore: warning: {}\n", std::string(status.message()));
+}
+
+class TopologyChange {
+ public:
+  explicit TopologyChange(const ChangeOptions& options) : options_(options) {}
+
+  absl::Status store_edit(EditFunction edit_config) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory_));
+    BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, options_.role));
+    const ClusterConfig& config = session_->get_config();
+    runs_here_ = std::ranges::any_of(
+        list_nodes(config), [&](const Node& node) { return session_->get_supervisor().has_started(node); });
+    BATCHSTORE_RETURN_IF_ERROR(check_existing_hosts());
+    const ClusterStatus status = session_->query_status();
+    BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
+    if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
+      return make_failed_precondition("group 0 has no leader; start the cluster first");
+    BATCHSTORE_ASSIGN_OR_RETURN(const TopologyEdit edit, edit_config(*session_, status));
+    BATCHSTORE_RETURN_IF_ERROR(check_new_hosts(edit.config));
+    if (!options_.is_plan_only) stop_nodes(edit.stopped_nodes);
+    return write_files(edit.config);
+  }
+
+  absl::Status apply_files() {
+    BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, Role::kClient));
+    BATCHSTORE_RETURN_IF_ERROR(start_added_servers());
+    BATCHSTORE_RETURN_IF_ERROR(install_files(list_deployed_nodes(session_->get_config())));
+    if (options_.repairs_cluster) BATCHSTORE_RETURN_IF_ERROR(repair_etcd());
+    // A leader evicts the servers that do not reply, so the coordinators start last.
+    for (const NodeRole role : {NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
+      start_stopped_nodes(role);
+    BATCHSTORE_RETURN_IF_ERROR(restart_outdated_coordinators());
+    BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
+      return session_->get_client().activate_groups(*status.groups.front().leader);
+    }));
+    return session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      return check_cluster_ready(status, started_gateways_);
+    });
+  }
+
+ private:
+  bool uses_ssh() const { return !runs_here_ && !options_.is_plan_only; }
+
+  absl::Status check_existing_hosts() {
+    const ClusterConfig& config = session_->get_config();
+    if (!uses_ssh()) return absl::OkStatus();
+    const std::string& departing_host = options_.departing_host;
+    std::vector<std::string> hosts = list_hosts(config);
+    if (std::erase(hosts, departing_host) != 0 && !hosts_.check_hosts(config, {departing_host}).ok())
+      hosts_.skip_host(departing_host);
+    return hosts_.check_hosts(config, hosts);
+  }
+
+  absl::Status check_new_hosts(const ClusterConfig& config) {
+    if (!uses_ssh()) return absl::OkStatus();
+    std::vector<std::string> hosts;
+    std::ranges::set_difference(list_hosts(config), list_hosts(session_->get_config()),
+                                std::back_inserter(hosts));
+    BATCHSTORE_RETURN_IF_ERROR(hosts_.check_hosts(config, hosts));
+    std::erase_if(hosts, [&](const std::string& host) { return hosts_.is_reachable(host); });
+    if (hosts.empty()) return absl::OkStatus();
+    return make_failed_precondition("ssh failed on the new hosts {}; nothing was changed",
+                                    fmt::join(hosts, ", "));
+  }
+
+  absl::Status write_files(const ClusterConfig& config) {
+    const ClusterConfig& previous = session_->get_config();
+    if (!is_local_cluster(config)) {
+      BATCHSTORE_RETURN_IF_ERROR(record_plan_files(directory_, previous));
+      BATCHSTORE_RETURN_IF_ERROR(write_support_files(directory_));
+      BATCHSTORE_RETURN_IF_ERROR(write_scrape_config(directory_, config, previous));
+    }
+    if (config.etcd.endpoints != previous.etcd.endpoints)
+      BATCHSTORE_RETURN_IF_ERROR(renew_member_certificate(config.etcd));
+    if (format_cluster_config(config, directory_) == format_cluster_config(previous, directory_))
+      return absl::OkStatus();
+    return save_cluster_config(config, directory_ / kClusterFileName);
+  }
+
+  absl::Status install_files(const std::vector<Node>& nodes) {
+    std::vector<std::string> hosts;
+    for (const Node& node : nodes) {
+      if (installed_hosts_.insert(get_host(*node.config)).second) hosts.push_back(get_host(*node.config));
+    }
+    return runs_here_ ? absl::OkStatus() : hosts_.install_files(session_->get_config(), hosts);
+  }
+
+  // A failure is a warning, because the later steps wait for what they need.
+  void start_nodes(const std::vector<Node>& nodes) {
+    if (nodes.empty()) return;
+    fmt::print(stderr, "starting {} {} nodes\n", nodes.size(), get_role_name(nodes.front().role));
+    warn_on_error(runs_here_ ? session_->start_nodes(nodes, options_.timeout)
+                             : hosts_.control_units("enable --quiet --now", nodes));
+  }
+
+  void stop_nodes(const std::vector<Node>& nodes) {
+    for (const std::vector<Node>& batch : split_off_coordinators(nodes)) {
+      warn_on_error(runs_here_ ? session_->get_supervisor().stop_nodes(batch)
+                               : hosts_.control_units("disable --quiet --now", batch));
+    }
+  }
+
+  // No coordinator learns of a server before it has replied, so an expansion that fails here can be undone.
+  absl::Status start_added_servers() {
+    std::vector<Node> servers = list_nodes(session_->get_config(), NodeRole::kServer);
+    const size_t known_count = count_known_servers(session_->get_config(), session_->query_status());
+    std::erase_if(
+        servers, [&](const Node& server) { return server.index < known_count || server.config->is_removed; });
+    BATCHSTORE_RETURN_IF_ERROR(install_files(servers));
+    start_nodes(servers);
+    const absl::Status result = session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      for (const Node& server : servers) {
+        if (status.get_node(server).state != NodeState::kDown) continue;
+        const absl::Status cause = check_node_ready(status.get_node(server));
+        return hosts_.is_reachable(get_host(*server.config)) ? cause
+                                                             : absl::FailedPreconditionError(cause.message());
+      }
+      return absl::OkStatus();
+    });
+    return add_error_context(
+        "the cluster does not use the added servers yet; repeat `cluster expand`, with a corrected or the "
+        "original host list if need be",
+        result);
+  }
+
+  void start_stopped_nodes(NodeRole role) {
+    const ClusterStatus status = session_->query_status();
+    std::vector<Node> nodes = hosts_.select_reachable_nodes(list_nodes(session_->get_config(), role));
+    std::erase_if(nodes, [&](const Node& node) {
+      const NodeStatus& state = status.get_node(node);
+      const bool is_member = state.position && status.groups[node.config->group].leader;
+      return state.state != NodeState::kDown || node.config->is_removed || state.is_drained ||
+             (is_member && !options_.repairs_cluster);
+    });
+    start_nodes(nodes);
+    if (role == NodeRole::kGateway) started_gateways_ = nodes;
+  }
+
+  // etcd reads the authorities that it trusts only when it starts, so a member may refuse its peers' renewed
+  // certificate.
+  absl::Status repair_etcd() {
+    ClusterConfig config = session_->get_config();
+    config.etcd.certificate_file = config.etcd.member_certificate_file;
+    config.etcd.key_file = config.etcd.member_key_file;
+    BATCHSTORE_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config, Role::kClient));
+    std::vector<Node> members =
+        hosts_.select_reachable_nodes(list_nodes(session_->get_config(), NodeRole::kEtcd));
+    std::erase_if(members, [&](const Node& member) { return client->query_status({member}).front().ok(); });
+    stop_nodes(members);
+    start_nodes(members);
+    return session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      for (const Node& member : members)
+        BATCHSTORE_RETURN_IF_ERROR(check_node_ready(status.get_node(member)));
+      return absl::OkStatus();
+    });
+  }
+
+  std::vector<Node> list_outdated_coordinators() {
+    std::vector<Node> nodes;
+    for (const NodeStatus& node : session_->query_status().nodes) {
+      const CoordinatorStatus* status = node.get_coordinator_status();
+      if (status != nullptr &&
+          status->topology_hash != make_topology(session_->get_config(), node.node.config->group).hash)
+        nodes.push_back(node.node);
+    }
+    return nodes;
+  }
+
+  absl::Status restart_outdated_coordinators() {
+    std::vector<Node> nodes = list_outdated_coordinators();
+    if (nodes.empty()) return absl::OkStatus();
+    BATCHSTORE_RETURN_IF_ERROR(
+        restart_nodes(*session_, hosts_, {.nodes = nodes, .timeout = options_.timeout}));
+    nodes = list_outdated_coordinators();
+    if (nodes.empty()) return absl::OkStatus();
+    return make_failed_precondition(
+        "{} has another cluster file after its restart; copy this one to its host and repeat the command",
+        nodes.front().get_name());
+  }
+
+  const ChangeOptions& options_;
+  const std::filesystem::path directory_ = get_parent_directory(options_.directory / kClusterFileName);
+  RemoteHosts hosts_{options_.ssh_command, directory_};
+  std::unique_ptr<ClusterSession> session_;
+  bool runs_here_ = false;  // The nodes are processes of this directory instead of systemd units.
+  std::set<std::string> installed_hosts_;
+  std::vector<Node> started_gateways_;
+};
+
+}  // namespace
+
+absl::Status change_topology(const ChangeOptions& options, EditFunction edit_config) {
+  TopologyChange change(options);
+  BATCHSTORE_RETURN_IF_ERROR(change.store_edit(edit_config));
+  return options.is_plan_only ? absl::OkStatus() : change.apply_files();
+}
+
+}  // namespace batchstore

@@ -1,0 +1,38 @@
+// The steps that `cluster up` and `cluster plan` share to create a cluster directory.
+#pragma once
+
+#include <optional>
+
+#include "cluster/plan/topology.h"
+#include "code/layout.h"
+
+namespace batchstore {
+
+inline constexpr uint32_t kDefaultReadBudget = 5000;
+inline constexpr const char* kClusterFileName = "cluster.toml";
+inline constexpr const char* kSecretsDirectoryName = "secrets";
+
+// What the operator asked for. An absent value means the default, or the stored value of an existing cluster.
+struct ClusterOptions {
+  std::optional<std::string> code;
+  std::optional<uint32_t> read_budget;
+  std::optional<uint32_t> coordinators_per_group;
+  GatewayOptions gateways;
+  bool audit_log = false;
+  bool encrypts = false;               // Implied by any host other than 127.0.0.1.
+  std::vector<std::string> overrides;  // See apply_config_override.
+};
+
+// Builds the configuration of a new cluster in `directory`, which must be absolute. Writes nothing.
+// `topology` needs no position_count, coordinators_per_group or gateways.
+absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& directory,
+                                                  const std::vector<Host>& hosts,
+                                                  const ClusterOptions& options, TopologyOptions topology);
+
+// Writes the secrets, the certificates of etcd.members, and last cluster.toml. Replaces no secret.
+absl::Status write_cluster_directory(const std::filesystem::path& directory, const ClusterConfig& config);
+
+// Returns one line with the code's n, k, t, f, t' and storage cost, and one with the groups and spares.
+std::string describe_layout(const ClusterConfig& config, const LayoutParameters& parameters);
+
+}  // namespace batchstore

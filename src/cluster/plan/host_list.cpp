@@ -1,0 +1,228 @@
+#include "cluster/plan/host_list.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "common/errors.h"
+#include "config/config_schema.h"
+#include "config/config_validation.h"
+
+namespace batchstore {
+namespace {
+
+constexpr uint32_t kMaxServersPerHost = 4096;
+
+enum class Column : uint8_t { kHost, kServers, kRack, kUntitled, kIgnored };
+
+using Cells = std::vector<std::string>;
+using Fields = std::map<Column, std::string>;
+
+Column classify_column(const std::string& title) {
+  static const std::map<std::string, Column> columns = {
+      {"", Column::kUntitled},       {"host", Column::kHost},
+      {"hosts", Column::kHost},      {"hostname", Column::kHost},
+      {"address", Column::kHost},    {"ip", Column::kHost},
+      {"servers", Column::kServers}, {"servercount", Column::kServers},
+      {"slots", Column::kServers},   {"rack", Column::kRack},
+      {"zone", Column::kRack}};
+  const auto entry =
+      columns.find(absl::StrReplaceAll(absl::AsciiStrToLower(title), {{" ", ""}, {"_", ""}, {"-", ""}}));
+  return entry == columns.end() ? Column::kIgnored : entry->second;
+}
+
+// Splits outside double quotes, and drops a comment and trailing empty cells.
+Cells split_cells(absl::string_view line, std::string_view delimiters) {
+  Cells cells(1);
+  bool is_quoted = false;
+  char previous = ' ';
+  for (const char c : line) {
+    if (c == '#' && !is_quoted && absl::ascii_isspace(previous)) break;
+    if (c == '"') {
+      is_quoted = !is_quoted;
+    } else if (!is_quoted && delimiters.find(c) != std::string_view::npos) {
+      cells.emplace_back();
+    } else {
+      cells.back() += c;
+    }
+    previous = c;
+  }
+  for (std::string& cell : cells) absl::RemoveExtraAsciiWhitespace(&cell);
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  return cells;
+}
+
+// Uses the first kind of delimiter that the line has. Only tabs under a header delimit empty cells.
+Cells split_line(absl::string_view line, bool may_have_header) {
+  for (const std::string_view delimiter : {",", ";", "|", "\t"}) {
+    if (delimiter == "\t" && !may_have_header) break;
+    Cells cells = split_cells(line, delimiter);
+    if (cells.size() > 1 || cells != split_cells(line, "")) return cells;
+  }
+  Cells cells = split_cells(line, " \t");
+  std::erase(cells, "");
+  return cells;
+}
+
+bool is_header(const Cells& cells) {
+  const auto count_columns = [&](Column column) {
+    return std::ranges::count(cells, column, classify_column);
+  };
+  return count_columns(Column::kHost) > 0 &&
+         (cells.size() == 1 || count_columns(Column::kServers) + count_columns(Column::kRack) > 0);
+}
+
+// Without a header, the cells are host, servers and rack in this order, or key=value pairs.
+absl::StatusOr<Fields> assign_fields(const Cells& cells, const std::vector<Column>& header) {
+  const std::vector<Column> columns =
+      header.empty() ? std::vector{Column::kHost, Column::kServers, Column::kRack} : header;
+  Fields fields;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    Column column = index < columns.size() ? columns[index] : Column::kUntitled;
+    std::string value = cells[index];
+    if (const size_t separator = value.find('='); header.empty() && separator != std::string::npos) {
+      column = classify_column(value.substr(0, separator));
+      if (column == Column::kIgnored)
+        return make_invalid_argument("unknown key in '{}'; expected servers= or rack=", value);
+      value.erase(0, separator + 1);
+    }
+    if (value.empty() || column == Column::kIgnored) continue;
+    if (column == Column::kUntitled && fields.empty()) continue;  // A row index.
+    if (column == Column::kUntitled || !fields.emplace(column, value).second) {
+      return make_invalid_argument("unexpected value '{}'; expected HOST [SERVERS [RACK]]", value);
+    }
+  }
+  return fields;
+}
+
+class HostListParser {
+ public:
+  absl::Status parse_row(const Cells& cells, size_t line_number) {
+    if (is_header(cells)) return parse_header(cells);
+    BATCHSTORE_ASSIGN_OR_RETURN(Fields fields, assign_fields(cells, header_));
+    // Case is ignored, so that one failure domain is never counted as two.
+    Host host{.name = normalize_host(fields[Column::kHost]),
+              .rack = absl::AsciiStrToLower(fields[Column::kRack])};
+    if (!is_valid_host(host.name) || host.name == "total") {
+      return make_invalid_argument("'{}' is not a host name or IP address", fields[Column::kHost]);
+    }
+    if (const auto [entry, is_new] = line_numbers_.emplace(host.name, line_number); !is_new) {
+      return make_invalid_argument("host {} is also on line {}", host.name, entry->second);
+    }
+    if (!list_.hosts.empty() && host.rack.empty() != list_.hosts.front().rack.empty()) {
+      return make_invalid_argument("only one of {} and {} has a rack; give a rack for all hosts or for none",
+                                   host.name, list_.hosts.front().name);
+    }
+    if (fields.contains(Column::kServers)) {
+      BATCHSTORE_ASSIGN_OR_RETURN(host.server_count, parse_server_count(fields[Column::kServers]));
+    } else {
+      indices_without_count_.push_back(list_.hosts.size());
+    }
+    list_.hosts.push_back(std::move(host));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<HostList> finish_list(std::optional<uint32_t> default_server_count) {
+    if (list_.hosts.empty()) return make_invalid_argument("the list has no hosts");
+    for (const size_t index : indices_without_count_) {
+      Host& host = list_.hosts[index];
+      if (!default_server_count && indices_without_count_.size() != list_.hosts.size()) {
+        return make_invalid_argument(
+            "line {}: host {} has no server count; add one, or pass --servers-per-host",
+            line_numbers_[host.name], host.name);
+      }
+      host.server_count = default_server_count.value_or(1);
+    }
+    if (list_.hosts.size() > kMaxServerCount || count_servers(list_.hosts) > kMaxServerCount) {
+      return make_invalid_argument("the list has more than {} hosts or servers", kMaxServerCount);
+    }
+    return std::move(list_);
+  }
+
+  void add_warning(std::string warning) { list_.warnings.push_back(std::move(warning)); }
+
+ private:
+  static absl::StatusOr<uint32_t> parse_server_count(const std::string& text) {
+    double count = 0;
+    if (absl::SimpleAtod(text, &count) && count >= 0 && count <= kMaxServersPerHost &&
+        count == std::floor(count)) {
+      return static_cast<uint32_t>(count);
+    }
+    return make_invalid_argument(
+        "server count '{}' is not an integer from 0 to {}; expected HOST [SERVERS [RACK]]", text,
+        kMaxServersPerHost);
+  }
+
+  absl::Status parse_header(const Cells& titles) {
+    header_.clear();
+    for (const std::string& title : titles) {
+      const Column column = classify_column(title);
+      if (column < Column::kUntitled && std::ranges::count(header_, column) != 0) {
+        return make_invalid_argument("column '{}' has the same meaning as an earlier one; remove one of them",
+                                     title);
+      }
+      if (column == Column::kIgnored)
+        add_warning(fmt::format("ignoring column '{}'; expected host, servers or rack", title));
+      header_.push_back(column);
+    }
+    return absl::OkStatus();
+  }
+
+  HostList list_;
+  std::vector<Column> header_;
+  std::map<std::string, size_t> line_numbers_;
+  std::vector<size_t> indices_without_count_;
+};
+
+}  // namespace
+
+absl::StatusOr<HostList> parse_host_list(std::string_view text,
+                                         std::optional<uint32_t> default_server_count) {
+  if (text.find('\0') != std::string_view::npos)
+    return make_invalid_argument("the file is not UTF-8 text; save it as UTF-8");
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  const std::vector<std::string> lines =
+      absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}}), absl::ByAnyChar("\r\n"));
+  const auto header =
+      std::ranges::find_if(lines, [](const std::string& line) { return is_header(split_line(line, true)); });
+  HostListParser parser;
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    const auto line_number = static_cast<size_t>(line - lines.begin() + 1);
+    const Cells cells = split_line(*line, header != lines.end());
+    if (cells.empty()) continue;
+    if (header != lines.end() && line < header) {
+      parser.add_warning(fmt::format("ignoring line {}, which is above the header", line_number));
+      continue;
+    }
+    BATCHSTORE_RETURN_IF_ERROR(
+        add_error_context(fmt::format("line {}", line_number), parser.parse_row(cells, line_number)));
+  }
+  return parser.finish_list(default_server_count);
+}
+
+std::string normalize_host(std::string host) {
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  in6_addr address{};
+  if (inet_pton(AF_INET6, (has_brackets ? host.substr(1, host.size() - 2) : host).c_str(), &address) != 1) {
+    absl::AsciiStrToLower(&host);
+    return host;
+  }
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return IN6_IS_ADDR_V4MAPPED(&address) ? inet_ntop(AF_INET, &address.s6_addr[12], text.data(), text.size())
+                                        : inet_ntop(AF_INET6, &address, text.data(), text.size());
+}
+
+uint32_t count_servers(const std::vector<Host>& hosts) {
+  uint32_t server_count = 0;
+  for (const Host& host : hosts) server_count += host.server_count;
+  return server_count;
+}
+
+}  // namespace batchstore

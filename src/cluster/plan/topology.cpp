@@ -1,0 +1,298 @@
+#include "cluster/plan/topology.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "cluster/node.h"
+#include "common/errors.h"
+#include "config/config_validation.h"
+
+namespace batchstore {
+namespace {
+
+using HostIndex = size_t;
+
+// Counts the nodes of one group on each host and in each rack.
+class DomainLoad {
+ public:
+  explicit DomainLoad(const std::vector<Host>& hosts) : host_loads_(hosts.size()), rack_loads_(hosts.size()) {
+    std::map<std::string, size_t> indices;
+    for (const Host& host : hosts)
+      rack_indices_.push_back(indices.emplace(host.rack, indices.size()).first->second);
+  }
+
+  std::pair<uint32_t, uint32_t> get_load(HostIndex host) const {
+    return {host_loads_[host], rack_loads_[rack_indices_[host]]};
+  }
+
+  void add_node(HostIndex host) {
+    ++host_loads_[host];
+    ++rack_loads_[rack_indices_[host]];
+  }
+
+ private:
+  std::vector<uint32_t> host_loads_;
+  std::vector<uint32_t> rack_loads_;
+  std::vector<size_t> rack_indices_;
+};
+
+// Deals the servers to the groups in rack and host order, so that the groups' shares of every host and every
+// rack differ by at most one server.
+std::vector<std::vector<HostIndex>> deal_servers(const std::vector<Host>& hosts, uint32_t group_count) {
+  std::vector<HostIndex> order(hosts.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](HostIndex host) { return hosts[host].rack; });
+  std::vector<std::vector<HostIndex>> groups(group_count);
+  size_t dealt_count = 0;
+  for (const HostIndex host : order) {
+    for (uint32_t i = 0; i < hosts[host].server_count; ++i)
+      groups[dealt_count++ % group_count].push_back(host);
+  }
+  return groups;
+}
+
+// Moves the servers of the least loaded domains to the front, which leaves the spares in the fullest ones.
+void order_positions(const std::vector<Host>& hosts, uint32_t position_count,
+                     std::vector<HostIndex>& servers) {
+  DomainLoad load(hosts);
+  for (auto next = servers.begin(); next != servers.begin() + position_count; ++next) {
+    const auto best = std::ranges::min_element(next, servers.end(), {},
+                                               [&](HostIndex host) { return load.get_load(host); });
+    std::rotate(next, best, best + 1);
+    load.add_node(*next);
+  }
+}
+
+// Appends nodes to a configuration, or moves them within it.
+class NodePlacer {
+ public:
+  NodePlacer(const std::vector<Host>& hosts, const TopologyOptions& options, ClusterConfig& config)
+      : hosts_(hosts), options_(options), config_(config) {
+    for (const std::string* text : list_listen_addresses(config)) {
+      const HostAndPort address = parse_node_address(*text).value();
+      if (options.has_reserved_ports || address.port < options.first_port) continue;
+      uint32_t& port_count = port_counts_[address.host];
+      port_count = std::max<uint32_t>(port_count, address.port - options.first_port + 1);
+    }
+    for (const Host& host : hosts) host_indices_.emplace(host.name, host_indices_.size());
+  }
+
+  NodeConfig make_node(NodeRole role, std::string name, GroupId group, const Host& host) {
+    NodeConfig node{
+        .name = std::move(name), .address = take_address(host), .group = group, .rack = host.rack};
+    if (has_data_directory(role)) node.data_directory = options_.data_root / node.name / "data";
+    if (role == NodeRole::kEtcd) {
+      node.peer_address = take_address(host);
+    } else if (options_.has_metrics) {
+      node.metrics_address = take_address(host);
+    }
+    return node;
+  }
+
+  // Prefers hosts, and then racks, with few nodes of the same role and group. Then it prefers hosts without
+  // servers, and with few other nodes. A gateway avoids the coordinators' and servers' hosts, whose load it
+  // would add to, before it considers racks.
+  NodeConfig place_control_node(NodeRole role, std::string name, GroupId group) {
+    DomainLoad peers(hosts_);
+    std::vector<HostUse> uses(hosts_.size());
+    for (const Node& node : list_deployed_nodes(config_)) {
+      const auto host = host_indices_.find(get_host(*node.config));
+      if (host == host_indices_.end()) continue;
+      if (node.role == role && node.config->group == group) peers.add_node(host->second);
+      HostUse& use = uses[host->second];
+      use.has_servers |= node.role == NodeRole::kServer;
+      use.has_coordinator |= node.role == NodeRole::kCoordinator;
+      use.control_node_count += node.role == NodeRole::kServer ? 0 : 1;
+    }
+    const auto get_cost = [&](const Host& host) {
+      const HostIndex index = &host - hosts_.data();
+      const auto [host_load, rack_load] = peers.get_load(index);
+      const HostUse& use = uses[index];
+      const bool has_servers = use.has_servers || host.server_count != 0;
+      const auto interference =
+          role == NodeRole::kGateway ? std::pair(use.has_coordinator, has_servers) : std::pair(false, false);
+      return std::tuple(host_load, interference, rack_load, has_servers, use.control_node_count);
+    };
+    return make_node(role, std::move(name), group, *std::ranges::min_element(hosts_, {}, get_cost));
+  }
+
+  void place_gateways() {
+    std::vector<NodeConfig>& gateways = config_.gateways;
+    const std::vector<Host>& gateway_hosts = options_.gateways.hosts;
+    if (gateway_hosts.empty()) {
+      const size_t count = options_.gateways.count.value_or(gateways.size());
+      gateways.resize(std::min(gateways.size(), count));
+      while (gateways.size() < count)
+        gateways.push_back(place_control_node(NodeRole::kGateway, choose_gateway_name(), 0));
+      return;
+    }
+    std::set<std::string> missing_hosts;
+    for (const Host& host : gateway_hosts) missing_hosts.insert(host.name);
+    std::erase_if(gateways,
+                  [&](const NodeConfig& gateway) { return missing_hosts.erase(get_host(gateway)) == 0; });
+    for (const Host& host : gateway_hosts) {
+      if (missing_hosts.contains(host.name))
+        gateways.push_back(make_node(NodeRole::kGateway, choose_gateway_name(), 0, host));
+    }
+  }
+
+  absl::Status check_port_range() const {
+    for (const auto& [host, port_count] : port_counts_) {
+      if (options_.first_port + port_count - 1 <= UINT16_MAX) continue;
+      return make_invalid_argument("host {} needs {} ports, which do not fit from port {} to 65535", host,
+                                   port_count, options_.first_port);
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  struct HostUse {
+    bool has_servers = false;
+    bool has_coordinator = false;
+    uint32_t control_node_count = 0;
+  };
+
+  // check_port_range reports a port that is too high.
+  std::string take_address(const Host& host) {
+    const uint32_t port = options_.first_port + port_counts_[host.name]++;
+    return format_node_address(host.name, std::min<uint32_t>(port, UINT16_MAX));
+  }
+
+  std::string choose_gateway_name() const {
+    for (size_t number = config_.gateways.size();; ++number) {
+      std::string name = fmt::format("gateway-{}", number);
+      if (std::ranges::count(config_.gateways, name, &NodeConfig::name) == 0) return name;
+    }
+  }
+
+  const std::vector<Host>& hosts_;
+  const TopologyOptions& options_;
+  ClusterConfig& config_;
+  std::map<std::string, HostIndex> host_indices_;
+  std::map<std::string, uint32_t> port_counts_;
+};
+
+}  // namespace
+
+// With 480 servers, the leaders were the bottleneck, and 8 gateways were not. A leader's tick grows with the
+// number of gateways, which bounds it. See journal/operations.md.
+uint32_t choose_gateway_count(size_t server_count) {
+  constexpr size_t kMinServerCount = 200;
+  constexpr size_t kServersPerGateway = 60;
+  constexpr size_t kMaxCount = 32;
+  if (server_count < kMinServerCount) return 0;
+  return std::min((server_count + kServersPerGateway - 1) / kServersPerGateway, kMaxCount);
+}
+
+absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
+                         ClusterConfig& config) {
+  if (config.servers.empty()) config.layout_server_count = count_servers(hosts);
+  NodePlacer placer(hosts, options, config);
+  const uint32_t added_group_count = count_servers(hosts) / options.position_count;
+  const GroupId first_group = added_group_count == 0 ? 0 : config.group_count;
+  config.group_count += added_group_count;
+  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, config.group_count - first_group);
+  if (added_group_count == 0)
+    std::ranges::rotate(groups, groups.end() - config.servers.size() % groups.size());
+  for (GroupId group = first_group; group < config.group_count; ++group) {
+    std::vector<HostIndex>& servers = groups[group - first_group];
+    if (added_group_count != 0) order_positions(hosts, options.position_count, servers);
+    for (const HostIndex host : servers) {
+      const std::string name = fmt::format("server-{}", config.servers.size());
+      config.servers.push_back(placer.make_node(NodeRole::kServer, name, group, hosts[host]));
+    }
+    for (uint32_t index = 0; added_group_count != 0 && index < options.coordinators_per_group; ++index) {
+      const std::string name = fmt::format("coordinator-{}", config.coordinators.size());
+      config.coordinators.push_back(placer.place_control_node(NodeRole::kCoordinator, name, group));
+    }
+  }
+  for (uint32_t index = 0; index < options.etcd_member_count; ++index)
+    config.etcd.members.push_back(
+        placer.place_control_node(NodeRole::kEtcd, fmt::format("etcd-{}", index), 0));
+  placer.place_gateways();
+  update_etcd_endpoints(config.etcd);
+  return placer.check_port_range();
+}
+
+TopologyOptions infer_topology_options(const ClusterConfig& config) {
+  const NodeConfig& server = config.servers.front();
+  TopologyOptions options{
+      .coordinators_per_group = static_cast<uint32_t>(config.coordinators.size() / config.group_count),
+      .has_metrics = !server.metrics_address.empty(),
+      .first_port = UINT16_MAX,
+      .data_root = server.data_directory.parent_path().parent_path()};
+  for (const Node& node : list_nodes(config)) {
+    options.first_port = std::min(options.first_port, parse_node_address(node.config->address).value().port);
+  }
+  return options;
+}
+
+std::vector<Host> describe_hosts(const ClusterConfig& config) {
+  std::vector<Host> hosts;
+  std::map<std::string, HostIndex> indices;
+  for (const Node& node : list_deployed_nodes(config)) {
+    if (node.role == NodeRole::kGateway) continue;
+    const auto [entry, is_new] = indices.emplace(get_host(*node.config), hosts.size());
+    if (is_new) hosts.push_back({entry->first, 0, node.config->rack});
+    if (node.role == NodeRole::kServer) ++hosts[entry->second].server_count;
+  }
+  return hosts;
+}
+
+void rename_host(const std::string& host, const Host& replacement, ClusterConfig& config) {
+  for (auto* nodes : {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members}) {
+    for (NodeConfig& node : *nodes) {
+      if (node.is_removed || !is_on_host(node, host)) continue;
+      for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
+        if (!address->empty())
+          *address = format_node_address(replacement.name, parse_node_address(*address).value().port);
+      }
+      node.listen_address.clear();
+      if (!replacement.rack.empty()) node.rack = replacement.rack;
+    }
+  }
+  update_etcd_endpoints(config.etcd);
+}
+
+absl::Status vacate_host(const std::string& host, ClusterConfig& config) {
+  const auto is_leaving = [&](const NodeConfig& node) { return is_on_host(node, host); };
+  std::vector<Host> hosts = describe_hosts(config);
+  if (std::erase_if(
+          hosts, [&](const Host& other) { return normalize_host(other.name) == normalize_host(host); }) == 0)
+    std::erase_if(config.gateways, is_leaving);
+  if (hosts.empty()) return make_invalid_argument("{} is the cluster's only host", host);
+  const TopologyOptions options = infer_topology_options(config);
+  NodePlacer placer(hosts, options, config);
+  for (NodeConfig& server : config.servers) server.is_removed |= is_leaving(server);
+  for (const auto& [role, nodes] :
+       {std::pair(NodeRole::kCoordinator, &config.coordinators),
+        std::pair(NodeRole::kEtcd, &config.etcd.members), std::pair(NodeRole::kGateway, &config.gateways)}) {
+    for (NodeConfig& node : *nodes) {
+      if (is_leaving(node)) node = placer.place_control_node(role, node.name, node.group);
+    }
+  }
+  update_etcd_endpoints(config.etcd);
+  return placer.check_port_range();
+}
+
+std::vector<std::string*> list_listen_addresses(ClusterConfig& config) {
+  std::vector<std::string*> addresses;
+  for (auto* nodes : {&config.servers, &config.coordinators, &config.gateways, &config.etcd.members}) {
+    for (NodeConfig& node : *nodes) {
+      for (std::string* address : {&node.address, &node.metrics_address, &node.peer_address}) {
+        if (!address->empty()) addresses.push_back(address);
+      }
+    }
+  }
+  return addresses;
+}
+
+void update_etcd_endpoints(EtcdConfig& etcd) {
+  if (etcd.members.empty()) return;
+  etcd.endpoints.clear();
+  for (const NodeConfig& member : etcd.members) etcd.endpoints.push_back("https://" + member.address);
+}
+
+}  // namespace batchstore

@@ -1,0 +1,57 @@
+// Assigns nodes to hosts, spreading each group over failure domains.
+#pragma once
+
+#include <optional>
+
+#include "cluster/plan/host_list.h"
+#include "config/cluster_config.h"
+
+namespace batchstore {
+
+// Without either field, the gateways stay as they are.
+struct GatewayOptions {
+  std::optional<uint32_t> count;  // The total.
+  std::vector<Host> hosts;        // If there are any, each has one gateway, and `count` is unused.
+};
+
+// Returns the default, which is 0 while the leaders can answer every lookup themselves.
+uint32_t choose_gateway_count(size_t server_count);
+
+struct TopologyOptions {
+  uint32_t position_count = 0;  // A new cluster must have at least this many servers.
+  uint32_t coordinators_per_group = 2;
+  GatewayOptions gateways;
+  uint32_t etcd_member_count = 0;
+  bool has_metrics = false;
+  uint16_t first_port = 1;  // Each host's nodes take consecutive ports from here.
+  // A node's data directory is data_root/NAME/data.
+  std::filesystem::path data_root;
+  bool has_reserved_ports = false;  // Otherwise new ports start after the highest that the host's nodes use.
+};
+
+// Appends the hosts' servers to `config`: as new groups with their coordinators, or if they are too few for a
+// group, as spares of the existing ones. Sets layout_server_count if `config` has no servers yet.
+absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
+                         ClusterConfig& config);
+
+// Returns the options with which `config` was planned, as far as they apply to added nodes. Sets no
+// position_count.
+TopologyOptions infer_topology_options(const ClusterConfig& config);
+
+// Returns the host list of `config`. It omits the hosts that have only gateways, which may be trainers.
+std::vector<Host> describe_hosts(const ClusterConfig& config);
+
+// Moves the nodes of `host` to `replacement`, with their ports. An empty rack keeps theirs.
+void rename_host(const std::string& host, const Host& replacement, ClusterConfig& config);
+
+// Marks the servers of `host` as removed, and places its other nodes on the remaining hosts. A host that has
+// only gateways takes them with it.
+absl::Status vacate_host(const std::string& host, ClusterConfig& config);
+
+// Returns every address on which a node listens.
+std::vector<std::string*> list_listen_addresses(ClusterConfig& config);
+
+// Sets etcd.endpoints to the addresses of etcd.members.
+void update_etcd_endpoints(EtcdConfig& etcd);
+
+}  // namespace batchstore

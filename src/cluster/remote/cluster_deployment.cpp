@@ -1,0 +1,111 @@
+#include "cluster/remote/cluster_deployment.h"
+
+#include <fmt/format.h>
+
+#include "cluster/plan/support_files.h"
+#include "cluster/remote/remote_hosts.h"
+#include "common/errors.h"
+
+namespace batchstore {
+namespace {
+
+// Skipping the host would leave its running nodes with outdated secrets.
+absl::Status check_skipped_hosts(const ClusterConfig& config, const ClusterStatus& status,
+                                 const RemoteHosts& hosts) {
+  if (hosts.select_reachable_nodes(list_deployed_nodes(config)).empty())
+    return make_failed_precondition("ssh failed on all {} hosts", list_hosts(config).size());
+  for (const NodeStatus& node : status.nodes) {
+    const std::string host = get_host(*node.node.config);
+    if (node.is_running() && !hosts.is_reachable(host))
+      return make_failed_precondition("ssh failed on {}, although {} runs there", host, node.node.get_name());
+  }
+  return absl::OkStatus();
+}
+
+// Beside a leader of this release, a node of another wire version has only missed the upgrade.
+absl::StatusOr<std::vector<Node>> list_incompatible_nodes(const ClusterStatus& status) {
+  const bool has_leader =
+      std::ranges::any_of(status.groups, [](const GroupStatus& group) { return group.leader.has_value(); });
+  std::vector<Node> nodes;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.is_incompatible()) continue;
+    if (!has_leader) {
+      return make_failed_precondition("{}: {}. No host was changed; stop the clients and pass --full-stop",
+                                      node.node.get_name(), std::string(node.reply.status().message()));
+    }
+    nodes.push_back(node.node);
+  }
+  return nodes;
+}
+
+absl::Status check_nodes_running(const ClusterStatus& status, const std::vector<Node>& nodes) {
+  for (const Node& node : nodes) {
+    const NodeStatus& state = status.get_node(node);
+    if (state.state == NodeState::kDown && !state.is_drained) return check_node_ready(state);
+  }
+  return absl::OkStatus();
+}
+
+// With hosts down, a group may be unable to accept writes, or to let a server catch up.
+absl::Status check_deployed(const ClusterStatus& status, const std::vector<Node>& nodes,
+                            bool has_skipped_hosts) {
+  BATCHSTORE_RETURN_IF_ERROR(check_nodes_running(status, nodes));
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    if (!has_skipped_hosts || !status.groups[group].leader_status.accepts_reads)
+      BATCHSTORE_RETURN_IF_ERROR(check_group_serving(status, group));
+  }
+  for (const Node& node : nodes) {
+    if (!has_skipped_hosts && !status.get_node(node).is_drained)
+      BATCHSTORE_RETURN_IF_ERROR(check_node_ready(status.get_node(node)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status start_deployed_nodes(ClusterSession& session, RemoteHosts& hosts, Duration timeout) {
+  const std::vector<Node> nodes = list_deployed_nodes(session.get_config());
+  // A leader evicts the servers that do not reply, so the coordinators start last.
+  const auto [coordinators, other_nodes] = split_off_coordinators(nodes);
+  fmt::print(stderr, "starting etcd, the servers and the gateways\n");
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", other_nodes));
+  BATCHSTORE_RETURN_IF_ERROR(
+      session.wait_for_status(timeout, [&, &started = other_nodes](const ClusterStatus& status) {
+        return check_nodes_running(status, hosts.select_reachable_nodes(started));
+      }));
+  fmt::print(stderr, "starting the coordinators\n");
+  BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", coordinators));
+  const std::vector<Node> reachable_nodes = hosts.select_reachable_nodes(nodes);
+  const size_t skipped_count = nodes.size() - reachable_nodes.size();
+  BATCHSTORE_RETURN_IF_ERROR(session.wait_for_status(timeout, [&](const ClusterStatus& status) {
+    return check_deployed(status, reachable_nodes, skipped_count != 0);
+  }));
+  if (skipped_count != 0) {
+    fmt::print(stderr,
+               "batchstore: warning: {} nodes are on hosts that are down; deploy again when those return, or "
+               "run `cluster replace-host` or `remove-host`\n",
+               skipped_count);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status deploy_cluster(ClusterSession& session, const DeployOptions& options) {
+  const ClusterConfig& config = session.get_config();
+  RemoteHosts hosts(options.ssh_command, session.get_directory());
+  BATCHSTORE_RETURN_IF_ERROR(hosts.check_hosts(config, list_hosts(config)));
+  const ClusterStatus status = session.query_status();
+  BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
+  BATCHSTORE_RETURN_IF_ERROR(check_skipped_hosts(config, status, hosts));
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> outdated_nodes, options.stops_all_nodes
+                                                                          ? list_deployed_nodes(config)
+                                                                          : list_incompatible_nodes(status));
+  BATCHSTORE_RETURN_IF_ERROR(write_support_files(session.get_directory()));
+  fmt::print(stderr, "installing on {} hosts\n", list_hosts(config).size());
+  BATCHSTORE_RETURN_IF_ERROR(hosts.install_files(config, list_hosts(config)));
+  if (!outdated_nodes.empty()) fmt::print(stderr, "stopping {} nodes\n", outdated_nodes.size());
+  for (const std::vector<Node>& nodes : split_off_coordinators(outdated_nodes))
+    BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("stop", nodes));
+  return start_deployed_nodes(session, hosts, options.timeout);
+}
+
+}  // namespace batchstore

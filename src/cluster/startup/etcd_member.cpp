@@ -1,0 +1,119 @@
+#include "cluster/startup/etcd_member.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+#include <thread>
+
+#include "cluster/node.h"
+#include "cluster/process.h"
+#include "cluster/startup/etcd_rendezvous.h"
+#include "cluster/startup/listen_address.h"
+#include "common/errors.h"
+#include "etcd/etcd_maintenance.h"
+#include "io/socket.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kJoinRetryInterval = std::chrono::milliseconds(100);
+
+// etcd 3.7 removed the flags with the prefix "experimental".
+absl::StatusOr<bool> has_experimental_flags(const std::filesystem::path& executable) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_command_output({executable, "--version"}));
+  return std::regex_search(text, std::regex(R"(etcd Version: 3\.[0-6]\.)"));
+}
+
+absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const NodeConfig& member) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::filesystem::path executable, find_etcd_executable());
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto client_addresses,
+                              list_bind_addresses(config, member, member.address));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto peer_addresses,
+                              list_bind_addresses(config, member, member.peer_address));
+  const EtcdConfig& etcd = config.etcd;
+  std::vector<std::string> peers;
+  for (const NodeConfig& peer : etcd.members) peers.push_back(peer.name + "=https://" + peer.peer_address);
+  Command command = {executable, "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
+                     fmt::format("--listen-client-urls=https://{}", fmt::join(client_addresses, ",https://")),
+                     "--advertise-client-urls=https://" + member.address,
+                     fmt::format("--listen-peer-urls=https://{}", fmt::join(peer_addresses, ",https://")),
+                     "--initial-advertise-peer-urls=https://" + member.peer_address,
+                     fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                     "--initial-cluster-token=" + config.cluster_id,
+                     // Every view is a new revision, and only the latest is ever read.
+                     "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
+                     "--snapshot-count=10000", "--pre-vote=true",
+                     "--logger=zap",  // At the level warn, etcd 3.4 logs a line for every gateway request.
+                     "--log-level=error"};
+  // A takeover waits for the election if etcd's leader failed together with the group's. A single member has
+  // no peer to hear from, so its timeout only delays the start.
+  const int64_t election_milliseconds =
+      std::clamp<int64_t>(config.timing.lease_duration * 5 / 8 / std::chrono::milliseconds(1), 100,
+                          etcd.members.size() == 1 ? 100 : 5000);
+  command.push_back(fmt::format("--election-timeout={}", election_milliseconds));
+  command.push_back(fmt::format("--heartbeat-interval={}", election_milliseconds / 10));
+  for (const std::string prefix : {"--", "--peer-"}) {
+    command.push_back(prefix + "client-cert-auth=true");
+    command.push_back(prefix + "trusted-ca-file=" + etcd.ca_file.string());
+    command.push_back(prefix + "cert-file=" + etcd.member_certificate_file.string());
+    command.push_back(prefix + "key-file=" + etcd.member_key_file.string());
+  }
+  if (etcd.members.size() == 1) return command;
+  // A dual-stack or multi-homed peer connects from an address that the host list, and so its certificate,
+  // does not name. The certificate must still come from this cluster's own authority.
+  BATCHSTORE_ASSIGN_OR_RETURN(const bool is_experimental, has_experimental_flags(executable));
+  command.push_back(
+      fmt::format("--{}peer-skip-client-san-verification=true", is_experimental ? "experimental-" : ""));
+  return command;
+}
+
+bool has_data(const NodeConfig& member) {
+  std::error_code error;
+  return std::filesystem::exists(member.data_directory / "member" / "wal", error) || error;
+}
+
+// Members on loopback addresses share this machine, so their directories show whether any has run.
+bool is_new_loopback_cluster(const EtcdConfig& etcd) {
+  return std::ranges::all_of(etcd.members, [](const NodeConfig& member) {
+    const std::optional<IpAddress> address = parse_ip_address(get_host(member));
+    return address && is_loopback(*address) && !has_data(member);
+  });
+}
+
+bool has_waiting_majority(const EtcdConfig& etcd, const NodeConfig& member) {
+  const auto is_waiting = [&](const NodeConfig& peer) {
+    return peer.name == member.name || is_member_waiting(peer);
+  };
+  return 2 * std::ranges::count_if(etcd.members, is_waiting) > std::ssize(etcd.members);
+}
+
+absl::StatusOr<EtcdStartMode> wait_for_start_mode(const ClusterConfig& config, const NodeConfig& member) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const EtcdRendezvous rendezvous, EtcdRendezvous::start(config, member));
+  for (absl::StatusCode logged_code = absl::StatusCode::kOk;;
+       std::this_thread::sleep_for(kJoinRetryInterval)) {
+    absl::StatusOr<EtcdStartMode> mode = register_etcd_member(config.etcd, member);
+    if (mode.ok()) return mode;
+    if (absl::IsNotFound(mode.status()) && has_waiting_majority(config.etcd, member))
+      return EtcdStartMode::kNewCluster;
+    if (std::exchange(logged_code, mode.status().code()) == mode.status().code()) continue;
+    fmt::print(stderr, "{} has no data, and waits for the other members: {}\n", member.name,
+               std::string(mode.status().message()));
+  }
+}
+
+}  // namespace
+
+absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& member) {
+  // etcd would send the traffic between its members through a proxy.
+  for (const char* name : {"HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"})
+    unsetenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet.
+  BATCHSTORE_ASSIGN_OR_RETURN(Command command, make_etcd_command(config, member));
+  if (!has_data(member) && config.etcd.members.size() > 1 && !is_new_loopback_cluster(config.etcd)) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const EtcdStartMode mode, wait_for_start_mode(config, member));
+    if (mode == EtcdStartMode::kExistingCluster) command.emplace_back("--initial-cluster-state=existing");
+  }
+  return execute_command(command);
+}
+
+}  // namespace batchstore

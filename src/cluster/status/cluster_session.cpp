@@ -1,0 +1,48 @@
+#include "cluster/status/cluster_session.h"
+
+#include "cluster/polling.h"
+#include "config/cluster_layout.h"
+#include "config/config_file.h"
+#include "config/text_file.h"
+
+namespace batchstore {
+
+absl::StatusOr<std::unique_ptr<ClusterSession>> ClusterSession::open(
+    const std::filesystem::path& cluster_file, Role role, Duration reply_timeout) {
+  std::unique_ptr<ClusterSession> session(new ClusterSession());
+  session->directory_ = get_parent_directory(cluster_file);
+  BATCHSTORE_ASSIGN_OR_RETURN(session->config_, load_cluster_config(cluster_file));
+  BATCHSTORE_ASSIGN_OR_RETURN(session->layout_, make_cluster_layout(session->config_));
+  BATCHSTORE_ASSIGN_OR_RETURN(session->client_, AdminClient::create(session->config_, role, reply_timeout));
+  session->supervisor_ = std::make_unique<NodeSupervisor>(session->directory_, session->config_);
+  return session;
+}
+
+ClusterStatus ClusterSession::query_status() {
+  ClusterStatus status =
+      derive_cluster_status(config_, get_parameters(), client_->query_status(list_nodes(config_)));
+  const bool has_etcd_key = access(config_.etcd.key_file.c_str(), R_OK) == 0;
+  for (NodeStatus& node : status.nodes) {
+    node.pid = supervisor_->find_pid(node.node);
+    if (node.node.role == NodeRole::kEtcd && !has_etcd_key) node.state = NodeState::kUnknown;
+  }
+  return status;
+}
+
+absl::Status ClusterSession::wait_for_status(Duration timeout,
+                                             absl::FunctionRef<absl::Status(const ClusterStatus&)> check) {
+  return wait_until(timeout, [&] { return check(query_status()); });
+}
+
+absl::Status ClusterSession::start_nodes(const std::vector<Node>& nodes, Duration timeout) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory_));
+  const std::vector<StartFailure> failures = supervisor_->start_nodes(*client_, nodes, timeout);
+  return failures.empty() ? absl::OkStatus() : failures.front().cause;
+}
+
+absl::Status ClusterSession::stop_nodes(const std::vector<Node>& nodes) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory_));
+  return supervisor_->stop_nodes(nodes);
+}
+
+}  // namespace batchstore

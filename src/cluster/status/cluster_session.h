@@ -1,0 +1,41 @@
+// An existing cluster, opened for administration.
+#pragma once
+
+#include "cluster/local/node_supervisor.h"
+#include "cluster/status/cluster_status.h"
+
+namespace batchstore {
+
+class ClusterSession {
+ public:
+  // Reads the cluster file and the secret of `role`.
+  static absl::StatusOr<std::unique_ptr<ClusterSession>> open(const std::filesystem::path& cluster_file,
+                                                              Role role,
+                                                              Duration reply_timeout = kDefaultReplyTimeout);
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+  const ClusterConfig& get_config() const { return config_; }
+  const LayoutParameters& get_parameters() const { return layout_->get_parameters(); }
+  AdminClient& get_client() { return *client_; }
+  NodeSupervisor& get_supervisor() { return *supervisor_; }
+
+  ClusterStatus query_status();
+
+  // Polls the status until `check` returns anything but Unavailable; see wait_until.
+  absl::Status wait_for_status(Duration timeout, absl::FunctionRef<absl::Status(const ClusterStatus&)> check);
+
+  // Starts the nodes that are not running, on this machine, and returns the first failure.
+  absl::Status start_nodes(const std::vector<Node>& nodes, Duration timeout);
+  absl::Status stop_nodes(const std::vector<Node>& nodes);
+
+ private:
+  ClusterSession() = default;
+
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::shared_ptr<const Layout> layout_;
+  std::unique_ptr<AdminClient> client_;
+  std::unique_ptr<NodeSupervisor> supervisor_;
+};
+
+}  // namespace batchstore

@@ -1,0 +1,223 @@
+#include "cluster/status/cluster_status.h"
+
+#include <fmt/format.h>
+
+#include "common/errors.h"
+#include "config/cluster_layout.h"
+
+namespace batchstore {
+namespace {
+
+// A deposed leader may not know it yet, so the highest epoch decides.
+void find_leaders(const ClusterConfig& config, const LayoutParameters& parameters, ClusterStatus& status) {
+  const auto is_known_server = [&](const Member& member) { return member.server < config.servers.size(); };
+  for (NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply == nullptr || !reply->is_leader || reply->view.members.size() != parameters.position_count)
+      continue;
+    GroupStatus& group = status.groups[node.node.config->group];
+    if (!std::ranges::all_of(reply->view.members, is_known_server)) {
+      node.reply = absl::OutOfRangeError("its view names a server that is not in this cluster.toml");
+    } else if (!group.leader || reply->view.epoch > group.leader_status.view.epoch) {
+      group.leader = node.node;
+      group.leader_status = *reply;
+    }
+  }
+}
+
+void assign_positions(const ClusterConfig& config, const LayoutParameters& parameters,
+                      ClusterStatus& status) {
+  for (GroupId id = 0; id < config.group_count; ++id) {
+    GroupStatus& group = status.groups[id];
+    if (!group.leader) group.members = list_initial_members(config, id, parameters.position_count);
+    for (const Member& member : group.leader_status.view.members) group.members.push_back(member.server);
+    for (size_t position = 0; position < group.members.size(); ++position) {
+      status.nodes[group.members[position]].position = static_cast<Position>(position);
+    }
+    for (const ServerId server : group.leader_status.view.drained) {
+      if (server < config.servers.size()) status.nodes[server].is_drained = true;
+    }
+  }
+}
+
+// The server must agree with the view, which lags behind a restart and does not show repairs.
+bool is_in_sync(const ServerStatus* server, Position position, const GroupStatus& group) {
+  if (server != nullptr &&
+      (!server->is_serving || server->unscanned_buckets != 0 || server->pending_repairs != 0))
+    return false;
+  return !group.leader || (group.leader_status.view.members[position].state == MemberState::kInSync &&
+                           group.leader_status.readable.contains(position));
+}
+
+NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
+  if (!node.reply.ok() && !is_at_client_limit(node.reply)) return NodeState::kDown;
+  if (!has_group(node.node.role)) return NodeState::kUp;
+  if (!node.reply.ok() && (node.node.role == NodeRole::kCoordinator || !group.leader))
+    return NodeState::kUnknown;
+  if (node.node.role == NodeRole::kCoordinator) {
+    return group.leader && group.leader->index == node.node.index ? NodeState::kLeader : NodeState::kStandby;
+  }
+  if (!node.position) return NodeState::kSpare;
+  return is_in_sync(node.get_server_status(), *node.position, group) ? NodeState::kInSync
+                                                                     : NodeState::kCatchingUp;
+}
+
+void summarize_groups(const LayoutParameters& parameters, ClusterStatus& status) {
+  std::vector<NodeConfigs> members(status.groups.size());
+  std::vector<NodeConfigs> coordinators(status.groups.size());
+  std::vector<uint32_t> planned_counts(status.groups.size());
+  for (const NodeStatus& node : status.nodes) {
+    const NodeConfig* config = node.node.config;
+    if (node.state == NodeState::kInSync) {
+      members[config->group].push_back(config);
+      const PositionSet& slow = status.groups[config->group].leader_status.slow;
+      if (node.position && !slow.contains(*node.position)) ++planned_counts[config->group];
+    }
+    if (node.get_coordinator_status() != nullptr) coordinators[config->group].push_back(config);
+  }
+  for (GroupId id = 0; id < status.groups.size(); ++id) {
+    GroupStatus& group = status.groups[id];
+    group.in_sync_count = static_cast<uint32_t>(members[id].size());
+    if (group.leader_status.accepts_reads) {
+      group.current_batch_size = get_current_batch_size(parameters, planned_counts[id]);
+    }
+    group.tolerance = compute_group_tolerance(parameters, members[id], coordinators[id]);
+  }
+}
+
+void summarize_metadata(ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply == nullptr) continue;
+    status.etcd.endpoint_count = std::max(status.etcd.endpoint_count, reply->etcd.endpoint_count);
+    status.etcd.add_problems(reply->etcd);
+    GroupStatus& group = status.groups[node.node.config->group];
+    if (!group.leader && group.metadata_error.empty()) group.metadata_error = reply->metadata_error;
+  }
+}
+
+// Returns the number of groups that the first `server_count` servers form.
+GroupId count_groups(const ClusterConfig& config, size_t server_count) {
+  GroupId group_count = 0;
+  for (const NodeConfig& server : std::span(config.servers).first(server_count))
+    group_count = std::max(group_count, server.group + 1);
+  return group_count;
+}
+
+}  // namespace
+
+const char* get_state_name(NodeState state) {
+  constexpr std::array kNames = {"down",   "in_sync", "catching_up", "spare",
+                                 "leader", "standby", "up",          "unknown"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+const NodeStatus& ClusterStatus::get_node(const Node& node) const {
+  return *std::ranges::find(nodes, node.config, [](const NodeStatus& status) { return status.node.config; });
+}
+
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
+                                    std::vector<NodeReply> replies) {
+  ClusterStatus status;
+  status.groups.resize(config.group_count);
+  for (const Node& node : list_nodes(config))
+    status.nodes.push_back({node, std::move(replies[status.nodes.size()])});
+  find_leaders(config, parameters, status);
+  assign_positions(config, parameters, status);
+  for (NodeStatus& node : status.nodes)
+    node.state = derive_node_state(node, status.groups[node.node.config->group]);
+  summarize_groups(parameters, status);
+  summarize_metadata(status);
+  return status;
+}
+
+absl::Status check_file_current(const ClusterConfig& config, const ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (absl::IsOutOfRange(node.reply.status()) ||
+        (reply != nullptr && reply->server_count > config.servers.size())) {
+      return make_failed_precondition(
+          "cluster.toml is outdated: {} has more than its {} servers; use the current directory",
+          node.node.get_name(), config.servers.size());
+    }
+  }
+  return absl::OkStatus();
+}
+
+size_t count_known_servers(const ClusterConfig& config, const ClusterStatus& status) {
+  size_t lowest_count = config.servers.size();
+  for (const NodeStatus& node : status.nodes) {
+    if (const auto* reply = node.get_coordinator_status())
+      lowest_count = std::min<size_t>(lowest_count, reply->server_count);
+  }
+  size_t known_count = lowest_count;
+  const GroupId group_count = count_groups(config, lowest_count);
+  for (const NodeStatus& node : status.nodes) {
+    const CoordinatorStatus* reply = node.get_coordinator_status();
+    if (reply != nullptr && node.node.config->group < group_count)
+      known_count = std::max<size_t>(known_count, reply->server_count);
+  }
+  return std::min(known_count, config.servers.size());
+}
+
+GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& status) {
+  return count_groups(config, count_known_servers(config, status));
+}
+
+absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
+  const GroupStatus& state = status.groups[group];
+  if (state.is_serving()) return absl::OkStatus();
+  if (!state.leader) {
+    return absl::UnavailableError(fmt::format(
+        "group {} has no leader{}{}", group, state.metadata_error.empty() ? "" : ": ", state.metadata_error));
+  }
+  return absl::UnavailableError(fmt::format(
+      "group {} accepts no {} of some or all rows, with {} of {} servers in sync", group,
+      state.leader_status.accepts_reads ? "writes" : "reads", state.in_sync_count, state.members.size()));
+}
+
+absl::Status check_node_ready(const NodeStatus& node) {
+  if (node.state == NodeState::kDown) {
+    return absl::UnavailableError(
+        add_error_context(node.node.get_name() + " is down", node.reply.status()).message());
+  }
+  if (const GatewayStatus* gateway = node.get_gateway_status();
+      gateway != nullptr && !gateway->unserved_groups.empty()) {
+    return absl::UnavailableError(fmt::format("{} reaches no leader of group {}", node.node.get_name(),
+                                              fmt::join(gateway->unserved_groups, ", ")));
+  }
+  if (node.state != NodeState::kCatchingUp || node.is_drained) return absl::OkStatus();
+  return absl::UnavailableError(node.node.get_name() + " is catching up");
+}
+
+absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<Node>& nodes) {
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    BATCHSTORE_RETURN_IF_ERROR(check_group_serving(status, group));
+  }
+  for (const Node& node : nodes) BATCHSTORE_RETURN_IF_ERROR(check_node_ready(status.get_node(node)));
+  return absl::OkStatus();
+}
+
+absl::Status check_cluster_serving(const ClusterStatus& status) {
+  BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
+  for (GroupId group = 0; group < status.groups.size(); ++group) {
+    if (status.groups[group].accepts_all_writes()) continue;
+    return absl::UnavailableError(
+        fmt::format("group {} refuses writes, because {} of its servers have a full disk", group,
+                    status.groups[group].leader_status.full_disks.size()));
+  }
+  const EtcdHealth& etcd = status.etcd;
+  std::vector<NodeState> member_states;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == NodeRole::kEtcd) member_states.push_back(node.state);
+  }
+  const bool is_down = (etcd.endpoint_count != 0 && etcd.failed_endpoints.size() >= etcd.endpoint_count) ||
+                       (!member_states.empty() &&
+                        std::ranges::count(member_states, NodeState::kDown) == std::ssize(member_states));
+  if (!is_down && etcd.alarms.empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("etcd {}, so no table can change and no failed node can be replaced",
+                  is_down ? "is down" : fmt::format("has the alarm {}", fmt::join(etcd.alarms, ", "))));
+}
+
+}  // namespace batchstore

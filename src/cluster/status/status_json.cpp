@@ -1,0 +1,107 @@
+#include "cluster/status/status_format.h"
+
+namespace batchstore {
+namespace {
+
+template <typename Value>
+Json convert_optional(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json convert_node(const NodeStatus& node) {
+  const NodeConfig& config = *node.node.config;
+  const ServerStatus* server = node.get_server_status();
+  Json json = {{"name", config.name},
+               {"role", get_role_name(node.node.role)},
+               {"group", has_group(node.node.role) ? Json(config.group) : Json()},
+               {"pid", convert_optional(node.pid)},
+               {"data_dir", config.data_directory.empty() ? Json() : Json(config.data_directory.string())},
+               {"state", get_state_name(node.state)},
+               {"symbols_served", server == nullptr ? 0 : server->symbols_served},
+               {"address", config.address}};
+  if (!config.metrics_address.empty()) json["metrics_address"] = config.metrics_address;
+  if (!config.rack.empty()) json["rack"] = config.rack;
+  if (!node.reply.ok()) json["error"] = std::string(node.reply.status().message());
+  if (node.node.role == NodeRole::kServer) {
+    json.update({{"position", convert_optional(node.position)}, {"drained", node.is_drained}});
+  }
+  if (const GatewayStatus* gateway = node.get_gateway_status()) {
+    json.update({{"client_count", gateway->client_count},
+                 {"plan_requests", gateway->plan_requests},
+                 {"leader_messages", gateway->leader_messages},
+                 {"unserved_groups", gateway->unserved_groups}});
+  }
+  if (server != nullptr) {
+    json.update({{"maintenance_tokens", server->maintenance_tokens},
+                 {"busy_replies", server->busy_replies},
+                 {"queued_reads", server->queued_reads},
+                 {"symbol_count", server->symbol_count},
+                 {"disk_capacity_bytes", server->disk_capacity_bytes},
+                 {"disk_writable_bytes", server->disk_writable_bytes},
+                 {"corrupt_symbols", server->corrupt_symbols},
+                 {"symbols_repaired", server->symbols_repaired},
+                 {"pending_repairs", server->pending_repairs},
+                 {"unscanned_buckets", server->unscanned_buckets}});
+  }
+  return json;
+}
+
+Json convert_group(GroupId id, const GroupStatus& group) {
+  const CoordinatorStatus& leader = group.leader_status;
+  Json json = {{"group", id},
+               {"leader", group.leader ? Json(group.leader->get_name()) : Json()},
+               {"epoch", leader.view.epoch},
+               {"accepts_reads", leader.accepts_reads},
+               {"accepts_writes", group.accepts_all_writes()},
+               {"in_sync", group.in_sync_count},
+               {"current_t", group.current_batch_size},
+               {"direct_reads", leader.direct_reads},
+               {"coded_reads", leader.coded_reads},
+               {"copy_reads", leader.copy_reads},
+               {"hot_copies", leader.hot_copies},
+               {"busy_replies", leader.busy_replies},
+               {"commits", leader.commits},
+               {"view_changes", leader.view_changes},
+               {"evictions", leader.evictions},
+               {"witnesses", Json::array()}};
+  for (const Position position : leader.view.witnesses) json["witnesses"].push_back(position);
+  if (!group.metadata_error.empty()) json["error"] = group.metadata_error;
+  json.update(convert_tolerance_to_json(group.tolerance));
+  return json;
+}
+
+}  // namespace
+
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Json convert_tolerance_to_json(const GroupTolerance& tolerance) {
+  const auto convert_losses = [](const LossTolerance& losses) -> Json {
+    return {{"survived", losses.get_survived_count()},
+            {"servers", losses.servers},
+            {"coordinators", losses.coordinators},
+            {"data", losses.data}};
+  };
+  return {{"host_losses", convert_losses(tolerance.hosts)},
+          {"rack_losses", tolerance.racks ? convert_losses(*tolerance.racks) : Json()}};
+}
+
+Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters& parameters,
+                            const ClusterStatus& status) {
+  Json json = {{"cluster_id", config.cluster_id}, {"code", config.code},
+               {"n", parameters.position_count},  {"t", parameters.batch_size},
+               {"f", parameters.fault_limit},     {"read_budget", config.read_budget}};
+  const absl::Status service = check_cluster_serving(status);
+  json["serving"] = service.ok();
+  if (!service.ok()) json["error"] = std::string(service.message());
+  json["etcd"] = {{"failed_endpoints", status.etcd.failed_endpoints}, {"alarms", status.etcd.alarms}};
+  for (GroupId id = 0; id < status.groups.size(); ++id)
+    json["groups"].push_back(convert_group(id, status.groups[id]));
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.node.config->is_removed) json["nodes"].push_back(convert_node(node));
+  }
+  return json;
+}
+
+}  // namespace batchstore
