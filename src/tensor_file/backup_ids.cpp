@@ -25,7 +25,8 @@ Status BackupIds::list_next_rows(const std::function<bool()>& should_continue) {
   }
   const Table::State& table = source_.table.get_state();
   client::OperationRequest request{.timeout = table.client->options.timeout};
-  request.parts.push_back({[&](ClientCore& core, Duration deadline, StatusCallback on_complete) {
+  request.parts.push_back({[&](ClientCore& core, const client::CallPart& /*part*/, Duration deadline,
+                               StatusCallback on_complete) {
     return core.list_written_rows(*table.binding->get_spec(), arguments, list_, deadline,
                                   std::move(on_complete));
   }});

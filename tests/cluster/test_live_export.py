@@ -85,10 +85,10 @@ def test_parts_share_one_instant(client, live_table, tmp_path):
 
 @pytest.mark.parametrize("ending", ["terminate", "kill", "drop"])
 def test_snapshot_is_freed_however_the_export_ends(client, tmp_path, ending):
-    table = client.create_table("large", 10**10, 1)
+    table = client.create_table("large", 10**8, 1)
     table.create_snapshot("saved")
     command = [EXECUTABLE, "export", "--cluster", client.cluster_file, "large", tmp_path / "a.safetensors"]
-    with subprocess.Popen([*command, "--written-only", "--timeout=5"], stderr=subprocess.PIPE) as process:
+    with subprocess.Popen([*command, "--timeout=5"], stderr=subprocess.PIPE) as process:
         try:
             wait_until(lambda: list(tmp_path.iterdir()), "the export has started")
             assert is_being_exported(table)

@@ -29,18 +29,18 @@ class RowLister {
       : context_(context), table_(table), request_(request) {}
 
   // A row was written if its table has a symbol or a delta for it. It has changed since a snapshot if the
-  // snapshot has its own symbol (S1 in snapshot_symbols.h), or the table a delta.
+  // snapshot has its own symbol (S1 in snapshot_symbols.h), or the table a delta after its cut.
   RowListReply list_page(const SymbolStore& store) {
     const TableId source = table_.spec.get_hash_id();
     const StripeId end_stripe =
         add_stored_rows(store, request_.base_table != 0 ? request_.base_table : source);
-    if (end_stripe > request_.first_stripe) {
-      context_.state.get_ledger().visit_deltas({source, request_.first_stripe}, {source, end_stripe - 1},
-                                               [&](const RowKey& row, const Delta& /*delta*/) {
-                                                 if (is_own_row(row.stripe, row.slot))
-                                                   add_row(row.stripe, row.slot);
-                                               });
-    }
+    const SnapshotCut* base_cut = context_.state.get_view().find_snapshot_cut(request_.base_table);
+    const auto add_delta = [&](const RowKey& row, const Delta& delta) {
+      const bool is_in_base = base_cut != nullptr && get_stamp_epoch(delta.version) < base_cut->epoch;
+      if (!is_in_base && is_own_row(row.stripe, row.slot)) add_row(row.stripe, row.slot);
+    };
+    context_.state.get_ledger().visit_deltas({source, request_.first_stripe}, {source, end_stripe - 1},
+                                             add_delta);
     return {request_.request_id, ReplyCode::kOk, end_stripe < placement_.get_stripe_count() ? end_stripe : 0,
             std::move(rows_)};
   }
