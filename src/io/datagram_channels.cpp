@@ -297,10 +297,11 @@ void DatagramChannels::deliver_frames(Channel& channel, Bytes body) {
   for (Bytes frame; wire::consume_value(body, frame) && !frame.empty() && find_channel(endpoint.id);) {
     Channel& current = *last_channel_;
     current.has_delivered_frame = true;
-    if (current.awaited_frame_count != 0 && --current.awaited_frame_count == 0) {
+    if (current.awaited_frame_count == 1) {
       current.is_confirmed = true;
       current.probe_count -= std::min(current.probe_count, 1U);
     }
+    if (current.awaited_frame_count != 0) --current.awaited_frame_count;
     endpoint.handler->on_frame(endpoint.id, endpoint.peer_role, frame);
   }
 }

@@ -1,6 +1,8 @@
 // Writes rows through the windows of their groups, and reports exactly which of them were written.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "client/group_client.h"
 #include "client/row_ids.h"
 

@@ -1,6 +1,7 @@
 // Reads the sources of a CopyLoad, and verifies their XOR.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include "protocol/copy_messages.h"

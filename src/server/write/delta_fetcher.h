@@ -1,6 +1,8 @@
 // Gets the bytes of the commits that have skipped this holder from other holders.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "server/peer_links.h"
 #include "server/repair/repair_queue.h"
 
