@@ -94,7 +94,7 @@ uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& c
                                 uint32_t core_count) {
   constexpr size_t kMaxThreadCount = 4;
   const std::vector<Node> nodes = find_host_nodes(config, get_host(coordinator)).value();
-  if (list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
+  if (!config.gateways.empty() || list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
   const size_t free_core_count =
       (core_count - nodes.size()) / std::ranges::count(nodes, NodeRole::kCoordinator, &Node::role);
   // A single thread would only move the bottleneck.

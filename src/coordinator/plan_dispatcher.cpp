@@ -10,6 +10,8 @@ constexpr size_t kMaxWaitingRequests = 8192;
 constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 // While gateways send at every tick, one probe of the term serves all their batches of this long.
 constexpr Duration kMaxGatewayProbeInterval = std::chrono::milliseconds(1);
+// A gateway that sends nothing for this long has no more requests, as opposed to a delayed packet.
+constexpr int kTicksUntilIdle = 3;
 constexpr Duration kMaxGatewayTick = std::chrono::seconds(1);
 
 }  // namespace
@@ -52,7 +54,8 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   const Duration now = context_.get_time();
   const std::shared_ptr<Session> session = open_session(connection);
   session->is_gateway = input_.is_from_gateway;
-  session->next_batch_time = now + input_.tick * 3 / 2;
+  session->tick = input_.tick;
+  session->arrival_time = now;
   context_.status.plan_requests += input_.requests.size();
   ++context_.status.plan_request_batches;
 
@@ -105,8 +108,12 @@ void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
   if (session.answers.empty() && session.last_unconfirmed_id < batch.first_id) return;
   // The next plans carry the watermark if they leave in this round, or before the reads can have returned.
   if (session.waiting_count != 0 && (session.is_gateway || session.answers.empty())) return;
-  const bool is_next_batch_near = session.next_batch_time <= now + confirmer_.get_round_trip();
-  session.send_timer->set_deadline(is_next_batch_near ? session.next_batch_time : Duration{});
+  const Duration limit = now + confirmer_.get_round_trip();
+  const bool is_next_batch_near = session.arrival_time + session.tick <= limit;
+  session.send_timer->set_deadline(
+      is_next_batch_near
+          ? std::min(session.arrival_time + kTicksUntilIdle * session.tick, limit + round_duration_)
+          : Duration{});
 }
 
 void PlanDispatcher::lose_batch(Session& session, const UnconfirmedBatch& batch) {

@@ -34,7 +34,8 @@ class PlanDispatcher {
   struct Session {
     ConnectionId connection = 0;
     bool is_gateway = false;
-    Duration next_batch_time{};  // By when a gateway's next batch is expected.
+    Duration tick{};  // Of its last batch.
+    Duration arrival_time{};
     uint64_t confirmed_id = 0;
     uint64_t last_unconfirmed_id = 0;  // Of the plans that were sent.
     ListedCursor listed_cursor;

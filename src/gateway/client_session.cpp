@@ -52,13 +52,22 @@ void ClientSession::close_batch(GroupId group, const ChangeLog& changes, Bytes c
   } else {
     held_bytes_.resize(offset + held_frame_sizes_.emplace_back(size));
     wire::encode_into(&held_bytes_[offset], PlanBatch::kType, batch_);
-    if (offset == 0) hold_timer_->set_deadline(runtime_.get_time() + ticks_.get_tick());
+    limit_hold(/*has_plans=*/!batch_.plans.empty());
   }
   if (size > kMaxHeldBytes) batch_ = {};  // Frees a long list of changes.
   batch_.lost_ids.clear();
   batch_.confirmed_id = 0;
   batch_.plans.clear();
   is_batch_open_ = false;
+}
+
+// Plans start reads, whereas a lookup can do nothing with the watermarks of only some of its groups.
+void ClientSession::limit_hold(bool has_plans) {
+  const Duration deadline =
+      runtime_.get_time() + std::max(ticks_.get_tick(), ticks_.get_round_trip() / (has_plans ? 2 : 1));
+  if (hold_timer_->is_set() && hold_deadline_ <= deadline) return;
+  hold_deadline_ = deadline;
+  hold_timer_->set_deadline(deadline);
 }
 
 void ClientSession::send_held_frames() {

@@ -10,7 +10,7 @@
 namespace batchstore::gateway {
 
 // A *flight* is the client's requests that arrived between two sends to the leaders. Frames are held until a
-// flight has all its plans or all its confirmations, and for one tick at most. Their order never changes.
+// flight has all its plans or all its confirmations, or a leader is late. Their order never changes.
 class ClientSession {
  public:
   ClientSession(Runtime& runtime, Network& network, ConnectionId connection, const TickSchedule& ticks);
@@ -41,6 +41,7 @@ class ClientSession {
     uint32_t incomplete_count = 0;
   };
 
+  void limit_hold(bool has_plans);
   void send_held_frames();
 
   Runtime& runtime_;
@@ -54,6 +55,7 @@ class ClientSession {
   bool should_send_ = false;
   Buffer held_bytes_;
   std::vector<size_t> held_frame_sizes_;
+  Duration hold_deadline_{};
   std::unique_ptr<Timer> hold_timer_;
 };
 

@@ -40,7 +40,7 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
     ticks_.configure_ticks(context_.config, index_);
     for (gateway::GroupRelay& group : groups_) group.on_topology_change();
     for (GroupId group = groups_.size(); group < context_.config.group_count; ++group)
-      groups_.emplace_back(context_, group, status_, [this, group] { handle_group_change(group); });
+      groups_.emplace_back(context_, group, ticks_, status_, [this, group] { handle_group_change(group); });
   }
 
   void check_leaders() {

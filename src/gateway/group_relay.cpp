@@ -16,10 +16,11 @@ constexpr size_t kMaxKeptBodyBytes = 4096;
 
 }  // namespace
 
-GroupRelay::GroupRelay(client::ClientContext& context, GroupId group, GatewayStatus& status,
-                       Callback on_change)
+GroupRelay::GroupRelay(client::ClientContext& context, GroupId group, TickSchedule& ticks,
+                       GatewayStatus& status, Callback on_change)
     : context_(context),
       group_(group),
+      ticks_(ticks),
       status_(status),
       on_change_(std::move(on_change)),
       leader_(context, group, [this] { handle_leader_change(); }),
@@ -139,8 +140,11 @@ void GroupRelay::drop_queued_requests() {
 bool GroupRelay::handle_batch(const PlanBatch& batch) {
   if (batch.changes.size() > batch.cache_cursor) return false;
   if (batch.change_log_id != 0) changes_.copy_changes(batch);
-  if (const auto send_time = find_send_time(batch))
-    status_.leader_latency.add_sample(context_.runtime.get_time() - *send_time);
+  if (const std::optional<Duration> send_time = find_send_time(batch)) {
+    const Duration round_trip = context_.runtime.get_time() - *send_time;
+    ticks_.record_round_trip(round_trip);
+    status_.leader_latency.add_sample(round_trip);
+  }
   const bool is_valid = PlanStream::handle_batch(batch);
   close_client_batches(batch.context);
   on_change_();

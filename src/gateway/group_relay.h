@@ -15,7 +15,8 @@ namespace batchstore::gateway {
 class GroupRelay final : private client::PlanStream {
  public:
   // `on_change` runs when is_served, has_work or is_awaiting_leader may have changed.
-  GroupRelay(client::ClientContext& context, GroupId group, GatewayStatus& status, Callback on_change);
+  GroupRelay(client::ClientContext& context, GroupId group, TickSchedule& ticks, GatewayStatus& status,
+             Callback on_change);
 
   void on_topology_change() { leader_.on_topology_change(); }
 
@@ -73,6 +74,7 @@ class GroupRelay final : private client::PlanStream {
 
   client::ClientContext& context_;
   GroupId group_;
+  TickSchedule& ticks_;
   GatewayStatus& status_;
   Callback on_change_;
   client::LeaderLink leader_;
