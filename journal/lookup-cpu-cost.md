@@ -261,3 +261,28 @@ run on a busy machine).
 With merging and the outlier rule, the suite gives 1.30 times Redis on 64 ids, 1.43 with eight in flight and 1.63 on 4,096, against
 1.18, 1.01 and 1.50. That is another VM, on which Redis too is 30% cheaper on large lookups, so only the ratios compare. A first run
 of it showed Redis three times as efficient as before: a change to `report.py` had dropped its servers' CPU time.
+
+## With a read budget
+
+105 encrypted servers at a budget of 500, 66 workers and 33,000 rows/s at Zipf 1.1, on a 32-core VM that other work kept busy.
+Identical runs differed by 10%. The executable had no LTO.
+
+| per row | nodes, µs | their wake-ups | workers, µs |
+|---|---|---|---|
+| `network_floor`, with 0.6 replies per row | 15.7, 13.2 | 0.60 | 13.5, 9.8 |
+| batchstore, with 0.72 | 56.1, 51.9 | 1.03 | 24.6, 23.4 |
+| ... with the heap in huge pages | 51.0, 53.9 | 1.02 | 22.9, 23.6 |
+| Another pair of runs | 58.8, 56.1 | 0.98 | 23.7, 22.5 |
+| ... with reads deferred for 4 ms | 62.6, 60.9 | 1.05 | 23.9, 23.0 |
+| ... for 8 ms | 55.9, 57.9 | 0.74 | 27.6, 24.2 |
+| A third pair | 56.7, 56.6 | 1.04 | 22.2, 22.4 |
+| ... with early reads from the bucket's top 4 tokens instead of 1 | 46.3, 49.5 | 0.89 | 19.3, 20.9 |
+| ... top 8 | 50.6, 49.3 | 0.89 | 20.6, 22.2 |
+
+A server handles one read per wake-up, with three system calls, so `sendmmsg` and `recvmmsg` have nothing to merge. The kernel takes 54% of its time. The
+rest is flat: no function of ours exceeds 2%, and AES-GCM takes 5%. That suggests cold caches and TLBs, and so the number of wake-ups is what counts.
+Three quarters of a worker's time is in the kernel, mostly in waking the servers.
+
+Deferral was expected to save a third. It did remove wake-ups of servers, but spread the replies, so the workers woke 0.5 times per row instead of 0.2,
+and the median latency rose from 6 to 11 ms. It was not kept. Serving more reads ahead of their round removes timer wake-ups, and shortens the median too.
+Not tried: ordering the hot functions, static linking and huge pages for the code.

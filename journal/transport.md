@@ -120,3 +120,10 @@ moves to another endpoint only if libcurl never began to send it. Swaps are rare
 
 Version 22 does not match inside system headers. With the same checks it took 2.7 s and 3.0 s on two files for which
 version 19 took 8.8 s and 14.6 s, which is what lets a 2-core machine lint the whole tree.
+
+## One link class
+
+Clients, a server's peers and the coordinators' other links had three classes with their own reconnection rules. Only the client's had a backoff.
+The others relied on a failure report after every lost message, so a backoff that silently dropped messages would have stalled them
+until their timeouts. `LinkPool` therefore reports a failure for a message during the backoff too. The leader's `ServerLinks` remains, because its
+silence is the failure detector's measurement.

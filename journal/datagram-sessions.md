@@ -1,0 +1,54 @@
+# Reads without a TLS handshake
+
+## Problem
+
+A client opened TCP and TLS to each of 480 servers: 0.65 ms in the client and 1 ms on the server's protocol thread. 300 new clients
+cost 240 CPU seconds, and heartbeats waited behind them. Hot copies opened thousands more connections between servers.
+
+## Options
+
+| option | why not |
+|---|---|
+| Only move TLS to another thread | The CPU time stays. We did it too, for the streams that remain. |
+| Keys from a ticket and the server's incarnation, with no round trip | A client must learn each incarnation from the leader. A server could never forget a client without accepting its replays, and would answer an unverified source with 4 KiB. |
+| An ephemeral X25519 exchange per pair | It keeps forward secrecy, but adds two exchanges to each of 144,000 sessions. Not built. |
+| **One UDP round trip, with the pre-shared key from a ticket** | Chosen. The acceptor's nonce replaces the incarnation, and also validates the source address. |
+
+The price is forward secrecy: whoever records reads and later steals the node secret can decrypt them. A client file without the nodes'
+public key would also lose its protection from other administrators, so it keeps TLS.
+
+The acceptor sees a session and its initiator's stream as two connections. Binding them would have needed a proof on the stream, and a
+common id across I/O threads. No read needs it: a reply to a datagram may be lost anyway.
+
+A refusal carries no cause and is not authenticated. It only makes the initiator open the stream, whose handshake has all the error
+messages. The same path serves a closed port and blocked UDP. The first timeout must be short for a network that blocks UDP, but under load
+a late welcome must not start 480 TLS handshakes. So a process that has seen any welcome repeats its hello, and one that has only
+seen timeouts stops waiting.
+
+The first version put the ticket in the welcome. But the hellos of a first lookup, or all 480 of `open_connections`, leave before any welcome
+arrives, so each cost its server a key exchange. The ticket now follows the TLS handshake with the leader.
+
+## Result
+
+A 32-core VM with a load average of 50 to 120 from other work, so wall times say little. 105 encrypted servers; 40 Python clients each
+connect and make ten lookups of 64 rows. CPU milliseconds per client, three alternating runs:
+
+| | 0.4.0 | sessions |
+|---|---|---|
+| Client, first lookup | 26.7, 27.8, 35.7 | 4.8, 6.1, 6.8 |
+| Client, next nine | 42.6, 45.9, 52.5 | 20.0, 21.3, 22.1 |
+| All nodes, with the 640 rows | 165, 160, 160 | 69, 65, 62 |
+| Client's descriptors | 118 | 13 |
+
+On 480 servers, 300 forked clients made their first lookup at one instant, three times. Each took 18 to 20 ms of CPU time; a profile on 105
+servers showed mostly page faults after the fork, Python, and TLS to the coordinators. The nodes took 2.8 to 5.0 s more. The last lookup ended after 0.84, 1.18 and 2.08 s,
+and a running client's slowest took 0.44, 1.8 and 2.8 s. No server was evicted.
+
+In a network namespace with an MTU of 1,500, all reads of 49 servers used UDP. Killing and restarting one of them failed no lookup, and the slowest took 11 ms.
+
+## Control traffic
+
+A turn of the event loop used to serve up to 256 connections with 256 KiB each. It now ends after 1 ms, keeps the rest of its events for
+the next turn, and polls the prioritized descriptors in between. Leaving the rest to epoll would starve them, because epoll reports the
+served descriptors first again. A second epoll instance for priority would cost every wake-up; `poll` runs only during a backlog.
+Clients have no prioritized descriptor and are not cut off, so their timeouts still see all input that is ready.
