@@ -17,10 +17,23 @@ bytes and lets any process verify exactly what it reads. A file has 1,024 bytes 
 
 ## Finding the written rows
 
-The export looks up every id and keeps those with a version. The servers could list their stripes instead, which would make the
-time follow the data too. That list must cover unfolded deltas and holders that a commit skipped, across view changes, and a
-mistake would silently drop rows from a backup. It was not built: a lookup already has the freshness promise. The cost is
-about one token per id, as for any export.
+Release 0.4.0 looked up every id, because a lookup already has the freshness promise. A backup of 1,000 rows among 2^32 extrapolated to 36 hours.
+
+| option | finding |
+|---|---|
+| List the used buckets, and look up their rows | A bucket has up to 4,096 rows, so 1,000 scattered rows cost 4 million lookups |
+| Compare the bucket digests of two snapshots | A snapshot has no digests of its own; it shares the table's symbols |
+| Ask every holder | Needs no argument about skipped holders, but sends each id 64 times |
+| **One holder lists each row** | Chosen. The plain holder is exact, and another one adds the rows that share its symbol |
+
+The list only has to contain the right rows: ordinary lookups still read them and decide by version. It is complete because the holder has applied the
+commit index of a fresh view, and a majority has seen no later term. For an increment, a snapshot's own symbols are exactly the changed ones.
+
+Files need ascending ids, but servers list by stripe. So the client keeps the lowest 4 million ids, and repeats the list for the rest. A server skips
+a bucket outside that range in constant time.
+
+The first version also listed deltas from before the base snapshot that had not been folded: 2,062 symbols read for 10 changed rows. The backup above now
+takes 0.37 s on 7 servers (one run, on a loaded machine).
 
 A lookup used to stop at the first unwritten row of an `error` table. It now completes and then reports the error, so no new
 option had to pass through the client.
@@ -52,7 +65,7 @@ Parts that join a shared snapshot whenever they start could all succeed with dif
 restore. So each part waits until all hold the same one.
 
 A reader is refused a temporary snapshot, which pauses writes and fills disks. A degraded cluster cannot take one, and that is when
-an export is needed most. So a plain export warns and goes on as in release 0.3, and only backups insist.
+an export is needed most. So in 0.4.0 a plain export warned and went on, which gave rows of different instants with exit status 0. Now it fails, and names `--no-snapshot`.
 
 The first command-line version never took a snapshot: CLI11 sets a flag's `std::optional<bool>` to false when the flag is absent. The
 test with a concurrent writer read 8 in the first row and 12 in the second.

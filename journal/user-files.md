@@ -67,3 +67,9 @@ and a spare can later move any position to that host. The overrides exist for tr
 
 Copies of host lists (67), a trace (11) and a cluster file (29) with other line endings, encodings, delimiters and damaged
 cells were each read correctly or refused with the line and the cause.
+
+## Missing and repeated shards
+
+Only the names show that a shard is missing. Each number in which the paths differ must count from 0 or 1, or be a row offset, and `I-of-N` fixes the
+count. That also refuses dates and other sparse numbers, which need `--order given`; a wrong refusal costs one option, and a wrong import shifts every later
+row. Without a declared count, a missing last shard, or a missing shard 0, cannot be seen.

@@ -388,7 +388,8 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.slow = group_.slow;
   status.full_disks = full_disks_;
   status.has_closed_rows = group_.recovery.has_closed_rows();
-  const PositionSet silent = group_.view.get_positions(MemberState::kInSync) - group_.responsive;
+  const PositionSet silent = (group_.view.get_positions(MemberState::kInSync) - group_.responsive) |
+                             (group_.active & (monitor_.get_lagging() | monitor_.get_failed()));
   status.awaits_silent_holders = std::ranges::any_of(
       group_.classes.get_holders(),
       [&](const PositionSet& holders) { return (holders & silent).size() > group_.skip_limit; });

@@ -16,6 +16,7 @@ class MemberMonitor {
   void update_failed_members();
 
   const PositionSet& get_lagging() const { return failures_.lagging; }
+  const PositionSet& get_failed() const { return failures_.failed; }
   // No connected member with a shorter delay is removed under the current load.
   Duration get_blocking_timeout() const;
   // Returns the positions with a session that answer in time.

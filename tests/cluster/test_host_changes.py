@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import time
 
 import batchstore
 import pytest
@@ -100,7 +101,7 @@ def test_a_failed_expansion_is_undone_by_the_corrected_list(cluster, tmp_path, h
     assert "cluster.toml is outdated" in cluster.get_error("deploy", *ssh_option)
 
 
-def test_a_dead_host_is_replaced_and_never_leads_again(cluster, tmp_path, hosts, ssh_option):
+def test_a_dead_host_is_replaced_at_another_address(cluster, tmp_path, hosts, ssh_option):
     rows = import_random_table(cluster.cluster_file)
     table = batchstore.connect(cluster.cluster_file, cache_bytes=0).open_table("items")
     replace = ("replace-host", hosts[0], hosts[3], *ssh_option)
@@ -116,9 +117,7 @@ def test_a_dead_host_is_replaced_and_never_leads_again(cluster, tmp_path, hosts,
 
     table.put(range(len(rows)), rows)
 
-    # Only the new host is left to lead and to complete etcd's quorum, beside the old coordinator.
-    old_host = open_host(tmp_path, hosts[0])
-    old_host.run_command("start-node", "coordinator-0")
+    # Only the new host is left to lead and to complete etcd's quorum.
     open_host(tmp_path, hosts[1]).run_command("stop-node", "coordinator-1", "etcd-1")
     cluster.wait_for_state("coordinator-0", "leader")
     table.put(range(len(rows)), rows + 1)
@@ -144,6 +143,23 @@ def test_a_host_is_removed_while_the_cluster_serves(tmp_path, hosts, ssh_option,
     assert {node["pid"] for node in open_host(tmp_path, host).list_nodes()} == {None}
     assert "warning" not in cluster.run_command("deploy", *ssh_option).stderr
     assert_table_equals(cluster.cluster_file, rows)
+
+
+def test_the_coordinator_of_a_removed_host_never_leads_again(tmp_path, hosts, ssh_option):
+    cluster = plan_cluster(
+        tmp_path,
+        f"{hosts[0]} 0\n" + format_host_list(hosts[1:4]) + f"{hosts[4]} 0\n",
+        "--deploy",
+        *ssh_option,
+    )
+    assert [node["name"] for node in list_host_nodes(cluster, hosts[0])] == ["coordinator-0"]
+    cluster.run_command("remove-host", hosts[0], *ssh_option)
+    old_host = open_host(tmp_path, hosts[0])
+    old_host.run_command("start-node", "coordinator-0")
+    for node in cluster.list_nodes(role="coordinator"):
+        open_host(tmp_path, node["address"].split(":")[0]).run_command("stop-node", node["name"])
+    time.sleep(3)  # Twice the lease.
+    assert old_host.get_node("coordinator-0")["state"] == "standby"
 
 
 def test_a_trainer_gets_a_gateway_and_no_etcd_key(cluster, tmp_path, hosts, ssh_option):

@@ -26,7 +26,7 @@ class ClusterStatusTest : public testing::Test {
 
   ClusterStatus derive_status() const {
     std::vector<NodeReply> replies(servers.begin(), servers.end());
-    for (const ServerId id : down_servers) replies[id] = absl::UnavailableError("refused");
+    for (const ServerId id : down_servers) replies[id] = failure;
     replies.insert(replies.end(), {leader, standby});
     return derive_cluster_status(config, make_cluster_layout(config).value()->get_parameters(), replies);
   }
@@ -34,6 +34,7 @@ class ClusterStatusTest : public testing::Test {
   ClusterConfig config;
   std::vector<ServerStatus> servers;
   std::vector<ServerId> down_servers;
+  absl::Status failure = absl::UnavailableError("refused");
   CoordinatorStatus leader{.is_leader = true, .accepts_reads = true, .accepts_writes = true};
   CoordinatorStatus standby;
 };
@@ -66,6 +67,12 @@ TEST_F(ClusterStatusTest, WritesAreBlockedUntilAViewReplacesASilentPrimary) {
   EXPECT_THAT(check_cluster_serving(derive_status()).ToString(), testing::HasSubstr("accepts no writes"));
   leader.view.members[3].is_lagging = true;
   EXPECT_TRUE(check_cluster_serving(derive_status()).ok());
+}
+
+TEST_F(ClusterStatusTest, AServerAtItsClientLimitHasTheStateThatItsLeaderReports) {
+  down_servers = {4};
+  failure = absl::ResourceExhaustedError("the node has reached its limit of 16 client connections");
+  EXPECT_EQ(derive_status().nodes[4].state, NodeState::kInSync);
 }
 
 TEST_F(ClusterStatusTest, TheHighestEpochDecidesBetweenTwoLeaders) {
