@@ -134,7 +134,7 @@ absl::Status check_shard_numbers(std::span<const ShardExtent> shards) {
   std::vector<ParsedShard> parsed_shards;
   for (const ShardExtent& shard : shards)
     parsed_shards.push_back({shard, parsed_shards.size(), split_path(shard.path)});
-  const absl::Status status = check_components(parsed_shards, 0, false);
+  absl::Status status = check_components(parsed_shards, 0, false);
   if (status.ok()) return status;
   return make_invalid_argument(
       "{}; if the files are complete, pass --order given (in Python, order=\"given\")",

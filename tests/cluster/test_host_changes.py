@@ -146,13 +146,8 @@ def test_a_host_is_removed_while_the_cluster_serves(tmp_path, hosts, ssh_option,
 
 
 def test_the_coordinator_of_a_removed_host_never_leads_again(tmp_path, hosts, ssh_option):
-    cluster = plan_cluster(
-        tmp_path,
-        f"{hosts[0]} 0\n" + format_host_list(hosts[1:4]) + f"{hosts[4]} 0\n",
-        "--deploy",
-        *ssh_option,
-    )
-    assert [node["name"] for node in list_host_nodes(cluster, hosts[0])] == ["coordinator-0"]
+    cluster = plan_cluster(tmp_path, format_host_list(hosts[:5]), "--code=simplex3", "--deploy", *ssh_option)
+    assert [node["name"] for node in list_host_nodes(cluster, hosts[0])] == ["server-0", "coordinator-0"]
     cluster.run_command("remove-host", hosts[0], *ssh_option)
     old_host = open_host(tmp_path, hosts[0])
     old_host.run_command("start-node", "coordinator-0")
@@ -160,6 +155,13 @@ def test_the_coordinator_of_a_removed_host_never_leads_again(tmp_path, hosts, ss
         open_host(tmp_path, node["address"].split(":")[0]).run_command("stop-node", node["name"])
     time.sleep(3)  # Twice the lease.
     assert old_host.get_node("coordinator-0")["state"] == "standby"
+
+    old_host.run_command("stop-node", "coordinator-0")
+    old_host.cluster_file.write_text(
+        old_host.cluster_file.read_text().replace("revision = 0", "revision = 1")
+    )
+    old_host.run_command("start-node", "coordinator-0")
+    old_host.wait_for_state("coordinator-0", "leader")
 
 
 def test_a_trainer_gets_a_gateway_and_no_etcd_key(cluster, tmp_path, hosts, ssh_option):
