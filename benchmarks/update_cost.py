@@ -13,7 +13,14 @@ from pathlib import Path
 
 from reporting.processes import Result, get_cpu_seconds, run_command, run_json_command
 
-REPORTED_FIELDS = ("tokens_per_row", "batch_p99_ms", "write_p50_ms", "write_p99_ms", "failed_batches", "wrong_rows")
+REPORTED_FIELDS = (
+    "tokens_per_row",
+    "batch_p99_ms",
+    "write_p50_ms",
+    "write_p99_ms",
+    "failed_batches",
+    "wrong_rows",
+)
 
 
 def count_context_switches(process_ids: list[int]) -> int:

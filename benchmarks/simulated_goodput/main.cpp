@@ -6,7 +6,7 @@
 #include "bench/goodput_search.h"
 #include "bench/server_samples.h"
 #include "protocol/row_record.h"
-#include "server/state/delta_chain.h"
+#include "server/state/delta_ledger.h"
 #include "simulated_bench.h"
 
 namespace batchstore::simulation {
@@ -171,7 +171,9 @@ int run_benchmark(int argc, char** argv) {
   options.timing.replacement_delay = std::chrono::hours(1);
   options.limits.symbol_cache_bytes = 256 << 10;  // A larger cache takes whole huge pages on every server.
   // The rows are small, but a server must retain no more of their deltas than of 4 KiB rows.
-  const auto get_delta_bytes = [](size_t row_bytes) { return sizeof(Delta) + get_record_bytes(row_bytes); };
+  const auto get_delta_bytes = [](size_t row_bytes) {
+    return DeltaLedger::kOverheadBytes + get_record_bytes(row_bytes);
+  };
   options.limits.retained_delta_bytes = options.limits.retained_delta_bytes / get_delta_bytes(4096) *
                                         get_delta_bytes(arguments.bench.row_bytes);
   SimulatedCluster cluster(arguments.bench.seed, options);

@@ -12,6 +12,7 @@ template <typename Value>
 class CopyOnWrite {
  public:
   CopyOnWrite() = default;
+  // NOLINTNEXTLINE(bugprone-copy-constructor-mutates-argument): the value stays the same.
   CopyOnWrite(const CopyOnWrite& other) : value_(other.value_), is_shared_(true) { other.is_shared_ = true; }
   CopyOnWrite(CopyOnWrite&&) noexcept = default;
   CopyOnWrite& operator=(const CopyOnWrite&) = delete;

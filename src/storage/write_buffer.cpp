@@ -9,7 +9,7 @@ namespace {
 // meanwhile are merged.
 constexpr size_t kMaxImportJobs = 2;
 // Approximates the heap blocks and map entries of a run, which outweigh a small slot.
-constexpr uint64_t kRunOverheadBytes = 256;
+constexpr uint64_t kRunOverheadBytes = 352;
 
 uint64_t get_memory_bytes(const SlotRun& run) { return kRunOverheadBytes + run.slots.size(); }
 uint64_t get_memory_bytes(const MovedPage& moved) { return kRunOverheadBytes + moved.page.size(); }

@@ -8,8 +8,6 @@
 namespace batchstore {
 namespace {
 
-// A delta's share of the chains, of their copy during a checkpoint, and of the indexes.
-constexpr uint64_t kRetainedOverheadBytes = 256;
 // Of one call of prefetch_rows. The memory of more rows would not stay in the CPU's cache.
 constexpr size_t kMaxPrefetchedRows = 1024;
 constexpr size_t kMaxPrefetchedDeltas = 4;  // Per row.
@@ -22,7 +20,7 @@ template <typename Element>
 uint64_t count_bytes(const DeltaChain& chain) {
   uint64_t total = 0;
   for (const Delta& delta : chain.deltas) {
-    total += kRetainedOverheadBytes + delta.bytes.size() + delta.writes.size() * sizeof(AppliedWrite);
+    total += DeltaLedger::kOverheadBytes + delta.bytes.size() + delta.writes.size() * sizeof(AppliedWrite);
   }
   return total;
 }

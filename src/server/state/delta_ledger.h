@@ -22,6 +22,9 @@ class DeltaLedger {
   // Committed deltas, in order of Delta::last_index.
   using CommitSet = absl::btree_set<std::pair<CommitIndex, DeltaId>>;
 
+  // A delta's share of the chains, of their copy during a checkpoint, and of the indexes.
+  static constexpr uint64_t kOverheadBytes = 400;
+
   struct RowChain {
     RowKey row;
     DeltaChain chain;  // Has no deltas if the element is unused.
