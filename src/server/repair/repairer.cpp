@@ -5,8 +5,9 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kBatchStripeCount = 64;
-constexpr size_t kMaxBatchCount = 4;
+// The leader admits a batch only if all its reads fit into idle rounds, so large ones leave those unused.
+constexpr size_t kBatchStripeCount = 16;
+constexpr size_t kMaxBatchCount = 16;
 
 }  // namespace
 
