@@ -25,3 +25,6 @@ requires that recent *requests*, which the price does not change, need under hal
 towards the backlog, so that a burst of 4,800 reads is planned at the busy price from its first read.
 
 The cost is extra packets at light load: at a fifth of the roofline, about 6% of the reads are coded.
+
+The test on the backlog was later deleted. With hot copies, the idle price ends the burst on 16 rows in 16.9 rounds instead of 20.9
+([hot-copies.md](hot-copies.md#constants-without-effect)).

@@ -103,8 +103,6 @@ sustained at 73%, but with a p99 of 66 rounds. A longer retention while memory a
   hottest row has a new version every 2.3 rounds, so every version is loaded again. Preferring a copy that is up to 3 rounds later than
   its source, and letting loads go as far ahead as lookups, did not make 85% pass; we did not isolate their effect below that. Sending
   deltas to such copies would cost as many tokens, but no waiting.
-- **A cold start near the roofline** leaves a backlog that takes hundreds of rounds to drain. A takeover is such a start. The new leader
-  could adopt its predecessor's counts, though not its copy ids.
 - **Without a read budget** there are no copies. The limit is then CPU time, and choosing copies so that a lookup reads fewer
   servers was not tried.
 
@@ -124,3 +122,81 @@ the commits before (4c19499) and after (0d9c710). No row was wrong or stale.
 So the token cost is that of the simulation, but 97% was not within the latency bound. The servers spent 99% of their tokens, so a backlog
 from the start could not drain; the warm-up was 0.5 s. Lower loads were not tried. Bursts take 4 to 9 rounds longer than in
 simulation, presumably because 300 clients and their servers need the same 32 cores at the same instant.
+
+## Cold starts and takeovers
+
+We expected copies to arrive too late. `simulated_goodput --cold` showed otherwise: at 90% of the roofline, with 200,000 rows and 300 workers,
+the slowest lookup took 17 rounds, and coded reads had ended after 40. The real cold start failed on the CPU time of the loads and their
+connections. So the aim became fewer loads.
+
+A takeover (`--takeover-round`) showed the same, more strongly. The waiting lookups tell the new leader its hot rows, and it planned 2,000 loads
+in its first 10 rounds, with only 97 coded reads. But it counted a backlog of 125 rounds, and every retry, as that round's request rate. At a budget
+of 5,000 it made about 13,000 loads, where a cold start needs 1,700 for both groups.
+
+| option | assessment |
+|---|---|
+| Servers prove their copies fresh | Members could, if heartbeats carried every invalidation. Spares and other groups could not. It adds a safety argument to save one group's loads, about 4 rounds of its tokens, after an outage of 125 to 1,250 rounds. Not built. |
+| Servers report their copies, and the leader reloads them | It learns nothing that the waiting lookups do not tell it. Not built. |
+| Count only first attempts | The backlog itself would still count as a rate. Not measured. |
+| **Halve the counts also after as many requests as the members serve in a half-life** | A count then is the row's share of what the group can serve. |
+
+Loads per round, with p50 / p99 in rounds; one deterministic run each. The first column is 300 rounds from a cold start at 90% of the roofline,
+and the second the 600 rounds from a leader's pause at 80%.
+
+| change | cold start | takeover | burst on 16 rows, rounds |
+|---|---|---|---|
+| Before | 8.9; 5.5 / 15.0 | 13.3; 70 / 237 | 20.9 |
+| Counts bounded by the capacity | 8.9; 5.5 / 15.0 | 8.3; 48 / 226 | 20.9 |
+| ... and one source per 16 counts instead of 8 | 4.4; 7.4 / 17.3 | 3.8; 44 / 221 | 24.9 |
+| ... or per 24 | 2.9; 10.7 / 18.4 | 2.4; 42 / 221 | 29.9 |
+| ... or only where a copy is 3 rounds earlier | 4.7; 5.4 / 14.5 | 7.0; 43 / 216 | 20.9 |
+| **Kept: 12 counts, 2 rounds on members, and the deletions below** | 4.8; 6.0 / 17.5 | 3.1; 42 / 213 | 19.1 |
+
+Requiring the gain of all servers left lent rounds unused: the p50 at Zipf 1.3 in batches of 8 rose from 13 to 25. Over the whole 3,000 rounds of
+the scale model with updates, loads fell from 3.8 to 1.6 per round, and the p99 is 12 rounds.
+
+Uniform load cannot use the spares. A spare can serve only what it has loaded for a token, and no row is read twice.
+
+## Loan reports
+
+Each leader sent each other one a report every 16 rounds: 9,700 per second at 32 groups. The period is now at least 4 rounds per peer, which
+bounds them at 1,250. Gossip, or a fixed set of neighbors, would keep the short period, but a very hot row needs every lender.
+
+With 17 groups and one hot row, the longer period alone took 766 rounds for 640 rounds of load. All lenders reported in the same round, so the
+borrower used up a period's loans early and refused lookups for the rest. With a phase per leader it takes under 690.
+
+## Constants without effect
+
+Each was set to a neutral value. The workloads were Zipf 1.1 at 98% of the roofline, Zipf 1.3 in batches of 8 at 97%, the moving hot set at 90%,
+both bursts and the cold start. Cells are p50 / p99 in rounds at Zipf 1.3, the only sensitive workload, where two seeds differ by up to 12 rounds.
+The base was 13 / 28.
+
+| constant | neutral | verdict |
+|---|---|---|
+| Rebalancing copies, and its retry delay | 10 / 22 | Deleted |
+| A separate threshold for tracking a row | 10 / 20 | Deleted |
+| A longer delay for coded reads | 16 / 29 | Deleted |
+| Best of four servers, by backlog and copy count | 10 / 19 with two. After the deletions above, 3 / 9 with one | Deleted. Each late read draws anyway, and the score kept copies off lent servers, we suppose. |
+| The idle price's limit on the backlog | 12 / 25; the burst on 16 rows falls from 20.9 to 16.9 | Deleted |
+| A slower decay for commits | `replica3` with 4 updates per round at 60%: 6 / 12 against 10 / 21 | Deleted |
+| Separate times for failed loads, unconfirmed loads, trims and expired reports | Not exercised | Derived from the half-life, the calendar and the period |
+| Smoothing of the loan demand | 13 / 27 | Deleted, then **restored**: lock step went from 32 / 48 to 42 / 64 |
+| The backlog's part in the demand | 24 / 31 | Kept |
+| The idle price | The burst on one row takes 16.9 instead of 6.9 | Kept |
+| The burst price | No effect here; lock step without copies goes from 38 / 54 to 44 / 67 | Kept |
+| The bias towards a written row's copies; its reads per load | That `replica3` load: 700 / 1,114; 246 / 676 | Kept |
+| The least share lent per member; the utilization at which loans begin; the price refresh interval; the repeat tolerance | 17 / 30; 12 / 26; identical; 14 / 28 | Kept: they save messages or CPU time, which these runs leave out |
+
+`server_stalls` on 49 servers, p50 / p99 in ms, with the capacity under pauses in thousand rows/s:
+
+| neutral | pauses | 4 limited | 4 distant, and pauses | capacity | verdict |
+|---|---|---|---|---|---|
+| nothing | 57 / 96 | 38 / 58 | 62 / 101 | 519 | |
+| The withheld share | 61 / 118 | 58 / 77 | 67 / 134 | 517 | Kept |
+| Its condition of spare tokens | 57 / 98 | 38 / 58 | 62 / 102 | 475 | Kept |
+| Its cap on the lag | 56 / 94 | 38 / 61 | 61 / 98 | 516 | Kept for stalls of seconds, which these runs lack |
+| The transit margin | 57 / 99 | 37 / 55 | 62 / 105 | 520 | Kept for real clients' jitter at short round trips; not measured |
+| The slow penalty | 57 / 97 | 38 / 58 | 65 / 104 | 518 | Kept |
+
+The named constants of the scheduler, copies, loans and membership fell from 94 to 85, not to half. Most of the rest are bounds, or have an effect
+in one of these workloads.

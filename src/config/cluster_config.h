@@ -44,7 +44,7 @@ struct EtcdConfig {
 
 struct Timing {
   Duration heartbeat_interval = std::chrono::milliseconds(50);
-  // A member that owes a reply, a sync or a fetch for this long loses its reads and its primaries.
+  // A member whose reply, sync or fetch is outstanding for this long loses its reads and its primaries.
   Duration lag_timeout = std::chrono::milliseconds(100);
   // After this long it is evicted, even if no write waits for it.
   Duration eviction_timeout = std::chrono::milliseconds(2000);

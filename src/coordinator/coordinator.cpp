@@ -83,7 +83,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
                     std::string(cause.message()));
     }
     links_.close_link(*server);
-    if (is_leader()) leader_->handle_server_disconnect(*server);
+    if (is_leader()) leader_->end_closed_session(*server);
   }
 
   bool dispatch_server_frame(ServerId server, Bytes frame) {

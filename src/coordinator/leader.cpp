@@ -215,20 +215,23 @@ std::optional<ProgressReply> Leader::get_progress() const {
   return ProgressReply{catalog.get_version(), list_unready_tables(catalog, group_.view, is_durable)};
 }
 
-std::optional<Position> Leader::find_session(ServerId server) {
+std::optional<Position> Leader::find_session(ServerId server) const {
   const auto entry = positions_.find(server);
   if (entry == positions_.end() || group_.sessions[entry->second].connection == 0) return std::nullopt;
-  if (group_.sessions[entry->second].connection == context_.links.get_link(server).connection)
-    return entry->second;
-  group_.end_session(entry->second);
-  update_readable_positions();
-  return std::nullopt;
+  return entry->second;
 }
 
-void Leader::handle_server_disconnect(ServerId server) { find_session(server); }
+void Leader::end_closed_session(ServerId server) {
+  const std::optional<Position> position = find_session(server);
+  if (!position || group_.sessions[*position].connection == context_.links.get_link(server).connection)
+    return;
+  group_.end_session(*position);
+  update_readable_positions();
+}
 
 void Leader::contact_server(ServerId server) {
   const bool can_send = context_.links.prepare_link(server, monitor_.get_blocking_timeout());
+  end_closed_session(server);
   const std::optional<Position> position = find_session(server);
   if (!can_send) return;
   if (position) return send_heartbeat(*position);

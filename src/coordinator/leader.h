@@ -18,7 +18,8 @@ class Leader {
   bool handle_server_frame(ServerId server, Bytes frame);
   bool handle_client_frame(ConnectionId connection, Bytes frame);
   void handle_probe_reply(const LeaderProbeReply& reply);
-  void handle_server_disconnect(ServerId server);
+  // Call whenever the server's link may have closed.
+  void end_closed_session(ServerId server);
   void handle_client_disconnect(ConnectionId connection) { dispatcher_.remove_connection(connection); }
 
   bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
@@ -43,8 +44,7 @@ class Leader {
   void propose_view();
   void install_view(const ViewProposal& proposal);
 
-  // Ends the server's session if its connection has closed.
-  std::optional<Position> find_session(ServerId server);
+  std::optional<Position> find_session(ServerId server) const;
   void contact_server(ServerId server);
   LeaderStamp make_leader_stamp() const;
   void send_heartbeats(const PositionSet& positions);

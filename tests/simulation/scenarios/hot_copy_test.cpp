@@ -86,7 +86,7 @@ TEST_F(HotCopies, LoanReportsDoNotGrowWithTheGroupCount) {
   const int64_t round_count = read_at_rate(10, 640);
   EXPECT_LT(round_count, 690);
   should_hold_ = nullptr;
-  EXPECT_NEAR(report_count, round_count / 4, 16);
+  EXPECT_NEAR(4 * report_count, round_count, 64);
 }
 
 TEST_F(HotCopies, UseNoRoundTwiceWhenASpareReplacesAMember) {

@@ -1,0 +1,72 @@
+# Failure detection that load cannot fool
+
+## The problem
+
+Under overload, 0.4.0 evicted running servers and replaced a running leader. An eviction starts a rebuild and a takeover a backlog, so
+each made the overload worse. The detector had three separate guards: a margin from the median member's peak delay, capped at 2 s; a count
+of lagging members above which nobody was evicted; and a backoff after recent takeovers. The partition detector and the standby's first
+takeover had none.
+
+## The invariant
+
+A delay is evidence only if it is four times that of a node that must be healthy. The decisions differ only in that node:
+
+| decision | reference | why it must be healthy |
+|---|---|---|
+| A member lags | The median member | Otherwise the leader has no majority, and writes no view. |
+| A member is evicted | The slowest after the first max(f, n / 8) | No more fail at once. |
+| The leader is replaced | Its own pauses, which it survived | Each heartbeat announces the margin. |
+
+A delay that has **ended** proves that its node was alive, so it counts without limit. One that is **outstanding** proves nothing, so it
+defers an eviction only to `eviction_timeout`. Otherwise a rack with hung disks would excuse itself for ever.
+
+## Steps
+
+Real runs: 105 servers and both coordinators on two cores, encrypted, for 8 s with 20 updates/s, on a machine with load averages of 100 to
+200. *Load* offers 200,000 rows/s, about 2.5 times what completed. *Hog* offers 30,000 beside 24 busy loops on the same two cores. Cells are
+the members that became out or unreachable. The later builds also have the client's flow controller and prioritized heartbeats, so only the
+last two rows isolate the detector.
+
+| build | load | hog |
+|---|---|---|
+| 0.4.0 | 23 | 55 |
+| The reference replaces the count; every margin is capped at 2 s | 2, 0 | 72, 27 |
+| **Ended delays are not capped; partitions are judged by progress** | 0, 0 | 0, 0 |
+
+Members still lag in the last row, 53 to 142 times per run, and those flags cost views. No run replaced the leader.
+
+**The cap was a wrong guess.** We kept it to bound the detection time. Under the hog, delays grew steadily to 6 s, and members were evicted
+one after another as they passed the cap of 4.25 s. No cap is needed: the reference decays with a time constant of 3.2 s while the failed
+member's delay grows, so even a reference of 60 s is overtaken after about 10 s.
+
+**The count had no memory.** With 40 late members nobody was evicted, but when 15 had answered, the other 25 were at once.
+
+## Partitions
+
+The two evictions under load were "cut off from a peer". Both ends of a stalled PREPARE open a TLS connection to every member, and had
+250 ms for that. A server with a fiftieth of two cores needs seconds.
+
+| option | result |
+|---|---|
+| The PREPARE must stay stalled during the probes | Necessary, but a new view also ends a stall, by aborting the write. The partition of 5 hosts from 2 then took 1.23 s, since its members lag one after another. A stall that ends in another epoch now cancels nothing. |
+| A server lists no peer while replies keep arriving | The two evictions above had this rule, probably because load leaves gaps of 100 ms between replies. |
+| **The leader restarts its timeout whenever a list shrinks** | Kept. |
+| **It waits another second if both ends miss the same member** | Kept. In a partition, each member is on one end's side. Without it, a delay of 200 ms between all servers evicted one. |
+
+The probes also start only after the relative timeout, since they add to the load.
+
+## The leader
+
+A majority of silent servers was enough for a takeover. But a saturated link delays each connection at another time, so a majority can be
+silent while the leader keeps sending. A stopped leader reaches nobody. So the standby now looks at the newest message that any server has
+received, ordered by the leader's clock so that a server with a delay of its own cannot vouch for a dead leader.
+
+The cost: a leader that reaches only a minority must first notice that itself. It is replaced within 650 ms in the simulator, where the
+timeouts gave about 250. A paused leader is still replaced within 300 ms, and a killed one within 100.
+
+The margin could have come from the members' round trips. We chose the leader's own pauses, since a long round trip with steady heartbeats
+causes no silence, and would only have slowed every takeover under load.
+
+A standby also probed all servers, 40 times a second, whenever one sampled server was late. It now does so only when all samples are.
+
+The saturated link was reproduced only in the simulator, by connections that stall in turn.
