@@ -65,6 +65,9 @@ With 24 snapshots, one 4 KiB delta becomes 25 symbols, each in the log and in a 
 Postponed folds at first advanced only every 5 s, and a put timed out after 20 s instead of failing with `DiskFullError`. The copies waited in the write buffer for its idle timer, and counted
 against the space. The store now flushes and compacts when those bytes exceed the unused space.
 
+One seed in about 17,000 stopped a server when all disks filled. The fault had cut an unlimited disk to 1 MB at once, and above 4 GiB of free space the reserve does not follow the
+pending bytes. That limit stays, and is now documented. Simulated disks have 1 GiB, so that the check covers what the store promises.
+
 The abort near a full disk was an assertion that repeated the admission check. Free space changes between two calls, so it now asserts only what invariant I3 needs.
 
 ## Servers without views

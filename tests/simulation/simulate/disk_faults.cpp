@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/simulate/fault_injector.h"
+#include "simulation/simulate/random_options.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -17,7 +18,7 @@ void damage_file(SimulatedDisk& disk, Random& random, const std::string& name_pr
 }
 
 void free_disk(ServerNode& server) {
-  server.set_disk_capacity(DiskBehavior().capacity_bytes, /*must_keep_running=*/false);
+  server.set_disk_capacity(kDiskCapacityBytes, /*must_keep_running=*/false);
   server.start();
 }
 
