@@ -89,7 +89,7 @@ TEST_F(HotCopies, LoanReportsDoNotGrowWithTheGroupCount) {
   EXPECT_NEAR(4 * report_count, round_count, 64);
 }
 
-TEST_F(HotCopies, UseNoRoundTwiceWhenASpareReplacesAMember) {
+TEST_F(HotCopies, StayValidWhenASpareReplacesAMember) {
   start_with_row({.spares_per_group = 1});
   cluster_->world.events.schedule_after(200ms,
                                         [this] { cluster_->request_drain(get_plain_server(kRow), true); });
