@@ -2,16 +2,21 @@
 
 import json
 import os
+import random
 import re
 import select
 import shutil
 import signal
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from fault_scale import READ_BUDGET, SCALE
 from support.local_cluster import COMMAND_TIMEOUT_SECONDS, Cluster, Json, run_batchstore, wait_until
 
+MAX_FAULT_DELAY_SECONDS = 0.1
 CRASH_PATTERN = re.compile(
     r".*(Sanitizer|runtime error:|check failed|invariant violated|terminate called).*", re.IGNORECASE
 )
@@ -88,6 +93,34 @@ class FaultCluster(Cluster):
             self.resume_nodes()
         else:
             self.start_nodes(nodes)
+
+    @contextmanager
+    def inject_faults(self, generator: random.Random) -> Iterator[None]:
+        """Kills the leaders and f servers per group soon after the block begins. Those lose their disks."""
+        servers = [
+            server
+            for group in self.get_status()["groups"]
+            for server in generator.sample(self.list_members(group["group"]), self.parameters["f"])
+        ]
+        nodes = servers + self.list_nodes(state="leader")
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(time.sleep, generator.uniform(0, MAX_FAULT_DELAY_SECONDS))
+            kill = executor.submit(self.kill_nodes, nodes)
+            yield
+            kill.result()
+        self.erase_disks(servers)
+        self.start_nodes(nodes)
+        self.wait_until_repaired()
+
+    def wait_until_repaired(self) -> None:
+        """A member of a healthy group can still lack the symbols of a snapshot."""
+        self.wait_until_healthy()
+        member_count = self.parameters["n"] * len(self.get_status()["groups"])
+        wait_until(lambda: len(self.list_nodes(state="in_sync")) == member_count, "no repair is pending")
+
+    def get_epoch(self, group: int = 0) -> int:
+        """Returns 0 while the group has no leader."""
+        return self.get_status()["groups"][group]["epoch"] or 0
 
     def wait_for_in_sync_count(self, group: int, count: int) -> None:
         wait_until(lambda: self.get_status()["groups"][group]["in_sync"] == count, f"{count} are in sync")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bench_load import BenchLoad, check_all_bench_rows, load_bench_table, run_load
 from fault_cluster import FaultCluster
-from fault_scale import SCALE
+from fault_scale import GATEWAY_COUNT, SCALE
 from recorder import Recorder
 
 
@@ -24,9 +24,13 @@ class FaultRun:
         self.cluster = FaultCluster(directory)
 
     def start_cluster(
-        self, *options: object, server_count: int = SCALE.server_count, code: str = SCALE.code
+        self,
+        *options: object,
+        server_count: int = SCALE.server_count,
+        code: str = SCALE.code,
+        gateway_count: int = GATEWAY_COUNT,
     ) -> None:
-        self.cluster.start(server_count, code, *options)
+        self.cluster.start(server_count, code, "--gateways", gateway_count, *options)
         load_bench_table(self.cluster)
 
     def start_recorder(self) -> None:

@@ -1,4 +1,7 @@
-"""The two sizes at which the fault scenarios run. BATCHSTORE_FAULT_SCALE selects `quick` or `full`."""
+"""The two sizes at which the fault scenarios run. BATCHSTORE_FAULT_SCALE selects `quick` or `full`.
+
+BATCHSTORE_FAULT_GATEWAYS is the gateway count of the scenarios that do not choose one.
+"""
 
 import os
 from dataclasses import dataclass
@@ -6,6 +9,7 @@ from dataclasses import dataclass
 from support.local_cluster import TOLERANT_TIMING
 
 READ_BUDGET = 500
+GATEWAY_COUNT = int(os.environ.get("BATCHSTORE_FAULT_GATEWAYS", "0"))
 
 
 @dataclass(frozen=True)
@@ -17,6 +21,7 @@ class Scale:
     bench_rows: int
     import_rows: int  # Of 16 KiB.
     worker_count: int
+    spike_worker_count: int
     rows_per_second: int
     updates_per_second: int
     recorder_options: tuple[object, ...]
@@ -35,6 +40,7 @@ QUICK_SCALE = Scale(
     bench_rows=500,
     import_rows=1200,
     worker_count=2,
+    spike_worker_count=30,
     rows_per_second=1000,
     updates_per_second=10,
     recorder_options=("--rows", 64, "--dimension", 256, "--clients", 3),
@@ -53,6 +59,7 @@ FULL_SCALE = Scale(
     bench_rows=50_000,
     import_rows=4000,
     worker_count=300,
+    spike_worker_count=300,
     rows_per_second=150_000,
     updates_per_second=200,
     recorder_options=("--rows", 256, "--dimension", 1024, "--clients", 4, "--write-interval-ms", 100),

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+import pytest
 from bench_load import list_recorded_row_holders
 from fault_run import FaultRun
 from support.local_cluster import EXECUTABLE, wait_until
@@ -35,12 +36,14 @@ def test_commits_that_skipped_holders_survive_f_lost_disks_and_a_takeover(new_ru
     new_run.check_promises()
 
 
-def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun) -> None:
+@pytest.mark.parametrize("gateway_count", [0, 1])
+def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun, gateway_count: int) -> None:
     """A reader pauses with the leader, and sends it lookups after the successor has committed writes.
 
     The first leader's clock stops. The second one's runs, but a majority of its witnesses pause with it.
+    The reader's gateway is paused as long as the reader, so it too has missed the takeover.
     """
-    new_run.start_cluster("--encrypt")
+    new_run.start_cluster("--encrypt", gateway_count=gateway_count)
     cluster, environment = new_run.cluster, os.environ | STOPPED_CLOCK_VARIABLES
     coordinators = cluster.list_nodes(role="coordinator", group=0)
     cluster.kill_nodes(coordinators)
@@ -53,7 +56,9 @@ def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun) -> None:
             standbys, members = cluster.list_nodes(state="standby", group=0), cluster.list_members()
             witnesses = [members[position] for position in cluster.get_status()["groups"][0]["witnesses"]]
             assert len(witnesses) == 5
+            gateways = cluster.list_nodes(role="gateway")
             reader.process.send_signal(signal.SIGSTOP)
+            cluster.pause_nodes(gateways)
             # A restarted standby does not announce its election to the reader.
             cluster.kill_nodes(standbys)
             cluster.start_nodes(standbys, env=environment)
@@ -65,6 +70,8 @@ def test_a_deposed_leader_answers_no_stale_read(new_run: FaultRun) -> None:
             load.mark_event("return")
             cluster.pause_nodes(standbys)
             reader.process.send_signal(signal.SIGCONT)
+            for gateway in gateways:
+                os.kill(gateway["pid"], signal.SIGCONT)
             time.sleep(0.05)  # The reader's lookups reach the leader's sockets.
             os.kill(leader["pid"], signal.SIGCONT)
             time.sleep(0.02)

@@ -3,32 +3,42 @@
 import resource
 import shutil
 import socket
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import batchstore
+import numpy as np
+import pytest
 from fault_run import FaultRun
 from recorder import RECORDED_TABLE_NAMES
 from small_disk import fill_disk, mount_small_disk
-from support.local_cluster import wait_until
+from support.local_cluster import Json, wait_until
+from training_load import check_recovery_sets
 
 DESCRIPTOR_LIMIT = 320
 
 
-def test_full_disks_refuse_writes_without_effect_and_serve_reads(small_run: FaultRun) -> None:
-    cluster, recorder = small_run.cluster, small_run.recorder
-    servers = cluster.list_members()
-    directories = [Path(server["data_dir"]) for server in servers]
-    cluster.kill_nodes(servers)
+@contextmanager
+def use_small_disks(run: FaultRun) -> Iterator[list[Json]]:
+    """Moves each member's store to a small disk, and yields the members. Writes may then find it full."""
+    servers = run.cluster.list_members()
+    run.cluster.kill_nodes(servers)
     with ExitStack() as stack:
-        for directory in directories:
+        for directory in (Path(server["data_dir"]) for server in servers):
             saved_directory = directory.rename(directory.with_suffix(".saved"))
             stack.enter_context(mount_small_disk(directory))
             shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
-        cluster.start_nodes(servers)
-        small_run.wait_for_recovery()
-        filler_files = [fill_disk(directory) for directory in directories]
-        recorder.is_expected_failure = lambda call: call["kind"] != "get" and "is full" in call["message"]
+        run.cluster.start_nodes(servers)
+        run.wait_for_recovery()
+        run.recorder.is_expected_failure = lambda call: call["kind"] != "get" and "is full" in call["message"]
+        yield servers
+
+
+def test_full_disks_refuse_writes_without_effect_and_serve_reads(small_run: FaultRun) -> None:
+    cluster, recorder = small_run.cluster, small_run.recorder
+    with use_small_disks(small_run) as servers:
+        filler_files = [fill_disk(Path(server["data_dir"])) for server in servers]
         wait_until(
             lambda: any(call["code"] == "disk_full" for call in recorder.read_new_calls()),
             "a write is refused",
@@ -40,6 +50,37 @@ def test_full_disks_refuse_writes_without_effect_and_serve_reads(small_run: Faul
         recorder.wait_for_progress(includes_writes=False)
         for filler_file in filler_files:
             filler_file.unlink()
+        small_run.check_promises()
+
+
+def test_snapshots_that_fill_the_disks_lose_no_row_and_can_be_restored(small_run: FaultRun) -> None:
+    """Each server holds 5 MiB of the table, and so would need 120 MiB for the snapshots' copies."""
+    cluster, ids, dimension = small_run.cluster, np.arange(960), 4096
+    with (
+        use_small_disks(small_run) as servers,
+        batchstore.connect(cluster.cluster_file, timeout=120) as client,
+    ):
+        table = client.create_table("items", len(ids), dimension)
+        table.put(ids, np.ones((len(ids), dimension)))
+        snapshots = [table.create_snapshot(f"items-{index}") for index in range(24)]
+        with pytest.raises(batchstore.DiskFullError) as error:
+            table.add(ids, np.ones((len(ids), dimension)))
+        expected_rows = 1 + (error.value.versions != 0)[:, None]
+        assert (table.get(ids) == expected_rows).all()
+
+        nodes = cluster.refresh_nodes(servers) + cluster.list_nodes(state="leader")
+        assert all(node["pid"] for node in nodes), "a full disk has stopped a server"
+        cluster.kill_nodes(nodes)
+        cluster.start_nodes(nodes)
+        small_run.recorder.wait_for_progress(includes_writes=False)
+        assert (table.get(ids) == expected_rows).all()
+        assert all((snapshot.get(ids) == 1).all() for snapshot in (snapshots[0], snapshots[-1]))
+
+        table.restore_snapshot(snapshots[-1].name)
+        for snapshot in snapshots:
+            client.drop_table(snapshot.name)
+        small_run.wait_for_recovery()
+        check_recovery_sets(cluster, {"items": np.ones(len(ids))})
         small_run.check_promises()
 
 
@@ -56,8 +97,9 @@ def test_no_call_fails_while_a_server_has_more_clients_than_descriptors(small_ru
     small_run.wait_for_recovery()
     with ExitStack() as stack:
         for _ in range(DESCRIPTOR_LIMIT // 4):
-            client = stack.enter_context(batchstore.connect(cluster.cluster_file, cache_bytes=0, timeout=120))
-            client.open_table(RECORDED_TABLE_NAMES[0]).get(range(21))
+            client = batchstore.connect(cluster.cluster_file, cache_bytes=0, deduplicate=False, timeout=120)
+            # A lookup of one plan would use only datagrams, which need no descriptor.
+            stack.enter_context(client).open_table(RECORDED_TABLE_NAMES[0]).get(np.arange(84) % 21)
         assert "client connections" in (cluster.directory / f"logs/{server['name']}.log").read_text()
         host, port = server["address"].split(":")
         for _ in range(DESCRIPTOR_LIMIT):

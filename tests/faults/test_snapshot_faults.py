@@ -1,78 +1,95 @@
-"""Snapshots, restores and resizes that overlap training and the loss of f disks and all leaders."""
+"""Snapshots, restores, resizes and replacements that overlap the loss of f disks and all leaders."""
 
 import random
+import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import batchstore
 import numpy as np
 import pytest
-from fault_cluster import FaultCluster
 from fault_run import FaultRun
 from fault_scale import SCALE
 from numpy.testing import assert_array_equal
 from recorder import RECORDED_TABLE_NAMES
-from training_load import ROW_COUNT, TABLE_NAME, TRAINER_COUNT, TrainingLoad, read_counts
-
-MAX_FAULT_DELAY_SECONDS = 0.1
-
-
-@contextmanager
-def inject_faults(cluster: FaultCluster, generator: random.Random) -> Iterator[None]:
-    """Kills the leaders and f servers soon after the block begins. The servers return with empty disks."""
-    servers = generator.sample(cluster.list_members(), cluster.parameters["f"])
-    nodes = servers + cluster.list_nodes(state="leader")
-    with ThreadPoolExecutor(1) as executor:
-        executor.submit(time.sleep, generator.uniform(0, MAX_FAULT_DELAY_SECONDS))
-        kill = executor.submit(cluster.kill_nodes, nodes)
-        yield
-        kill.result()
-    cluster.erase_disks(servers)
-    cluster.start_nodes(nodes)
-    cluster.wait_until_healthy()
+from training_load import (
+    TABLE_NAMES,
+    TRAINER_COUNT,
+    TrainingLoad,
+    check_recovery_sets,
+    create_trained_tables,
+    read_counts,
+)
 
 
-def test_a_snapshot_has_one_instant_and_restores_it(new_run: FaultRun) -> None:
+def test_a_snapshot_of_several_tables_has_one_instant_and_restores_it(new_run: FaultRun) -> None:
     new_run.start_cluster(code=SCALE.two_group_code)
     new_run.start_recorder()
     cluster, generator = new_run.cluster, random.Random(5)
     client = batchstore.connect(cluster.cluster_file, timeout=120)
-    table = client.create_table(TABLE_NAME, ROW_COUNT, TRAINER_COUNT)
+    tables = create_trained_tables(client)
     recorded_tables = [client.open_table(name) for name in RECORDED_TABLE_NAMES]
     snapshots = [recorded.create_snapshot(f"{recorded.name}-snapshot") for recorded in recorded_tables]
     expected_rows = {snapshot.name: snapshot.get(range(len(snapshot))) for snapshot in snapshots}
     for index in range(SCALE.snapshot_count):
-        initial_counts = read_counts(table)
+        initial_counts = read_counts(tables)
+        names = {table: f"{table.name}-snapshot-{index}" for table in tables}
         with TrainingLoad(cluster.cluster_file) as training:
             training.wait_for_progress()
-            with inject_faults(cluster, generator):
+            with cluster.inject_faults(generator):
                 start_time = time.monotonic()
-                snapshot = table.create_snapshot(f"snapshot-{index}")
+                snapshots = client.create_snapshots(names)
                 end_time = time.monotonic()
-                counts = expected_rows[snapshot.name] = read_counts(snapshot)
-            with inject_faults(cluster, generator):
-                for resized_table in (table, *recorded_tables):
-                    resized_table.resize(len(resized_table) + 1000)
+                counts = read_counts(snapshots)
+            with cluster.inject_faults(generator):
+                for table in (*tables, *recorded_tables):
+                    table.resize(len(table) + 1000)
             training.wait_for_progress()
-        final_counts = read_counts(table)
+        expected_rows.update(zip(names.values(), counts, strict=True))
+        final_counts = read_counts(tables)
         training.check_instant(counts - initial_counts, start_time, end_time)
-        training.check_instant(final_counts - initial_counts, time.monotonic(), time.monotonic())
+        training.check_all_steps(final_counts - initial_counts)
         with pytest.raises(AssertionError, match="a step is missing"):
             training.check_instant(final_counts - initial_counts, start_time, end_time)
 
-        table.put(len(table) - 1, np.ones(TRAINER_COUNT))
-        with inject_faults(cluster, generator):
-            table.restore_snapshot(snapshot.name)
-            assert_array_equal(read_counts(table), counts)
-        assert not table.get(len(table) - 1).any()
+        for table in tables:
+            table.put(len(table) - 1, np.ones(TRAINER_COUNT))
+        with cluster.inject_faults(generator):
+            client.restore_snapshots(names)
+            assert_array_equal(read_counts(tables), counts)
+        assert not any(table.get(len(table) - 1).any() for table in tables)
+    check_recovery_sets(cluster, expected_rows | dict(zip(TABLE_NAMES, counts, strict=True)))
+    new_run.check_promises()
 
-    # Repeats of an id are decoded from disjoint sets, which include the rebuilt servers.
-    client = batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0, deduplicate=False)
-    for name, rows in (expected_rows | {TABLE_NAME: counts}).items():
-        checked_table = client.open_table(name)
-        for row_id, row in enumerate(rows):
-            assert (checked_table.get([row_id] * cluster.parameters["t"]) == row).all(), (name, row_id)
-    assert client.get_statistics().decode_failures == 0
+
+def test_a_reader_that_follows_a_name_sees_one_current_table(new_run: FaultRun) -> None:
+    """Every element of the table is the number of replacements. The reader has a cache and a gateway."""
+    new_run.start_cluster(code=SCALE.two_group_code, gateway_count=1)
+    new_run.start_recorder()
+    cluster, generator, stop_event = new_run.cluster, random.Random(6), threading.Event()
+    client = batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0)
+    input_file, shape = cluster.directory / "input.npy", (256, 16)
+    client.create_table("items", *shape)
+    acknowledged_count = 0
+
+    def read_rows() -> None:
+        with batchstore.connect(cluster.cluster_file, timeout=120) as reader:
+            table, newest_value = reader.open_table("items", follow_name=True), 0
+            while not stop_event.wait(0.005):
+                min_value = max(newest_value, acknowledged_count)
+                (newest_value,) = np.unique(table.get(range(0, shape[0], 8)))
+                assert newest_value >= min_value
+
+    with ThreadPoolExecutor(1) as executor:
+        reads = executor.submit(read_rows)
+        try:
+            for count in range(1, SCALE.snapshot_count + 2):
+                np.save(input_file, np.full(shape, count, np.float32))
+                with cluster.inject_faults(generator):
+                    client.import_table("items", input_file, replace=True, progress=False)
+                    acknowledged_count = count
+        finally:
+            stop_event.set()
+        reads.result()
+    check_recovery_sets(cluster, {"items": np.load(input_file)})
     new_run.check_promises()

@@ -3,15 +3,17 @@
 import operator
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import batchstore
 import numpy as np
+from fault_cluster import FaultCluster
 from numpy.testing import assert_array_equal
 from support.local_cluster import wait_until
 
-TABLE_NAME = "trained"
+TABLE_NAMES = ("trained-0", "trained-1")
 ROW_COUNT = 64
 TRAINER_COUNT = 3
 STEP_ROW_COUNT = 4
@@ -20,19 +22,34 @@ STEP_INTERVAL_SECONDS = 0.02
 COUNTING_STEP = batchstore.OptimizerStep("adagrad", learning_rate=-(2.0**60), epsilon=2.0**60)
 
 
+def create_trained_tables(client: batchstore.Client) -> list[batchstore.Table]:
+    return [client.create_table(name, ROW_COUNT, TRAINER_COUNT) for name in TABLE_NAMES]
+
+
 def list_step_rows(trainer: int, step: int) -> np.ndarray:
     return np.random.default_rng([trainer, step]).choice(ROW_COUNT, STEP_ROW_COUNT, replace=False)
 
 
-def read_counts(table: batchstore.Table) -> np.ndarray:
-    """Returns the rows of a snapshot or an idle table, and asserts that their optimizer state is equal."""
-    counts = table.get(range(ROW_COUNT))
-    assert_array_equal(table.open_optimizer_state("adagrad").get(range(ROW_COUNT)), counts)
+def read_counts(tables: Sequence[batchstore.Table]) -> np.ndarray:
+    """Returns the rows of snapshots or idle tables, and asserts that their optimizer state is equal."""
+    counts = np.stack([table.get(range(ROW_COUNT)) for table in tables])
+    for table, rows in zip(tables, counts, strict=True):
+        assert_array_equal(table.open_optimizer_state("adagrad").get(range(ROW_COUNT)), rows)
     return counts
 
 
+def check_recovery_sets(cluster: FaultCluster, expected_rows: dict[str, np.ndarray]) -> None:
+    """Repeats of an id are decoded from disjoint sets, which include the rebuilt servers."""
+    with batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0, deduplicate=False) as client:
+        for name, rows in expected_rows.items():
+            table = client.open_table(name)
+            for row_id, row in enumerate(rows):
+                assert (table.get([row_id] * cluster.parameters["t"]) == row).all(), (name, row_id)
+        assert client.get_statistics().decode_failures == 0
+
+
 class TrainingLoad:
-    """Inside its `with` block, trainer i increments column i of a few rows per step."""
+    """Inside its `with` block, trainer i increments column i of a few rows per step. The tables alternate."""
 
     def __init__(self, cluster_file: Path) -> None:
         self.cluster_file = cluster_file
@@ -54,9 +71,10 @@ class TrainingLoad:
         times = self.step_times[trainer]
         gradients = np.eye(TRAINER_COUNT, dtype=np.float32)[[trainer] * STEP_ROW_COUNT]
         with batchstore.connect(self.cluster_file, timeout=120) as client:
-            table = client.open_table(TABLE_NAME)
-            state = table.open_optimizer_state("adagrad")
+            tables = [client.open_table(name) for name in TABLE_NAMES]
+            states = [table.open_optimizer_state("adagrad") for table in tables]
             while not self.stop_event.wait(STEP_INTERVAL_SECONDS):
+                table, state = tables[len(times) % len(tables)], states[len(times) % len(tables)]
                 ids, start_time = list_step_rows(trainer, len(times)), time.monotonic()
                 client.write_many([batchstore.Gradient(table, ids, gradients, COUNTING_STEP, state)])
                 times.append((start_time, time.monotonic()))
@@ -70,14 +88,19 @@ class TrainingLoad:
 
         wait_until(has_progressed, "every trainer has made progress")
 
+    def check_all_steps(self, counts: np.ndarray) -> None:
+        """Asserts that `counts` has every step exactly once. Requires that the trainers have stopped."""
+        self.check_instant(counts, time.monotonic(), time.monotonic())
+
     def check_instant(self, counts: np.ndarray, start_time: float, end_time: float) -> None:
         """Asserts that at one instant between the times, the steps had added `counts`."""
         remaining_counts = counts.copy()
         for trainer, times in enumerate(self.step_times):
             for step, (step_start_time, step_end_time) in enumerate(times):
                 ids = list_step_rows(trainer, step)
-                is_applied = remaining_counts[ids, trainer] > 0
-                remaining_counts[ids, trainer] -= is_applied
+                table_counts = remaining_counts[step % len(TABLE_NAMES)]
+                is_applied = table_counts[ids, trainer] > 0
+                table_counts[ids, trainer] -= is_applied
                 if is_applied.any():
                     start_time = max(start_time, step_start_time)
                 if not is_applied.all():
