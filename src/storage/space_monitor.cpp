@@ -11,6 +11,8 @@ constexpr uint64_t kCopiesPerPendingByte = 3;
 // Another program cannot take so much space between two measurements, so the reserve need not follow each
 // burst.
 constexpr uint64_t kAmpleSpaceBytes = uint64_t{4} << 30U;
+// On such a disk, a measurement stays valid until the free space differs from it by this fraction.
+constexpr uint64_t kMaxDriftDivisor = 100;
 constexpr uint64_t kLogReserveBytes = uint64_t{256} << 10U;
 constexpr uint64_t kMinCheckpointReserveBytes = uint64_t{256} << 10U;
 // The disk is full when only its headroom is left, which takes the writes that are already on their way.
@@ -75,17 +77,31 @@ StoreSpace SpaceMonitor::get_space() {
   if (store_.directory.get_reserve().was_released() ||
       unmeasured_bytes_ > writable_bytes / kMaxStoresPerDisk ||
       get_transient_reserve_bytes() > transient_reserve_bytes_ * 3 / 2 ||
-      store_.runtime.get_time() >= measurement_time_ + kMeasurementInterval) {
+      (store_.runtime.get_time() >= measurement_time_ + kMeasurementInterval && !try_renew_measurement())) {
     start_measurement();
   }
   return space;
+}
+
+// A measurement wakes a thread, which would be most of an idle store's CPU time.
+bool SpaceMonitor::try_renew_measurement() {
+  if (is_measuring_ || measured_reserve_bytes_ != get_idle_reserve_bytes() ||
+      measured_space_.available_bytes < kAmpleSpaceBytes)
+    return false;
+  const absl::StatusOr<DiskSpace> space = store_.directory.get_disk_space();
+  if (!space.ok() || space->capacity_bytes != measured_space_.capacity_bytes) return false;
+  const auto [low, high] = std::minmax(space->available_bytes, measured_space_.available_bytes);
+  if (low < kAmpleSpaceBytes || high - low > high / kMaxDriftDivisor) return false;
+  measurement_time_ = store_.runtime.get_time();
+  return true;
 }
 
 void SpaceMonitor::start_measurement() {
   if (std::exchange(is_measuring_, true)) return;
   measurement_time_ = store_.runtime.get_time();
   transient_reserve_bytes_ = get_transient_reserve_bytes();
-  const uint64_t min_bytes = get_idle_reserve_bytes() + transient_reserve_bytes_;
+  measured_reserve_bytes_ = get_idle_reserve_bytes() + transient_reserve_bytes_;
+  const uint64_t min_bytes = measured_reserve_bytes_;
   const uint64_t max_bytes = get_idle_reserve_bytes() * 5 / 4 + 2 * transient_reserve_bytes_;
   const auto space = std::make_shared<DiskSpace>();
   store_.buffer.submit_job(

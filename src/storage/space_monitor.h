@@ -20,6 +20,8 @@ class SpaceMonitor {
   void start_measurement();
 
  private:
+  // Returns true if the last measurement is still accurate, and the reserve needs no change.
+  bool try_renew_measurement();
   uint64_t get_idle_reserve_bytes() const;
   // Returns the space that the pending and buffered bytes may take until they are in their slots.
   uint64_t get_transient_bytes() const;
@@ -31,6 +33,7 @@ class SpaceMonitor {
   DiskSpace measured_space_;  // Counts the reserve and the reclaimable bytes as available.
   Duration measurement_time_{};
   uint64_t transient_reserve_bytes_ = 0;  // At measurement_time_.
+  uint64_t measured_reserve_bytes_ = 0;   // The size that the last measurement gave the reserve, at least.
   uint64_t unmeasured_bytes_ = 0;         // Accepted, and possibly not on the disk at measurement_time_.
   bool is_measuring_ = false;
   bool is_flushing_ = false;

@@ -25,6 +25,8 @@ class StoreDirectory {
   absl::Status remove_file(const std::string& name) const { return files_->remove_file(get_full_name(name)); }
   absl::Status sync_directory() const { return files_->sync_directory(); }
   absl::Status write_file(File& file, uint64_t offset, Bytes data) const;
+  // Does not wait for the device.
+  absl::StatusOr<DiskSpace> get_disk_space() const { return files_->get_disk_space(); }
   SpaceReserve& get_reserve() const { return *reserve_; }
 
   // Returns false if the store has no files, or was being created or erased.
