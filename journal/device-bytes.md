@@ -26,3 +26,8 @@ checkpoints. Without a journal, a sync also writes the inode's block, so the PRE
 | Fold only just before each checkpoint | 1 to 2 KB | Hot rows keep thousands of deltas |
 | Write folded slots out of place, with no image in the log | 2 to 3 KB | Free-space management, and an index page for every read |
 | Write slots with sector-aligned direct I/O | 1 KB | A read of both boundary sectors, and no merging of rewrites in the page cache |
+
+## The physical sector
+
+Padding to the logical sector was unsafe. A device with 4 KiB physical sectors rewrites the end of the previous batch, and a power loss may destroy that whole sector,
+with acknowledged records, on all holders at once. Batches now use 512 bytes only if sysfs reports that physical size, so the gain above applies only to such devices.

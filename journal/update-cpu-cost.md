@@ -1,0 +1,74 @@
+# CPU time per update
+
+## Problem
+
+An update with 64 holders took 16 ms of CPU time, or 250 µs per holder, against a target of 5 ms. At 2,000 updates/s that alone fills
+the scale model's 32 cores.
+
+`benchmarks/update_cost.py` gives each server the lookups and PREPAREs of one in the scale model, and subtracts a run without updates. The
+machine was shared, and a wake-up costs far less when no core is idle: one binary took 7.6 ms per update at a load average of 8, and 3.6 at 30.
+So only variants that ran at the same time are comparable, and each figure is one run of 5 s. At 93 updates/s the subtraction is within the noise.
+
+## The floor
+
+In the first profile, on tmpfs, 41% of the samples were in the scheduler and its inter-processor interrupts. The rest was flat, because each
+wake-up starts with cold caches. A PREPARE caused three: the event loop, the log thread, and the event loop again.
+
+A bare program of 48 processes, each writing 8 KiB with `O_DIRECT | O_DSYNC` 40 times per second, took these µs per write in two runs:
+
+| | process | kernel workers | total, less the timer's |
+|---|---:|---:|---:|
+| Only the timer's wake-up | 43; 41 | 13; 15 | |
+| Handoff to a thread | 265; 262 | 41; 38 | 250; 244 |
+| Linux AIO | 114; 112 | 106; 112 | 164; 168 |
+
+So one wake-up costs about 40 µs here, and one sync at least 165. With a sync per PREPARE, 64 holders need 13 ms on this disk, and 2.6 ms plus
+their messages on tmpfs. **The target can be met only if PREPAREs share wake-ups and syncs**, which they cannot at 28 per second and server.
+Half of AIO's gain in the process's own time merely moves to kernel workers.
+
+## Steps
+
+| step | case | before | after |
+|---|---|---:|---:|
+| The event loop writes the log itself, and reads a tmpfs without a thread | 32 holders, tmpfs, context switches per update | 96 | 34 |
+| | Busy cores at 930 updates/s, in separate profiles at load averages of 7 and 28 | 7.9 | 4.9 |
+| | 32 holders, disk, context switches per update, not at the same time | 79 | 43 |
+| PREPAREs and replies as datagrams | 16 holders, tmpfs, 870 updates/s, ms per update | 2.02; 1.94 | 1.83; 1.78 |
+| Those datagrams are read every 16 ms | The same, against streams | 1.96 | 1.41; 1.39 |
+| | Its median write latency, ms | 1.6 | 17.5 |
+
+- **AIO.** `RWF_NOWAIT` does not stop ext4 from waiting for its journal to update the modification time, so a submission that has slept
+  for 1 ms moves the writes to the thread for 1,000 times as long. This machine's ext4 has no journal, so that path was not measured. A process with an AIO
+  context closes its sockets 62 to 90 ms after SIGKILL instead of 1 ms, at a load average of 116. A killed server so looks paused for that long.
+- **Datagrams** are only for single-row calls. Those of a large call would reach a holder from all primaries at once, and overflow its socket.
+- **The 16 ms** trade latency for CPU time and syncs, and start at 125 PREPAREs per second and server. They apply from 32 holders; the
+  runs above lowered that bound. One writer that waits for each write to one row can so be held to about 125 writes/s.
+
+## Not kept
+
+| option | result |
+|---|---|
+| Share the lookups' deferrable socket, with its 4 ms | No fewer context switches. Lookups with a read budget are not deferrable, and 230 PREPAREs/s are too few for 4 ms. Polling from 250 per second gave 1.66 ms. |
+| Wait for the last holders for a third of the quorum's time, since a skipped holder refuses reads | 0.717 tokens per row against 0.716, and 3 ms more latency. |
+| One message per pair of servers and tick | A primary has 4 updates/s, so there is nothing to merge. The sharing must be at the holder. |
+| Poll at the same instants on all servers | Not built: it helps only on one machine. |
+
+## Large calls
+
+Their cost is cache misses: the ledger had 21% of the samples, and the allocator 15%. The chains now lie in one array, each batch is prefetched in
+passes, a PREPARE's deltas share one record and one allocation, and slots less than a block apart share a write. These were not measured separately.
+`benchmarks/bulk_writes.py` on tmpfs, beside 0.4.0 at a load average of 70, in µs per row:
+
+| | 0.4.0 put; add | now |
+|---|---|---|
+| `simplex7,simplex7` | 440; 321 | 222; 243 |
+| `replica3` on 6 servers | 85; 65 | 46; 48 |
+
+An earlier run of the old code on the nearly idle machine took 222 and 248, so these say only that the gain is 1.3 to 2 times under contention. Ten times
+0.3.0 needs 2.1 to 2.6 times, and was not shown. Valkey takes 12 µs per row, so twice its rate is out of reach. The profile is flat: the kernel has 35%, the ledger
+13% and the allocator 8%.
+
+## Device bytes
+
+This disk has 4 KiB physical sectors, so a PREPARE takes 8 KiB again, and ext4 without a journal adds the inode's block. That is 786 KB for 64 holders
+before any fold, against the target of about 550. Only shared syncs go below it.
