@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "common/shared_array.h"
+#include "common/copy_on_write_array.h"
 #include "node/table_directory.h"
 #include "server/state/delta_chain.h"
 #include "server/write/write_history.h"
@@ -51,7 +51,7 @@ class DeltaLedger {
   void visit_deltas(StripeKey first, StripeKey last, DeltaVisitor visit) const;
   void visit_all_deltas(DeltaVisitor visit) const;
   // Returns all chains, in no particular order. A copy shares their memory.
-  const SharedArray<RowChain>& get_chains() const { return chains_; }
+  const CopyOnWriteArray<RowChain>& get_chains() const { return chains_; }
   // Hints that calls for the rows get_row(0) to get_row(row_count - 1) follow, so that their cache misses
   // overlap. The slot kEverySlot stands for a stripe's rows, with their deltas' bytes.
   void prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_t)> get_row) const;
@@ -107,7 +107,7 @@ class DeltaLedger {
                     absl::FunctionRef<Version(Slot, const DeltaChain&)> get_target) const;
 
   absl::flat_hash_map<StripeKey, StripeDeltas, StripeHash> stripes_;
-  SharedArray<RowChain> chains_;
+  CopyOnWriteArray<RowChain> chains_;
   std::vector<uint32_t> unused_chains_;            // Indexes in chains_.
   mutable std::vector<StripeKey> sorted_stripes_;  // The keys of stripes_, or empty after a change.
   CommitSet unstable_commits_;

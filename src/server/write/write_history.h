@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "common/shared_array.h"
+#include "common/copy_on_write_array.h"
 #include "protocol/replication_messages.h"
 
 namespace batchstore {
@@ -37,7 +37,7 @@ class WriteHistory {
 
     size_t capacity = 0;
     uint64_t added_count = 0;
-    SharedArray<Node> nodes;
+    CopyOnWriteArray<Node> nodes;
   };
 
   explicit WriteHistory(size_t capacity) : ring_{.capacity = capacity} {}

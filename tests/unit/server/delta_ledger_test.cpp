@@ -115,7 +115,7 @@ TEST_F(DeltaLedgerTest, ErasesAPendingDeltaOnlyIfItsEpochIsSettledAndItsRowOpen)
 
 TEST_F(DeltaLedgerTest, ACopyOfTheChainsKeepsADeltaThatIsFoldedMeanwhile) {
   prepare_next_version(/*epoch=*/1);
-  const SharedArray<DeltaLedger::RowChain> chains = ledger_.get_chains();
+  const CopyOnWriteArray<DeltaLedger::RowChain> chains = ledger_.get_chains();
   commit_next_version(kLaterIndex);
   mark_stable(kLaterIndex);
   store_version(kRow, kNextVersion);

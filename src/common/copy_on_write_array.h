@@ -10,7 +10,7 @@ namespace batchstore {
 
 // A copy may be read and destroyed on another thread. After copying, an edit invalidates earlier references.
 template <typename Element>
-class SharedArray {
+class CopyOnWriteArray {
  public:
   // Includes value-initialized elements after the last one that was edited.
   size_t size() const { return chunks_.size() * kChunkSize; }
