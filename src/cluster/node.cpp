@@ -93,8 +93,11 @@ absl::StatusOr<Node> find_node(const ClusterConfig& config, std::string_view nam
 uint32_t choose_io_thread_count(const ClusterConfig& config, const NodeConfig& coordinator,
                                 uint32_t core_count) {
   constexpr size_t kMaxThreadCount = 4;
+  constexpr size_t kMaxGatewaysWithoutThreads = 16;
   const std::vector<Node> nodes = find_host_nodes(config, get_host(coordinator)).value();
-  if (!config.gateways.empty() || list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
+  const bool has_few_gateways =
+      !config.gateways.empty() && config.gateways.size() <= kMaxGatewaysWithoutThreads;
+  if (has_few_gateways || list_hosts(config).size() == 1 || core_count <= nodes.size()) return 0;
   const size_t free_core_count =
       (core_count - nodes.size()) / std::ranges::count(nodes, NodeRole::kCoordinator, &Node::role);
   // A single thread would only move the bottleneck.

@@ -72,12 +72,18 @@ void TermQuorum::record_reply(Position position, uint64_t sequence, Duration now
   for (const Position witness : witnesses_ | proposed_witnesses_) {
     if (sequences_[witness] >= sequence) confirming.insert(witness);
   }
+  if (has_witness_majorities(confirming) && has_lease(now)) confirmed_sequence_ = sequence;
+  has_uncounted_replies_ = true;
+}
+
+// Most replies are heartbeats that no request waits for, so the positions are counted only on demand.
+uint64_t TermQuorum::get_confirmed_sequence() const {
   const auto is_newer = [&](uint64_t other) { return other > confirmed_sequence_; };
-  if (has_witness_majorities(confirming) && has_lease(now)) {
-    confirmed_sequence_ = sequence;
-  } else if (std::cmp_greater(std::ranges::count_if(sequences_, is_newer), sequences_.size() / 2)) {
+  if (std::exchange(has_uncounted_replies_, false) &&
+      std::cmp_greater(std::ranges::count_if(sequences_, is_newer), sequences_.size() / 2)) {
     confirmed_sequence_ = find_majority_value(sequences_, std::greater());
   }
+  return confirmed_sequence_;
 }
 
 PositionSet TermQuorum::choose_probe_targets(const PositionSet& responsive, Duration now) const {

@@ -23,7 +23,7 @@ class TermQuorum {
   bool has_deposed_predecessor(Duration now) const { return now >= deposition_time_; }
   bool has_lease(Duration now) const;
   // Returns the highest sequence such that no successor had committed anything when it was sent.
-  uint64_t get_confirmed_sequence() const { return confirmed_sequence_; }
+  uint64_t get_confirmed_sequence() const;
   // Returns the witnesses if those in `responsive` can confirm a probe, and otherwise all positions.
   PositionSet choose_probe_targets(const PositionSet& responsive, Duration now) const;
   // Reduces `targets` from the witnesses to a bare majority: the responsive ones that answered last.
@@ -43,7 +43,8 @@ class TermQuorum {
   PositionSet fenced_;
   Duration deposition_time_;
   mutable Duration known_lease_expiry_time_ = Duration::min();
-  uint64_t confirmed_sequence_ = 0;
+  mutable uint64_t confirmed_sequence_ = 0;
+  mutable bool has_uncounted_replies_ = false;
 };
 
 }  // namespace batchstore
