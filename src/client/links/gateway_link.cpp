@@ -62,6 +62,11 @@ void GatewayLink::record_round_trip(Duration sample) {
   round_trip_ += (sample - round_trip_) / 8;
 }
 
+// A later plan may have waited for a takeover. If the gateway itself is slow, a probe measures that.
+void GatewayLink::record_plan_latency(Duration latency) {
+  if (latency <= get_timeout()) record_round_trip(latency);
+}
+
 Duration GatewayLink::get_timeout() const {
   return std::clamp(round_trip_ + 4 * round_trip_deviation_, kMinGatewayTimeout, kMaxGatewayTimeout);
 }
@@ -102,6 +107,7 @@ void GatewayLink::send_probe(Gateway& gateway) {
   if (gateway.probe_deadline) return;
   gateway.probe_deadline =
       context_.runtime.get_time() + get_timeout() * (gateway.health ? 1 : kTimeoutsPerNewConnection);
+  if (gateway.health && !gateway.probe_time) gateway.probe_time = context_.runtime.get_time();
   gateway.peer.send(GatewayProbe{});
   schedule_check(*gateway.probe_deadline);
 }
@@ -224,6 +230,9 @@ bool GatewayLink::on_peer_frame(PeerLink& peer, Bytes frame) {
     return &gateway != current_ || dispatch_reply(frame);
   GatewayHealth health;
   if (!decode_message(frame, health)) return false;
+  // One pause of the gateway must not delay the detection of the next failure much.
+  if (const auto probe_time = std::exchange(gateway.probe_time, std::nullopt); probe_time && gateway.health)
+    record_round_trip(std::min(context_.runtime.get_time() - *probe_time, 2 * get_timeout()));
   gateway.health = std::move(health);
   gateway.has_failed = false;
   schedule_check(Duration{});

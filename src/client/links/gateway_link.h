@@ -56,6 +56,7 @@ class GatewayLink final : private PeerLink::Observer {
   }
 
   void record_round_trip(Duration sample);
+  void record_plan_latency(Duration latency);
   // Returns kUnavailable with the state of the contacted gateways, unless the chosen one is answering.
   Status check_gateway() const;
 
@@ -71,8 +72,9 @@ class GatewayLink final : private PeerLink::Observer {
     bool is_overdue = false;
     bool has_failed = false;  // Its last connection failed, and no later one has answered.
     std::optional<GatewayHealth> health;
-    std::optional<Duration> probe_deadline;
-    Duration return_time{};  // Until then, it replaces no gateway that is as healthy.
+    std::optional<Duration> probe_deadline;  // Until any frame arrives.
+    std::optional<Duration> probe_time;      // Of the unanswered probe on an established connection.
+    Duration return_time{};                  // Until then, it replaces no gateway that is as healthy.
   };
 
   Duration get_timeout() const;

@@ -333,7 +333,7 @@ void LeaderLink::update_route() {
 bool LeaderLink::handle_gateway_plans(const PlanBatch& batch) {
   if (route_.kind != PlanRoute::Kind::kGateway) return true;
   if (const auto send_time = plans_->find_send_time(batch))
-    context_.gateways->record_round_trip(context_.runtime.get_time() - *send_time);
+    context_.gateways->record_plan_latency(context_.runtime.get_time() - *send_time);
   return plans_->handle_batch(batch);
 }
 

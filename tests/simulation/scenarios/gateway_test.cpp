@@ -266,6 +266,15 @@ TEST_F(GatewayTakeover, IsHiddenFromTheClients) {
   }
 }
 
+TEST_F(GatewayTakeover, DoesNotSlowTheNextFailover) {
+  start_gateways(2, 20);
+  cluster_->find_leader(0)->lose_power();
+  run_load(100ms);
+  cluster_->gateways[0].pause();
+  EXPECT_LT(run_load(500ms), 150ms);
+  cluster_->gateways[0].resume();
+}
+
 TEST_F(GatewayTakeover, DropsTheRequestsOfCallsThatTimedOut) {
   start_gateways(1, 2, /*read_budget=*/500);
   cluster_->find_leader(0)->lose_power();
