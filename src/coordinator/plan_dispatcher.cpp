@@ -6,6 +6,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxWaitingRequests = 8192;
+constexpr size_t kMaxWaitingItems = kMaxWaitingRequests * kMaxBudgetedPlanItems;
 // A backlog is planned in several turns of the event loop, so that heartbeats leave between them.
 constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 // While gateways send at every tick, one probe of the term serves all their batches of this long.
@@ -42,7 +43,10 @@ std::unique_ptr<PlanDispatcher::Request> PlanDispatcher::allocate_request() {
 }
 
 void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
-  if (free_requests_.size() < kMaxWaitingRequests) free_requests_.push_back(std::move(request));
+  const size_t item_capacity =
+      request->task.request.items.capacity() + request->task.request.cached_items.capacity();
+  if (free_requests_.size() * std::max(item_capacity, kMaxBudgetedPlanItems) < kMaxWaitingItems)
+    free_requests_.push_back(std::move(request));
 }
 
 bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
@@ -120,7 +124,9 @@ void PlanDispatcher::lose_batch(Session& session, const UnconfirmedBatch& batch)
   for (uint64_t id = batch.first_id; id != batch.last_id + 1; ++id) session.lost_ids.push_back(id);
   session.waiting_count -= std::erase_if(waiting_requests_, [&](const std::unique_ptr<Request>& request) {
     const uint64_t id = request->task.request.request_id;
-    return id >= batch.first_id && id <= batch.last_id && request->session.lock().get() == &session;
+    if (id < batch.first_id || id > batch.last_id || request->session.lock().get() != &session) return false;
+    waiting_item_count_ -= request->task.request.items.size();
+    return true;
   });
   session.send_timer->set_deadline(Duration{});
 }
@@ -132,7 +138,9 @@ void PlanDispatcher::lose_request(Session& session, std::unique_ptr<Request> req
 }
 
 void PlanDispatcher::enqueue_request(Session& session, std::unique_ptr<Request> request) {
-  if (waiting_requests_.size() == kMaxWaitingRequests) return lose_request(session, std::move(request));
+  if (waiting_requests_.size() == kMaxWaitingRequests || waiting_item_count_ >= kMaxWaitingItems)
+    return lose_request(session, std::move(request));
+  waiting_item_count_ += request->task.request.items.size();
   ++session.waiting_count;
   waiting_requests_.push_back(std::move(request));
   if (round_timer_->is_set()) return;
@@ -147,6 +155,7 @@ void PlanDispatcher::plan_waiting_requests() {
        waiting_requests_.pop_front()) {
     std::unique_ptr<Request>& request = waiting_requests_.front();
     const std::shared_ptr<Session> session = request->session.lock();
+    waiting_item_count_ -= request->task.request.items.size();
     if (!session) continue;
     item_count += request->task.request.items.size();
     planned_tasks_.push_back(&request->task);

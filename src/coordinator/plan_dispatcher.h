@@ -73,6 +73,7 @@ class PlanDispatcher {
   std::unique_ptr<Timer> round_timer_;
   absl::btree_map<ConnectionId, std::shared_ptr<Session>> sessions_;
   std::deque<std::unique_ptr<Request>> waiting_requests_;
+  size_t waiting_item_count_ = 0;
   // The rest is kept only for its memory.
   Requests free_requests_;
   std::vector<PlanTask*> planned_tasks_;
