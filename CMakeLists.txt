@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 include(cmake/ignore_conda.cmake)
-project(batchstore VERSION 0.4.0 LANGUAGES CXX)
+project(batchstore VERSION 0.5.0 LANGUAGES CXX)
 
 option(BATCHSTORE_BUILD_TESTS "Build the tests and benchmarks" OFF)
 option(BATCHSTORE_BUILD_PYTHON "Build the Python extension module; needs nanobind" OFF)
