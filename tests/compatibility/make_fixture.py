@@ -7,8 +7,8 @@ backup, and the expected rows of each table. It has no secrets. The servers hold
 deltas in checkpoints and in logs, and the records of a dropped table. One server is drained, and the spare
 has its position. The servers of group 1 ended with SIGKILL.
 
-From release 0.4.0 on, it also has snapshots, optimizer states, a backup of a table, and an import, a snapshot,
-a restore and an export that have not finished.
+From release 0.4.0 on, it also has snapshots, optimizer states, a backup of a table, and an import,
+a snapshot, a restore and an export that have not finished.
 """
 
 import json
