@@ -39,7 +39,7 @@ BenchReport measure_floor(const FloorOptions& options, double start_at) {
   }
   const Duration start_time = get_steady_time() + delay;
   const Duration wall_start_time = get_wall_time() + delay;
-  const SharedArray<FloorTotals> shared_totals(1);
+  const SharedMemoryArray<FloorTotals> shared_totals(1);
   FloorTotals& totals = shared_totals[0];
   ProcessGroup workers;
   for (uint32_t index = 0; index < options.worker_count; ++index) {

@@ -110,7 +110,7 @@ void add_closed_loop_options(CLI::App& app, ClosedLoopOptions& options) {
 
 void measure_load(const ClosedLoopOptions& options, const ProcessGroup& servers,
                   const std::function<void(uint32_t, uint64_t&)>& client) {
-  const SharedArray<ClientCounter> counters(options.client_count);
+  const SharedMemoryArray<ClientCounter> counters(options.client_count);
   ProcessGroup clients;
   for (uint32_t index = 0; index < options.client_count; ++index) {
     clients.start_process([&] { client(index, counters[index].completed_rows); });

@@ -70,9 +70,9 @@ class Measurements {
   void record_write(const CallOutcome& outcome) const;
 
   const BenchOptions& options_;
-  SharedArray<Totals> totals_{1};
-  SharedArray<TimelineInterval> timeline_{options_.has_timeline ? kMaxTimelineIntervals : 1};
-  SharedArray<uint64_t> step_nanoseconds_{kMaxSteps};  // Later steps share the last element.
+  SharedMemoryArray<Totals> totals_{1};
+  SharedMemoryArray<TimelineInterval> timeline_{options_.has_timeline ? kMaxTimelineIntervals : 1};
+  SharedMemoryArray<uint64_t> step_nanoseconds_{kMaxSteps};  // Later steps share the last element.
 };
 
 }  // namespace batchstore

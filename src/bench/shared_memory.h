@@ -14,19 +14,19 @@ namespace batchstore {
 
 // Elements start as zero bytes. Pages are allocated on first access.
 template <typename T>
-class SharedArray {
+class SharedMemoryArray {
   static_assert(std::is_trivially_copyable_v<T>);
 
  public:
-  explicit SharedArray(size_t size) {
+  explicit SharedMemoryArray(size_t size) {
     void* mapping = mmap(nullptr, size * sizeof(T), PROT_READ | PROT_WRITE,
                          MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapping == MAP_FAILED) throw std::bad_alloc();
     elements_ = {static_cast<T*>(mapping), size};
   }
-  SharedArray(const SharedArray&) = delete;
-  SharedArray& operator=(const SharedArray&) = delete;
-  ~SharedArray() { munmap(elements_.data(), elements_.size_bytes()); }
+  SharedMemoryArray(const SharedMemoryArray&) = delete;
+  SharedMemoryArray& operator=(const SharedMemoryArray&) = delete;
+  ~SharedMemoryArray() { munmap(elements_.data(), elements_.size_bytes()); }
 
   T& operator[](size_t index) const { return elements_[index]; }
   std::span<T> get_elements() const { return elements_; }
@@ -91,7 +91,7 @@ class SharedHashTable {
     return entries_[(mix_bits(key) + probe) & (get_entries().size() - 1)];
   }
 
-  SharedArray<Entry> entries_;
+  SharedMemoryArray<Entry> entries_;
 };
 
 }  // namespace batchstore
