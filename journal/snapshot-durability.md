@@ -44,6 +44,9 @@ A later seed found that a snapshot could hold a row beyond its own end. Its entr
 forward before the group had its cut. A restore then kept that row, which a rebuilt server would have set to zeros. A resize, and likewise a new optimizer state, now waits for the seal. Copying the table's size at
 the seal was rejected, because a group that the table grows into has a final cut from the start.
 
+The new assertion of I2 on the server aborted two seeds. In the one that was traced, a heartbeat repeated log entries that the server had applied and reported as durable, and their deltas became missing. It had
+apparently folded them in between. A server now ignores the entries at or below its applied index, unless they precede its rejoin.
+
 ## Model
 
 `snapshots.pml` is separate from the replication model, whose larger instances already do not finish. Its three small instances have 0.3 to 1.0 million states, and each of its 15 rules fails one when removed.

@@ -132,6 +132,9 @@ bool ReplicaState::is_folded_state_delta(const DeltaId& id) const {
 void ReplicaState::apply_record(const ProgressRecord& record) {
   ledger_.prefetch_rows(record.commits.size(), [&](size_t index) { return record.commits[index].row; });
   for (const auto& [row, base_version, version, index] : record.commits) {
+    // A heartbeat can repeat an entry whose delta has been folded since. It must not become missing below the
+    // reported durable index. Only a rejoin discards what entries have announced.
+    if (index <= applied_index_ && get_stamp_epoch(index) >= member_.joined_epoch) continue;
     if (is_folded_state_delta({row, version})) continue;
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }

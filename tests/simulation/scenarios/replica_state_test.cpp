@@ -8,7 +8,7 @@ namespace {
 
 using RepeatedCommit = Scenario;
 
-TEST_F(RepeatedCommit, OfAFoldedOptimizerStateIsNotFetched) {
+TEST_F(RepeatedCommit, OfAFoldedDeltaIsNotFetched) {
   start_cluster({});
   Process& process = *cluster_->clients[0].get_process();
   SimulatedDisk disk(/*seed=*/1);
@@ -44,6 +44,13 @@ TEST_F(RepeatedCommit, OfAFoldedOptimizerStateIsNotFetched) {
   EXPECT_EQ(state.get_ledger().get_missing_commits().size(), 0);
   announce_commits(version, version + 1, make_stamp(epoch, 6));
   EXPECT_EQ(state.get_ledger().get_missing_commits().size(), 2);
+
+  // The write history has no entry for a decoded delta.
+  for (const RowKey& key : {row, state_row})
+    state.apply_record(AbsorbRecord{get_stripe_key(key), {version + 1}});
+  state.apply_record(ProgressRecord{.stable_index = make_stamp(epoch, 6)});
+  announce_commits(version, version + 1, make_stamp(epoch, 6));
+  EXPECT_EQ(state.get_complete_index(), make_stamp(epoch, 6));
 }
 
 }  // namespace
