@@ -31,7 +31,7 @@ last two rows isolate the detector.
 |---|---|---|
 | 0.4.0 | 23 | 55 |
 | The reference replaces the count; every margin is capped at 2 s | 2, 0 | 72, 27 |
-| **Ended delays are not capped; partitions are judged by progress** | 0, 0 | 0, 0 |
+| **Ended delays are not capped; partitions are judged by progress** | 0, 0, 0, 0 | 0, 0, 0, 0 |
 
 Members still lag in the last row, 53 to 142 times per run, and those flags cost views. No run replaced the leader.
 

@@ -155,6 +155,9 @@ and the second the 600 rounds from a leader's pause at 80%.
 Requiring the gain of all servers left lent rounds unused: the p50 at Zipf 1.3 in batches of 8 rose from 13 to 25. Over the whole 3,000 rounds of
 the scale model with updates, loads fell from 3.8 to 1.6 per round, and the p99 is 12 rounds.
 
+On 52 real servers with 32 new clients, at 85 and 87% of the roofline, the p99 of the whole 6 s was 31 and 34 ms, and no round was withheld.
+480 servers on a machine without spare CPU time withheld 20 to 30% of their rounds in the first seconds.
+
 Uniform load cannot use the spares. A spare can serve only what it has loaded for a token, and no row is read twice.
 
 ## Loan reports
