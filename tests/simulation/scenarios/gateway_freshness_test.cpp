@@ -65,17 +65,17 @@ TEST_F(GatewayFreshness, AViewRequestDoesNotJoinOneInFlight) {
   cluster_->message_client.on_reply = [&](Bytes frame) {
     if (ViewReply reply; decode_message(frame, reply)) replies.push_back(reply);
   };
-  update_row();  // The writer then needs no view for a while.
+  cluster_->message_client.send("gateway0:1", ViewRequest{});
+  wait_until([&] { return !replies.empty(); });
   intercept_frames(MessageType::kViewReply, FrameAction::kHold, cluster_->find_leader(0)->get_name());
   cluster_->message_client.send("gateway0:1", ViewRequest{.request_id = 1});
   wait_for_interception();
   update_row();
-  const CommitIndex commit_index = cluster_->clients[1].get_core().get_commit_index(0);
   cluster_->message_client.send("gateway0:1", ViewRequest{.request_id = 2});
   run_for(2ms);
   cluster_->set_frame_hook(nullptr);
-  wait_until([&] { return !replies.empty() && replies.back().request_id == 2; });
-  EXPECT_GE(replies.back().commit_index, commit_index);
+  wait_until([&] { return replies.back().request_id == 2; });
+  EXPECT_GT(replies.back().commit_index, replies.front().commit_index);
 }
 
 TEST_F(GatewayFreshness, ADeposedLeadersPlanIsRevokedWithItsConnection) {
