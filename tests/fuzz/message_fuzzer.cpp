@@ -68,6 +68,7 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(CoordinatorStatus)
     BATCHSTORE_MESSAGE_CASE(ProtocolError)
     BATCHSTORE_MESSAGE_CASE(Fence)
+    BATCHSTORE_MESSAGE_CASE(CatalogNotice)
     BATCHSTORE_MESSAGE_CASE(FenceReply)
     BATCHSTORE_MESSAGE_CASE(Heartbeat)
     BATCHSTORE_MESSAGE_CASE(HeartbeatReply)
