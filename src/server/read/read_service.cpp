@@ -69,12 +69,13 @@ void ReadService::start_copy_reads(ConnectionId connection, Duration arrival_tim
               .lifetime = request_.lifetime,
               .copy = item.copy,
               .min_version = item.min_version};
-    copies_.wait_for_copy(item.copy, item.min_version,
-                          [this, read, round = item.round](std::optional<StripeKey> stripe) mutable {
-                            if (!stripe) return send_copy(read, {});
-                            read.stripe = *stripe;
-                            admit_read(std::move(read), round);
-                          });
+    copies_.wait_for_copy(
+        item.copy, item.min_version,
+        [this, read = std::move(read), round = item.round](std::optional<StripeKey> stripe) mutable {
+          if (!stripe) return send_copy(read, {});
+          read.stripe = *stripe;
+          admit_read(std::move(read), round);
+        });
   }
 }
 
