@@ -5,7 +5,6 @@ namespace batchstore::client {
 GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& servers, ReadSender& read_sender,
                          Callback on_view_change)
     : context_(context),
-      group_(group),
       leader_(context, group,
               [this, on_view_change = std::move(on_view_change)]() mutable {
                 reader_.on_view_change();

@@ -22,7 +22,6 @@ class GroupClient {
 
  private:
   ClientContext& context_;
-  GroupId group_;
   LeaderLink leader_;
   ServerPool& servers_;
   GroupReader reader_;

@@ -184,8 +184,11 @@ TEST_P(GatewayFault, OfOneSpreadsItsClientsOverTheOthers) {
   EXPECT_LT(run_load(1s), GetParam() == Fault::kCrash ? 30ms : 150ms);
   std::set<std::string> substitutes;
   for (const auto& [client, gateway] : initial_routes_) {
-    if (gateway == "gateway0") substitutes.insert(routes_[client]);
-    if (gateway != "gateway0") EXPECT_EQ(routes_[client], gateway);
+    if (gateway == "gateway0") {
+      substitutes.insert(routes_[client]);
+    } else {
+      EXPECT_EQ(routes_[client], gateway);
+    }
   }
   EXPECT_THAT(substitutes, testing::ElementsAre("gateway1", "gateway2", "gateway3"));
   expect_return();
