@@ -33,9 +33,11 @@ void IndexPages::read_page(const TableIndex& table, uint64_t bucket, PageCache p
       });
 }
 
-void IndexPages::update_entries(const SlotRun& run) {
+void IndexPages::update_entries(const SlotRun& run, size_t entry_bytes) {
   const MutableBytes page = cache_.find_value(run.table.shape.id, run.get_bucket_key().second, false);
-  if (!page.empty()) std::ranges::copy(run.entries, page.subspan(run.offset_in_page).begin());
+  if (page.empty()) return;
+  std::ranges::copy(Bytes(run.entries).last(entry_bytes),
+                    page.subspan(run.offset_in_page + run.entries.size() - entry_bytes).begin());
 }
 
 void IndexPages::replace_page(TableId table, const MovedPage& moved) {

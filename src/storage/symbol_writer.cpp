@@ -44,7 +44,7 @@ void SymbolWriter::write_symbol(const TableIndex& table, StripeId stripe, uint64
                       !table.get_summary(bucket).is_packed();
   commit_entry(entry);
   std::shared_ptr<SlotRun> run = table.make_run(entry);
-  pages_.update_entries(*run);
+  pages_.update_entries(*run, run->entries.size());
   buffer_.add_logged_slot(std::move(run));
   if (const MutableBytes cached = cache_.find_value(entry.table, stripe, false); !cached.empty()) {
     std::memmove(cached.data(), symbol.data(), symbol.size());  // `symbol` may alias the cache.
@@ -119,7 +119,8 @@ void SymbolWriter::import_absent_symbols(TableIndex& table, StripeId first_strip
   const IndexEntry first_entry{.page_index = static_cast<uint8_t>(table.get_index_in_bucket(first_stripe))};
   table.add_imported_symbols(first_stripe, tags, are_originals);
   pages_.update_entries(
-      buffer_.add_imported_slots(table.start_run(first_stripe, first_entry), are_originals, tags, symbols));
+      buffer_.add_imported_slots(table.start_run(first_stripe, first_entry), are_originals, tags, symbols),
+      tags.size_bytes());
   checkpointer_.count_imported_bytes(symbols.size());
 }
 

@@ -117,6 +117,14 @@ TEST_F(SymbolStoreTest, AStalledDiskShowsInTheBufferedBytes) {
   EXPECT_EQ(store->get_buffered_bytes(), 0U);
 }
 
+TEST_F(SymbolStoreTest, AnImportThatExtendsAQueuedOneKeepsALaterWriteOfItsSymbols) {
+  for (StripeId stripe = 0; stripe < 3; ++stripe) start_import(kShape, stripe, {stripe + 1}, [] {});
+  write_symbol(kShape, 2, 50);
+  start_import(kShape, 3, {4}, [] {});
+  EXPECT_EQ(read_bucket_tags(kShape, 0).at(2), 50U);
+  EXPECT_EQ(read_symbol(kShape, 2), 50U);
+}
+
 TEST_F(SymbolStoreTest, AReadErrorYieldsCorrupt) {
   write_synced_symbols(1, 1);
   wait_until_idle();
