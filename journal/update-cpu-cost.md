@@ -22,24 +22,23 @@ A bare program of 48 processes, each writing 8 KiB with `O_DIRECT | O_DSYNC` 40 
 | Handoff to a thread | 265; 262 | 41; 38 | 250; 244 |
 | Linux AIO | 114; 112 | 106; 112 | 164; 168 |
 
-So one wake-up costs about 40 µs here, and one sync at least 165. With a sync per PREPARE, 64 holders need 13 ms on this disk, and 2.6 ms plus
+So one wake-up costs about 40 µs here, and one sync 165 to 250. With a sync per PREPARE, 64 holders need 13 to 19 ms on this disk, and 2.6 ms plus
 their messages on tmpfs. **The target can be met only if PREPAREs share wake-ups and syncs**, which they cannot at 28 per second and server.
-Half of AIO's gain in the process's own time merely moves to kernel workers.
+On an idle machine, 200 updates/s on disk took 24 to 26 ms each, kernel threads and interrupts included, while the log used AIO.
 
 ## Steps
 
 | step | case | before | after |
 |---|---|---:|---:|
-| The event loop writes the log itself, and reads a tmpfs without a thread | 32 holders, tmpfs, context switches per update | 96 | 34 |
+| The event loop writes and reads a tmpfs itself | 32 holders, tmpfs, context switches per update | 96 | 34 |
 | | Busy cores at 930 updates/s, in separate profiles at load averages of 7 and 28 | 7.9 | 4.9 |
-| | 32 holders, disk, context switches per update, not at the same time | 79 | 43 |
 | PREPAREs and replies as datagrams | 16 holders, tmpfs, 870 updates/s, ms per update | 2.02; 1.94 | 1.83; 1.78 |
 | Those datagrams are read every 16 ms | The same, against streams | 1.96 | 1.41; 1.39 |
 | | Its median write latency, ms | 1.6 | 17.5 |
 
-- **AIO.** `RWF_NOWAIT` does not stop ext4 from waiting for its journal to update the modification time, so a submission that has slept
-  for 1 ms moves the writes to the thread for 1,000 times as long. This machine's ext4 has no journal, so that path was not measured. A process with an AIO
-  context closes its sockets 62 to 90 ms after SIGKILL instead of 1 ms, at a load average of 116. A killed server so looks paused for that long.
+With all steps, 32 holders at 930 updates/s on tmpfs took 2.2 ms and 23 context switches per update, at a load average of 77. Twice that would meet the
+target, but a busy machine flatters it, and the scale model itself was not run.
+
 - **Datagrams** are only for single-row calls. Those of a large call would reach a holder from all primaries at once, and overflow its socket.
 - **The 16 ms** trade latency for CPU time and syncs, and start at 125 PREPAREs per second and server. They apply from 32 holders; the
   runs above lowered that bound. One writer that waits for each write to one row can so be held to about 125 writes/s.
@@ -48,6 +47,7 @@ Half of AIO's gain in the process's own time merely moves to kernel workers.
 
 | option | result |
 |---|---|
+| Log writes through Linux AIO (commit 34dd211) | Context switches on disk fell from 79 to 43 per update, but with it the scale model had a write p99 of 205 to 436 ms on an idle machine. The likely cause: the kernel finishes each sync on the CPU of the device's only interrupt. In the bare program that one CPU took 94 µs per sync, against 23 with threads, and the model needs 12,800 syncs/s. A killed process also closed its sockets after 62 to 90 ms instead of 1. |
 | Share the lookups' deferrable socket, with its 4 ms | No fewer context switches. Lookups with a read budget are not deferrable, and 230 PREPAREs/s are too few for 4 ms. Polling from 250 per second gave 1.66 ms. |
 | Wait for the last holders for a third of the quorum's time, since a skipped holder refuses reads | 0.717 tokens per row against 0.716, and 3 ms more latency. |
 | One message per pair of servers and tick | A primary has 4 updates/s, so there is nothing to merge. The sharing must be at the holder. |

@@ -22,9 +22,6 @@ struct DiskSpace {
 
 // The bytes are valid during the call. They are empty if the read failed, or would have had to block.
 using DirectReadCallback = absl::AnyInvocable<void(Bytes)>;
-// Receives true once the data is durable, false if a job must repeat the write, or the error of a failed
-// write.
-using DirectWriteCallback = absl::AnyInvocable<void(const absl::StatusOr<bool>&)>;
 
 // Thread-safe. Every call but try_read may block. Holes read as zeros. A power loss keeps or loses each
 // unsynced 512-byte sector as a whole.
@@ -46,6 +43,8 @@ class File {
   // Makes `data` and the file size durable. `offset` and the size are multiples of the sector size. Only one
   // thread at a time may call this.
   virtual absl::Status write_durably(uint64_t offset, Bytes data) = 0;
+  // Returns whether no call waits for a device, so that the runtime's thread may write.
+  virtual bool is_memory_backed() = 0;
   // Reserves disk space for a range without writing it, and extends the file to cover it.
   virtual absl::Status allocate(uint64_t offset, uint64_t size) = 0;
   virtual absl::Status truncate(uint64_t size) = 0;
@@ -93,11 +92,7 @@ class FileSystem {
   // positive. The caller bounds the number of reads.
   virtual void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
                                   DirectReadCallback on_read) = 0;
-  // Tries File::write_durably within the file's size, without blocking and without a thread. Calls `on_done`
-  // like a job's callback. Until then `file` and `data`, whose address is a multiple of kBlockBytes, must
-  // stay valid, and no other durable write to `file` and no other direct write may start.
-  virtual void submit_direct_write(File& file, uint64_t offset, Bytes data, DirectWriteCallback on_done) = 0;
-  // Waits for the running jobs, reads and writes, and discards all others and all outstanding callbacks.
+  // Waits for the running jobs and reads, and discards all others and all outstanding callbacks.
   virtual void cancel_jobs() = 0;
 };
 

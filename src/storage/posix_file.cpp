@@ -95,6 +95,8 @@ class PosixFile final : public File {
     return write_fully(durable_descriptor_, offset, aligned_data);
   }
 
+  bool is_memory_backed() override { return is_memory_backed_; }
+
   absl::Status allocate(uint64_t offset, uint64_t size) override {
     do {
       errno = ::posix_fallocate(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size));
@@ -122,8 +124,6 @@ class PosixFile final : public File {
     return !is_memory_backed_ && supports_nowait_.load(std::memory_order_relaxed) ? get_direct_descriptor()
                                                                                   : -1;
   }
-  int get_direct_write_descriptor() const { return writes_directly_ ? durable_descriptor_.get() : -1; }
-  bool is_memory_backed() const { return is_memory_backed_; }
 
  private:
   absl::Status write_fully(const FileDescriptor& descriptor, uint64_t offset, Bytes data) const {
@@ -140,8 +140,7 @@ class PosixFile final : public File {
   absl::Status open_durable_descriptor() {
     durable_descriptor_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CLOEXEC | O_DSYNC));
     if (!durable_descriptor_.is_open()) return make_errno_status("open", path_);
-    // Where this is refused, O_DSYNC suffices.
-    writes_directly_ = ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+    ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT);  // Where this is refused, O_DSYNC suffices.
     return absl::OkStatus();
   }
 
@@ -159,7 +158,6 @@ class PosixFile final : public File {
   FileDescriptor durable_descriptor_;
   const std::filesystem::path path_;
   bool is_memory_backed_ = false;
-  bool writes_directly_ = false;  // With durable_descriptor_.
   std::atomic<bool> supports_nowait_ = true;
 };
 
@@ -171,12 +169,6 @@ absl::Status make_errno_status(const char* operation, const std::filesystem::pat
 }
 
 int get_direct_descriptor(File& file) { return static_cast<PosixFile&>(file).get_nowait_descriptor(); }
-
-int get_direct_write_descriptor(File& file) {
-  return static_cast<PosixFile&>(file).get_direct_write_descriptor();
-}
-
-bool is_memory_backed(File& file) { return static_cast<PosixFile&>(file).is_memory_backed(); }
 
 absl::StatusOr<std::shared_ptr<File>> open_posix_file(const std::filesystem::path& path, OpenMode mode) {
   const int descriptor =

@@ -13,10 +13,6 @@ absl::Status make_errno_status(const char* operation, const std::filesystem::pat
 // Returns an O_DIRECT descriptor that `file` owns, or -1 if its file system lacks direct I/O or RWF_NOWAIT.
 // `file` is from open_posix_file.
 int get_direct_descriptor(File& file);
-// Returns the O_DIRECT | O_DSYNC descriptor that File::write_durably has opened, or -1.
-int get_direct_write_descriptor(File& file);
-// Returns whether `file` is on a tmpfs, where no call waits for a device.
-bool is_memory_backed(File& file);
 
 absl::StatusOr<std::shared_ptr<File>> open_posix_file(const std::filesystem::path& path, OpenMode mode);
 

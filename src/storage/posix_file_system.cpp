@@ -18,7 +18,6 @@
 #include "common/errors.h"
 #include "io/file_descriptor.h"
 #include "storage/direct_read_queue.h"
-#include "storage/direct_writer.h"
 #include "storage/job_thread.h"
 #include "storage/posix_file.h"
 
@@ -117,13 +116,7 @@ class PosixFileSystem final : public FileSystem {
         {std::move(file), descriptor, offset, size, std::move(on_read)});
   }
 
-  void submit_direct_write(File& file, uint64_t offset, Bytes data, DirectWriteCallback on_done) override {
-    if (!direct_writer_) direct_writer_.emplace(loop_);
-    direct_writer_->submit_write(file, offset, data, std::move(on_done));
-  }
-
   void cancel_jobs() override {
-    direct_writer_.reset();
     direct_reads_.reset();
     for (auto& thread : threads_) thread.reset();
   }
@@ -136,7 +129,6 @@ class PosixFileSystem final : public FileSystem {
   // File::try_read has started; more threads are slower (journal/symbol-store.md).
   std::array<std::optional<storage::JobThread>, 3> threads_;
   std::optional<absl::StatusOr<std::unique_ptr<storage::DirectReadQueue>>> direct_reads_;
-  std::optional<storage::DirectWriter> direct_writer_;
 };
 
 // Btrfs frees an extent only once all of it is overwritten, so overwrites would double a symbol file's space.

@@ -58,6 +58,7 @@ WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& 
         run_durable_callbacks();
       })),
       idle_timer_(runtime.create_timer([this] { write_if_idle(); })),
+      inline_timer_(runtime.create_timer([this] { write_inline(); })),
       log_files_(std::move(log_files)) {}
 
 void WriteAheadLog::append_entry(const LogEntry& entry) {
@@ -109,6 +110,7 @@ void WriteAheadLog::stop() {
   closed_batches_.clear();
   waiters_.clear();
   idle_timer_->cancel();
+  inline_timer_->cancel();
 }
 
 void WriteAheadLog::close_batch() {
@@ -132,27 +134,22 @@ void WriteAheadLog::write_next_batch() {
   closed_batches_.pop_front();
   unused.clear();
   if (open_batch_.get_payload_bytes() == 0) open_batch_ = std::move(unused);
-  can_write_directly() ? write_directly() : write_on_thread();
+  can_write_inline() ? inline_timer_->set_deadline({}) : write_on_thread();
 }
 
-// The thread takes a batch that changes the size of its file, or whose checksum would delay the event loop.
-bool WriteAheadLog::can_write_directly() const {
-  return job_count_ == 0 && active_batch_.offset != kLogHeaderBytes &&
+// A handoff to the thread and back costs several times as much as copying a small batch.
+bool WriteAheadLog::can_write_inline() const {
+  if (job_count_ != 0) return false;
+  const LogFile& log = log_files_[active_batch_.position.generation % 2];
+  return log.file->is_memory_backed() && active_batch_.offset != kLogHeaderBytes &&
          active_batch_.end_offset - active_batch_.offset <= kMaxGrowthBytes &&
-         active_batch_.end_offset + kLargeBatchBytes <
-             log_files_[active_batch_.position.generation % 2].durable_bytes;
+         active_batch_.end_offset + kLargeBatchBytes < log.durable_bytes;
 }
 
-void WriteAheadLog::write_directly() {
-  auto& [batch, position, offset, end_offset] = active_batch_;
-  const LogFile& log = log_files_[position.generation % 2];
-  files_.submit_direct_write(*log.file, offset,
-                             batch.encode(position.cursor, log.durable_bytes, end_offset - offset),
-                             [this](const absl::StatusOr<bool>& is_durable) {
-                               if (!is_durable.ok()) return on_failure_(is_durable.status());
-                               if (*is_durable) BATCHSTORE_PROBE("storage.direct_write");
-                               *is_durable ? finish_batch() : write_on_thread();
-                             });
+void WriteAheadLog::write_inline() {
+  if (!can_write_inline()) return write_on_thread();
+  const absl::Status status = write_batch(log_files_[active_batch_.position.generation % 2], active_batch_);
+  status.ok() ? finish_batch() : on_failure_(status);
 }
 
 void WriteAheadLog::write_on_thread() {

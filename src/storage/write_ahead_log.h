@@ -64,8 +64,8 @@ class WriteAheadLog {
   void finish_append();
   void close_batch();
   void write_next_batch();
-  bool can_write_directly() const;
-  void write_directly();
+  bool can_write_inline() const;
+  void write_inline();
   void write_on_thread();
   void finish_batch();
   void run_durable_callbacks();
@@ -97,6 +97,7 @@ class WriteAheadLog {
   bool is_stopped_ = false;
   std::unique_ptr<Timer> commit_timer_;
   std::unique_ptr<Timer> idle_timer_;
+  std::unique_ptr<Timer> inline_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the log.
 
   // These belong to the jobs while job_count_ is not 0.

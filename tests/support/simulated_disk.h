@@ -24,6 +24,7 @@ struct DiskBehavior {
   // files.
   uint64_t capacity_bytes = uint64_t{1} << 40U;
   size_t sector_bytes = kBlockBytes;  // The alignment of durable writes.
+  bool is_memory_backed = false;      // Makes the log write small batches without a job.
   bool ignores_sync = false;  // File syncs succeed without effect: a planted bug that tests must detect.
 };
 

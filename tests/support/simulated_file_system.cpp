@@ -6,7 +6,7 @@
 namespace batchstore {
 namespace {
 
-constexpr double kWouldBlockProbability = 0.1;  // Of a direct read or write.
+constexpr double kWouldBlockProbability = 0.1;  // Of a direct read.
 
 class SimulatedFile final : public File {
  public:
@@ -41,6 +41,8 @@ class SimulatedFile final : public File {
     inode_->preallocate(offset + data.size());  // The inode does not store the zeros that extend a log.
     return sync();
   }
+
+  bool is_memory_backed() override { return disk_.behavior.is_memory_backed; }
 
   absl::Status allocate(uint64_t offset, uint64_t size) override {
     BATCHSTORE_RETURN_IF_ERROR(
@@ -143,20 +145,6 @@ void SimulatedFileSystem::submit_direct_read(std::shared_ptr<File> file, uint64_
               on_read = std::move(on_read)](const absl::Status& status) mutable {
                on_read(status.ok() && !would_block ? Bytes(bytes) : Bytes());
              });
-}
-
-void SimulatedFileSystem::submit_direct_write(File& file, uint64_t offset, Bytes data,
-                                              DirectWriteCallback on_done) {
-  if (disk_->open_files != this) return;
-  const bool would_block = disk_->random.draw_boolean(kWouldBlockProbability);
-  JobCallback finish_write = [would_block, on_done = std::move(on_done)](const absl::Status& status) mutable {
-    if (would_block || absl::IsResourceExhausted(status)) return on_done(false);
-    on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
-  };
-  if (would_block) return schedule_task({JobQueue::kLog, nullptr, std::move(finish_write)}, {});
-  submit_job(
-      JobQueue::kLog, [&file, offset, data] { return file.write_durably(offset, data); },
-      std::move(finish_write));
 }
 
 void SimulatedFileSystem::cancel_jobs() {

@@ -34,7 +34,6 @@ class SimulatedFileSystem final : public FileSystem {
   bool supports_direct_reads(File& /*file*/) override { return true; }
   void submit_direct_read(std::shared_ptr<File> file, uint64_t offset, size_t size,
                           DirectReadCallback on_read) override;
-  void submit_direct_write(File& file, uint64_t offset, Bytes data, DirectWriteCallback on_done) override;
   // Stops the running jobs at a random operation, because destroying a store also stands for a crash.
   void cancel_jobs() override;
 

@@ -105,19 +105,6 @@ TEST_F(PosixStoreTest, ReadsSeeTheNewestSymbolDuringFlushesAndCheckpoints) {
     EXPECT_EQ(read_symbol(kShape, stripe), expected_tags[stripe]);
 }
 
-TEST_F(PosixStoreTest, RecordsOfDirectWritesAndOfJobsSurviveARestart) {
-  const uint64_t initial_direct_count = get_probe_counter("storage.direct_write");
-  for (uint64_t id = 1; id <= 200; ++id) {  // The log file grows several times.
-    store->append_record(observer.add_record(id));
-    ASSERT_TRUE(sync_store());
-  }
-  const std::vector<uint64_t> expected_ids = observer.record_ids;
-  reopen_store();
-  EXPECT_EQ(observer.record_ids, expected_ids);
-  if (get_probe_counter("storage.direct_write") == initial_direct_count)
-    GTEST_SKIP() << "the scratch directory's file system refuses AIO writes with RWF_NOWAIT";
-}
-
 TEST_F(PosixStoreTest, DeviceReadsSeeUnsyncedWritesUpToTheEndOfTheFile) {
   store->create_table(kShape);
   ASSERT_TRUE(import_symbols(kShape, 0, {1, 2, 3}));

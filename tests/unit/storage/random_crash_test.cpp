@@ -24,6 +24,7 @@ class CrashScenario : public StoreHarness {
                .index_cache_bytes = random_.draw_element<uint64_t>({0, 1024, 1 << 20}),
                .hit_rate_window_reads = random_.draw_element<uint32_t>({1, 4, 512})};
     disk.get_behavior().sector_bytes = random_.draw_element<size_t>({512, 4096});
+    disk.get_behavior().is_memory_backed = random_.draw_boolean(0.25);
     observer.max_record_bytes = random_.draw_element({8, 700});
     disk.get_behavior().cache_miss_probability = random_.draw_element({0.0, 0.3, 1.0});
   }
