@@ -126,3 +126,112 @@ t = 64 give: the default 17,900 rows/s, `parity3,parity5,simplex31` 17,800, `qc2
 `parity4,simplex7,simplex15` 15,100. Of the codes with t = 64, the default also has the fastest burst: 420 ms against 469,
 598 and 496. The model's 2% lead of `parity3,parity5,simplex31` shows only on uniform load. `lifted8` does worse than
 in the model (275 rows per round against 323); the runs have updates, and each costs it 179 symbols. The default stays.
+
+## All layouts without hot copies
+
+All layouts are for 480 servers. *Burst* is the measured number of requests to one group, repeats kept, that the
+solver serves in one round in at least 99% of 1,000 batches: for one row, for 1 to 4 rows, and for Zipf 1.1.
+
+| layout | n | k | groups | distance | t | f | t' | storage | fan-out | burst, 1 row | burst, 1-4 rows | burst, zipf1.1 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| simplex127 | 127 | 7 | 3 | 64 | 43 | 16 | 27 | 18.1 | 64 | 64 | 43 | 69 |
+| replica18 | 240 | 1 | 2 | 18 | 18 | 6 | 12 | 18 | 18 | 18 | 18 | 141 |
+| simplex7,simplex31 | 217 | 15 | 2 | 64 | 64 | 24 | 40 | 14.5 | 64 | 64 | 64 | 87 |
+| simplex15,simplex15 | 225 | 16 | 2 | 64 | 64 | 24 | 40 | 14.1 | 64 | 64 | 64 | 89 |
+| replica14 | 240 | 1 | 2 | 14 | 14 | 5 | 9 | 14 | 14 | 14 | 14 | 104 |
+| replica12 | 240 | 1 | 2 | 12 | 12 | 4 | 8 | 12 | 12 | 12 | 12 | 82 |
+| parity4,simplex7,simplex15 | 420 | 36 | 1 | 64 | 64 | 24 | 40 | 11.7 | 64 | 64 | 64 | 113 |
+| parity3,parity5,simplex31 | 465 | 40 | 1 | 64 | 64 | 24 | 40 | 11.6 | 64 | 64 | 64 | 121 |
+| qc14_8,simplex31 | 434 | 40 | 1 | 64 | 64 | 24 | 40 | 10.8 | 73.4 | 64 | 64 | 112 |
+| simplex63 | 63 | 6 | 7 | 32 | 22 | 8 | 14 | 10.5 | 32 | 32 | 22 | 33 |
+| qc27_10,simplex15 | 405 | 40 | 1 | 64 | 64 | 24 | 40 | 10.1 | 76.6 | 64 | 64 | 96 |
+| qc20_6,qc24_8 | 480 | 48 | 1 | 64 | 64 | 24 | 40 | 10 | 82.1 | 64 | 64 | 103 |
+| replica10 | 240 | 1 | 2 | 10 | 10 | 3 | 7 | 10 | 10 | 10 | 10 | 65 |
+| replica8 | 240 | 1 | 2 | 8 | 8 | 3 | 5 | 8 | 8 | 8 | 8 | 47 |
+| parity3,parity3,parity3,parity3,parity3 | 243 | 32 | 1 | 32 | 32 | 12 | 20 | 7.59 | 32 | 32 | 32 | 55 |
+| simplex31 | 31 | 5 | 15 | 16 | 16 | 6 | 10 | 6.2 | 16 | 16 | 16 | 16 |
+| replica6 | 240 | 1 | 2 | 6 | 6 | 2 | 4 | 6 | 6 | 6 | 6 | 30 |
+| qc17_8,qc27_10 | 459 | 80 | 1 | 40 | 40 | 15 | 25 | 5.74 | 56.9 | 40 | 40 | 67 |
+| parity4,parity8,simplex15 | 480 | 84 | 1 | 32 | 32 | 12 | 20 | 5.71 | 32 | 32 | 32 | 69 |
+| lifted8 | 480 | 111 | 1 | 74 | 17 | 6 | 11 | 4.32 | 179 | 74 | 28 | 77 |
+| replica4 | 240 | 1 | 2 | 4 | 4 | 1 | 3 | 4 | 4 | 4 | 4 | 17 |
+| simplex15 | 15 | 4 | 32 | 8 | 8 | 3 | 5 | 3.75 | 8 | 8 | 8 | 8 |
+| replica3 | 240 | 1 | 2 | 3 | 3 | 1 | 2 | 3 | 3 | 3 | 3 | 12 |
+
+Goodput in requested rows per round, with p99 batch latency within 50 rounds; a round of 200 µs makes 300 equal
+to 1.5 M rows/s. These figures come from the token-level model, which runs the production scheduler with no
+network, disk, cache or updates. `z` is the Zipf exponent. Batches have 64 rows unless stated, and `down24` has 24 random servers down.
+Each is the median of 3 seeds. The seeds differ by up to 17%, and by up to 29% for `simplex15` and `replica4`.
+
+| layout | storage | uniform | z0.99 | z1.1 | z1.3 | z1.1-down24 | z1.1-batch8 | z1.3-batch1 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| simplex127 | 18.1 | 361 | 350 | 383 | 517 | 348 | 273 | 162 |
+| replica18 | 18 | 481 | 502 | 588 | 912 | 550 | 242 | 70 |
+| simplex7,simplex31 | 14.5 | 413 | 387 | 421 | 563 | 388 | 278 | 150 |
+| simplex15,simplex15 | 14.1 | 428 | 396 | 427 | 565 | 393 | 272 | 146 |
+| replica14 | 14 | 481 | 502 | 588 | 896 | 550 | 188 | 54 |
+| replica12 | 12 | 481 | 502 | 588 | 769 | 550 | 161 | 46 |
+| parity4,simplex7,simplex15 | 11.7 | 399 | 361 | 380 | 488 | 349 | 236 | 125 |
+| parity3,parity5,simplex31 | 11.6 | 443 | 407 | 436 | 574 | 402 | 276 | 142 |
+| qc14_8,simplex31 | 10.8 | 412 | 380 | 407 | 539 | 370 | 267 | 141 |
+| simplex63 | 10.5 | 419 | 378 | 415 | 540 | 387 | 234 | 104 |
+| qc27_10,simplex15 | 10.1 | 384 | 336 | 342 | 427 | 316 | 225 | 124 |
+| qc20_6,qc24_8 | 10 | 456 | 399 | 414 | 517 | 380 | 259 | 130 |
+| replica10 | 10 | 481 | 502 | 588 | 641 | 550 | 134 | 39 |
+| replica8 | 8 | 481 | 502 | 511 | 513 | 461 | 107 | 31 |
+| parity3,parity3,parity3,parity3,parity3 | 7.59 | 232 | 206 | 214 | 271 | 203 | 131 | 67 |
+| simplex31 | 6.2 | 441 | 327 | 346 | 419 | 307 | 151 | 56 |
+| replica6 | 6 | 481 | 406 | 381 | 383 | 363 | 81 | 23 |
+| qc17_8,qc27_10 | 5.74 | 434 | 343 | 337 | 393 | 312 | 199 | 92 |
+| parity4,parity8,simplex15 | 5.71 | 455 | 358 | 360 | 415 | 333 | 185 | 79 |
+| lifted8 | 4.32 | 452 | 344 | 323 | 359 | 284 | 211 | 115 |
+| replica4 | 4 | 481 | 271 | 255 | 256 | 218 | 54 | 15 |
+| simplex15 | 3.75 | 453 | 258 | 263 | 303 | 233 | 89 | 29 |
+| replica3 | 3 | 481 | 203 | 190 | 191 | 190 | 40 | 12 |
+
+![Goodput against storage; circles are codes and squares are replication](../docs/codes-model.png)
+
+- **Replication wins on steady 64-row batches** from 6x storage up (10x at Zipf 1.3), because a coded read costs
+  two or more tokens and a replica read costs one. It always wins on uniform load and on write cost.
+- **Codes win on small batches, bursts and faults.** At 14x, the default serves 64 requests for one row in a
+  round against 14, survives 24 losses per group against 5, and has 1.4x to 2.7x the goodput on small batches.
+- **Near 4x, `lifted8` beats replication** on every skewed workload, but a write updates 179 symbols.
+- `parity3,parity5,simplex31` matches the default with 17% less storage. It suits 465 to 480 servers with rows of
+  1 KiB or more. It survives 24 losses per 465 servers, where the default survives 24 per 225.
+
+### Real processes, release 0.3.0
+
+480 server processes at 40 symbols/s, so 12,000 rows/s is 300 per round, with 300 workers, updates and no cache. The figures are from version 0.3.0, without hot copies. In the burst, all workers read one cold row at once,
+and a round is 25 ms.
+
+| Layout | n | t | f | t' | storage | symbols per write | Zipf 0, rows/s | Zipf 1.1, rows/s | Burst on a cold row, p99 ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| simplex15,simplex15 | 225 | 64 | 24 | 40 | 14.1 | 64 | 16,800 (16,800 to 17,000) | 17,900 (17,900 to 18,000) | 420 (418 to 420) |
+| parity4,simplex7,simplex15 | 420 | 64 | 24 | 40 | 11.7 | 64 | 15,700 (15,500 to 15,700) | 15,100 (15,000 to 15,100) | 496 (496 to 496) |
+| parity3,parity5,simplex31 | 465 | 64 | 24 | 40 | 11.6 | 64 | 17,200 (17,100 to 17,400) | 17,800 (17,800 to 17,900) | 469 (469 to 494) |
+| parity4,parity8,simplex15 | 480 | 32 | 12 | 20 | 5.71 | 32 | 17,700 (17,700 to 17,800) | 13,600 (13,400 to 13,800) | 799 (762 to 844) |
+| parity3,parity3,parity3,parity3,parity3 | 243 | 32 | 12 | 20 | 7.59 | 32 | 9,100 (9,080 to 9,140) | 8,680 (8,580 to 8,730) | 868 (848 to 950) |
+| qc20_6,qc24_8 | 480 | 64 | 24 | 40 | 10 | 82.1 | 17,800 (17,700 to 17,800) | 16,300 (16,000 to 16,500) | 598 (594 to 598) |
+| qc17_8,qc27_10 | 459 | 40 | 15 | 25 | 5.74 | 56.9 | 16,700 (16,600 to 16,900) | 13,500 (13,400 to 13,600) | 795 (770 to 795) |
+| simplex127 | 127 | 43 | 16 | 27 | 18.1 | 64 | 14,200 (14,100 to 14,300) | 16,200 (16,100 to 16,300) | 268 (268 to 268) |
+| lifted8 | 480 | 17 | 6 | 11 | 4.32 | 179 | 16,900 (16,000 to 17,300) | 11,000 (10,800 to 11,100) | 643 (610 to 696) |
+| replica4 | 240 | 4 | 1 | 3 | 4 | 4 | 19,100 (19,100 to 19,100) | 10,200 (10,100 to 10,200) | 2,100 (2,050 to 2,100) |
+| replica14 | 240 | 14 | 5 | 9 | 14 | 14 | 19,200 (19,100 to 19,200) | 25,800 (25,800 to 25,800) | 545 (545 to 545) |
+
+![Goodput and burst latency of running clusters against storage](../docs/results/codes.png)
+
+## Solver speed by workload
+
+The solver tries direct reads, then the smallest free sets, and uses the constructions above if that fails.
+`build/release/planner_benchmark` checks every result and times each of 20,000 batches as the least of 3 passes.
+For the default code, on one core of a shared AMD EPYC (family 26) virtual machine:
+
+| requests | down | rows | median µs | p99.9 µs | mean set | largest set |
+|---:|---:|---|---:|---:|---:|---:|
+| 64 | 0 | Zipf 1.1 | 0.6 | 1.1 | 1.24 | 4 |
+| 64 | 0 | 1 row | 0.8 | 1.1 | 3.52 | 4 |
+| 64 | 0 | 1 to 4 rows | 5.1 | 8.4 | 3.15 | 9 |
+| 40 | 24 | Zipf 1.1 | 0.6 | 1.2 | 1.27 | 4 |
+| 40 | 24 | 1 to 4 rows | 1.3 | 15.2 | 2.85 | 25 |
+
+The worst p99.9 of the other codes in the comparison is 46 µs, except products with `qc27_10`: 140 µs.

@@ -203,3 +203,24 @@ The base was 13 / 28.
 
 The named constants of the scheduler, copies, loans and membership fell from 94 to 85, not to half. Most of the rest are bounds, or have an effect
 in one of these workloads.
+
+## All workloads of `simulated_goodput` in release 0.5.0
+
+The default code on 480 servers with a budget of 500, 2 billion rows, no cache and seed 1; one passed trial each.
+
+| workload | name | roofline | rows per round | of the roofline |
+|---|---|---:|---:|---:|
+| Uniform | `uniform` | 480 | 433 | 90% |
+| Zipf 0.99 | `zipf0.99` | 507 | 502 | 99% |
+| Zipf 1.1 | `zipf1.1` | 596 | 590 | 99% |
+| Zipf 1.3 | `zipf1.3` | 925 | 920 | 99% |
+| Batches of 8 | `zipf1.1-batch8` | 506 | 505 | 99% |
+| Zipf 1.3, batches of 8 | `zipf1.3-batch8` | 602 | 597 | 99% |
+| Single rows, Zipf 1.3 | `zipf1.3-batch1` | 480 | 465 | 97% |
+| 24 servers down | `down` | 566 | 549 | 97% |
+| Lock step | `lock-step` | 596 | 569 | 95% |
+| The hot set moves every 200 rounds | `moving` | 596 | 555 | 93% |
+| 0.4 updates per round (2,000/s at a budget of 5,000) | `updates` | 596 | 557 | 94% |
+| 4 updates per round | `updates10x` | 596 | 371 | 62% |
+| 4 updates per round, 200,000 rows | `updates10x` | 648 | 475 | 73% |
+| 1,920 servers, budget 5,000 | `zipf1.1` | 2,383 | 2,334 | 98% |

@@ -160,7 +160,7 @@ were not repeated at full size.
 ## The check of version 0.2.0
 
 A checker that wrote none of the code ran all 34 fault tests at full size at commit 4aa9de2, on an idle machine, and all passed.
-The server kills and both leader faults then passed twice more at 5d8f083. [docs/promises.md](../docs/promises.md#measured-on-one-machine)
+The server kills and both leader faults then passed twice more at 5d8f083. That release's `docs/promises.md`
 has the figures. Nine in ten of `bench`'s reads used UDP. At 5d8f083, 3 of the simulator's seeds 700001 to 730000 failed.
 Every probe was reached, but `delta.pending_replaced` by only 4 seeds, and by none of the first 10,000.
 
@@ -296,7 +296,7 @@ Two checkers that wrote none of the code ran it. At 8129f2a, the first found fin
 
 At 37ed792, the second ran the 42 full-size fault tests, four of them twice, and the quick set under ASan and TSan. All passed, as
 did 20,000 new seeds and 2,000 outage seeds. Of 200 seeds of the default code, 2 failed. No run had a wrong or stale row, a lost write or a
-budget violation. [docs/promises.md](../docs/promises.md#measured-on-one-machine) and [docs/simulation.md](../docs/simulation.md#results)
+budget violation. That release's `docs/promises.md` and `docs/simulation.md`
 have the figures and commands.
 
 | # | symptom | cause | outcome |

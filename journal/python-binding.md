@@ -69,3 +69,21 @@ Five rounds of 0.7 s at a load average of 100 on 32 cores gave medians from 74% 
 slower than allocating, which the CPU times above contradict. Sixty rounds of 0.15 s, compared round by round, gave
 91% to 96% at a load average of up to 350; single rounds ranged from 37% to 176%. Forty more rounds gave 93% to
 103%. With all rows cached, three rounds gave medians from 52% to 120%, which supports no conclusion.
+
+## Lookup rates before release 0.5.0, beside redis-py
+
+`benchmarks/python_client.py` looks up uniform random ids of 4 KiB rows from one thread, one batch at a time, with
+the cache off, on 7 loopback servers (simplex7 with no read budget, or Redis 7.0 in cluster mode with redis-py 8.2
+and hiredis). The figures are medians of three passes with `--rounds 10`, on an idle 32-core AMD EPYC VM. A pass gives
+the median of 10 alternating runs of 0.15 s, which vary by a factor of up to 2. Percentages are medians of the per-round
+ratios to C++.
+
+| Rows/s | 64 ids | 4,096 ids |
+|---|---|---|
+| C++ client, reused buffer | 138,000 | 757,000 |
+| `table.get(ids)` | 130,000 (94%) | 708,000 (91%) |
+| `table.get(ids, out=out)` | 125,000 (90%) | 749,000 (95%) |
+| redis-py, `mget_nonatomic` | 47,900 (35%) | 67,500 (9%) |
+| redis-py, pipelined GET | 43,400 (31%) | 53,000 (7%) |
+
+The Python layer costs about 4 µs per call. Pass ids as an int64 array to avoid their conversion.

@@ -76,3 +76,20 @@ differ by 0.17 over 200 steps, but by only 9e-5 over 20, so the example's short 
 | `start_lookups` as a method of the native client | Dynamo called the bound method without its instance, so `table.get` failed inside a compiled function. It is a module function. |
 | Averaging once per forward pass | By reading: an `autograd.grad` before `backward` would use up that one time. It is once per autograd task. |
 | `creation_id` as a field of `TableInfo` | Broke structured bindings of that struct. It is a method of `Table`. |
+
+## The DLRM step in release 0.4.0
+
+A step of the DLRM example has 512 samples and about 3,400 distinct rows of 512 bytes in 26 tables, with Adagrad. These figures are from release 0.4.0. The trainer
+and all 49 servers share 8 cores of an AMD EPYC VM, so the servers' CPU time adds to the step.
+
+| Tables | ms per step: median (range) of 3 runs | With prefetch and `asynchronous` |
+|---|---|---|
+| Local, holding only the rows used | 40 (40 to 45) | |
+| Valkey: one primary, 2 replicas, every write synced on all three, Adagrad in the one trainer | 108 (105 to 109) | |
+| `replica3` | 151 (145 to 160) | 189 (187 to 190) |
+| `simplex7,simplex7` | 370 (339 to 376) | 434 (368 to 463) |
+
+    PYTHONPATH=examples taskset -c 0-7 python benchmarks/dlrm_step.py --steps 35 --valkey-server valkey-server
+
+The losses differ from those of local tables by at most 1e-5 over 100 steps, and 8e-4 over 200, as training amplifies rounding.
+torch's own sparse and dense Adagrad differ by 1.3e-3 over 200 steps.

@@ -137,3 +137,23 @@ the worst. Medians of 11 alternating runs in µs, with all other cores busy; the
 budget, and 88% without; `sendto` alone takes 65 and 72%, including the loopback receive path and the client's wake-up. Each reply
 goes to another client, so nothing can be merged, and only threads help. They are now the default where the host has free
 cores. Plans of 2,048 rows without a budget ran at 71 million rows/s on one thread.
+
+## All cases of `scheduler_benchmark`
+
+`build/release/scheduler_benchmark`, on one core of a 32-core AMD EPYC virtual machine whose other cores were busy. Times are
+per job: the median of 11 runs (three for the last two rows), with their range. The default code is used unless stated, without hot copies.
+
+| case | median, µs | p99.9, µs |
+|---|---|---|
+| 5 jobs of 32 per round, skewed | 1.2 (0.9 to 1.3) | 13 (10 to 23) |
+| 20 jobs of 32 per round, overloaded | 2.2 (1.8 to 2.4) | 8 (6 to 9) |
+| 140 uniform jobs of 32 at once | 0.9 (0.6 to 1.0) | 2 (1 to 2) |
+| 64 skewed requests in one round | 3.3 (2.2 to 3.7) | 53 (16 to 60) |
+| 64 requests for one row in one round | 4.3 (2.9 to 5.0) | 60 (30 to 73) |
+| 64 requests for two rows in one round | 9.6 (6.4 to 10.2) | 77 (43 to 118) |
+| 64 requests for four rows in one round | 8.2 (6.6 to 8.6) | 73 (39 to 97) |
+| 40 requests for four rows in one round, 24 down | 3.5 (2.4 to 3.6) | 53 (28 to 77) |
+| 64 requests for four rows, 24 down | 8.2 (6.1 to 8.8) | 72 (35 to 127) |
+| 64 requests for 16 rows, 63 down | 9.5 (6.8 to 10.3) | 90 (50 to 486) |
+| 8,192 skewed requests, no budget | 7.6 (7.6 to 15.8) | 58 (46 to 90) |
+| the same with `replica3` | 47 (47 to 75) | 122 (96 to 176) |

@@ -101,3 +101,42 @@ The scale model with 512 B rows on a shared 32-core VM, all timing settings ten 
 - A lookup still waits out the pause of any server that it reads: 49 / 75 at a tenth of the load. Only earlier hedges or
   redundant reads could avoid that, and they cost tokens.
 - Rounds are withheld at most 512 ahead, which is less than a heartbeat interval above 10,000 symbols/s.
+
+## The controller and its measurements in release 0.5.0
+
+A server that is CPU-bound, or descheduled for longer than its token burst, serves less than its budget. From each
+heartbeat reply, the leader's `LagTracker` computes the server's **lag** as the sum of two parts:
+
+| part | measured as |
+|---|---|
+| Reads in its queue | The tokens that it lacks to serve the overdue reads and keep its bucket a quarter full, up to 512. |
+| Reads in its socket buffers | Grants after the newest round that it has received, if older than 1.25 times the group's median transit time plus 8 rounds. |
+
+The scheduler then **withholds** rounds. They count as backlog, so reads move to other recovery sets, and a group that is short of
+CPU time answers BUSY. Maintenance may claim them once they are past.
+
+| withheld | amount |
+|---|---|
+| The server's next free rounds | Half the lag. |
+| A share of its later rounds, up to 90% | It rises while the lag exceeds 16 and falls otherwise, until the server's grants match its service rate. The queue's part counts only while the group has spare tokens. |
+
+Rounds are withheld at most 512 ahead, so keep `heartbeat_interval_ms` below 450 rounds: the default suits budgets up to
+9,000. A [slow member](../docs/protocol.md#failure-detection) is priced as if its backlog were 14 rounds longer,
+and its hot copies are not read.
+
+`server_stalls` runs the production client, leader and servers of the hotter of two groups in simulated time. The defaults
+are a budget of 5,000, 1.5 million rows/s at Zipf 1.1, 2,000 updates/s on the same rows, round trips of 12 ms, and 3 s of
+measurement. Pauses last 1 to 50 ms, and take up to 60% of a server's time.
+
+    cmake --build --preset release --target server_stalls
+    build/release/server_stalls --seed 2 --pause-share 0.14
+
+| case | options | p50, ms | p99, ms |
+|---|---|---|---|
+| No stalls | | 30 | 35 |
+| 20 servers at 40% of their budget | `--limited 20` | 40 | 61 |
+| Servers paused for 14% of the time | `--pause-share 0.14` | 57 | 97 |
+| Paused, and 24 killed | `--pause-share 0.14 --killed 24` | 59 | 106 |
+
+No call failed. Clients hedge the reads of paused servers. With `--round-trip-ms 0.2 --even-pauses --warmup 1 --seconds 1.5` and seed 1,
+p99 is 1.3 ms without pauses, 3.4 ms with `--pause-share 0.01` and 9.2 ms with 0.05.
