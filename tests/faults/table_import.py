@@ -75,9 +75,9 @@ class TableImport:
     def check_invisible(self) -> None:
         assert TABLE_NAME not in list_table_names(self.cluster)
 
-    def check_rows(self) -> None:
+    def check_rows(self, *options: str) -> None:
         output_file = self.cluster.directory / "output.npy"
-        run_batchstore("export", *self.target, output_file, "--no-snapshot", "--timeout", 120)
+        run_batchstore("export", *self.target, output_file, "--timeout", 120, *options)
         assert np.array_equal(np.load(output_file), self.rows)
         output_file.unlink()
 

@@ -5,6 +5,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import batchstore
+import numpy as np
 from bench_load import list_recorded_row_holders
 from fault_cluster import FaultCluster
 from fault_run import FaultRun
@@ -57,3 +59,32 @@ def test_the_host_cache_is_never_stale(run: FaultRun) -> None:
         cluster.restore_nodes(fault, leaders)
         paused_reader.wait_for_progress()
     run.check_promises()
+
+
+def test_no_hot_copy_or_cached_row_outlasts_a_restore(new_run: FaultRun) -> None:
+    """A restore lowers the row's version, so only its new copy id and change log reveal the stale rows."""
+    new_run.start_cluster(gateway_count=1)
+    cluster = new_run.cluster
+    table = batchstore.connect(cluster.cluster_file, timeout=120).create_table("items", 1, 4)
+    reader = batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0, deduplicate=False)
+    uncached_table = reader.open_table("items")
+    table.put([0], np.ones((1, 4)))
+    table.create_snapshot("ones")
+
+    def check_hot_row(expected_value: int) -> None:
+        expected_count = cluster.sum_group_counters("copy_reads") + COPY_READ_COUNT
+
+        def read_row() -> bool:
+            assert (table.get([0]) == expected_value).all()
+            for _ in range(10):
+                assert (uncached_table.get([0] * 64) == expected_value).all()
+            return cluster.sum_group_counters("copy_reads") >= expected_count
+
+        wait_until(read_row, "hot copies serve reads")
+
+    for value in (2, 3):
+        table.put([0], np.full((1, 4), value))
+        check_hot_row(value)
+        table.restore_snapshot("ones")
+        check_hot_row(1)
+    cluster.check_nodes()

@@ -46,7 +46,7 @@ def test_import_survives_f_failed_servers(table: TableImport, fault: str) -> Non
         # Without these, many rows can be decoded only from rebuilt symbols.
         other_servers = members[1 - cluster.parameters["distance"] :]
         cluster.kill_nodes(other_servers)
-        table.check_rows()
+        table.check_rows("--no-snapshot")  # Some are unreachable.
         cluster.start_nodes(other_servers)
         table.drop_table()
         table.wait_until_deleted()

@@ -33,7 +33,7 @@ Limits draw_limits(Random& random) {
   };
   reduce_limit(limits.token_burst, {1, 2, 5});
   reduce_limit(limits.queued_reads, {4, 32});
-  reduce_limit(limits.queued_write_bytes, {1, 4096});
+  reduce_limit(limits.queued_write_bytes, {1, 4096, 64 << 10});
   reduce_limit(limits.retained_delta_bytes, {4096, 65536});
   reduce_limit(limits.deduplication_capacity, {1, 8, 64});
   reduce_limit(limits.unstable_commits, {2, 32});

@@ -135,6 +135,7 @@ TEST_F(Hedge, DoesNotAmplifyAGeneralDelay) {
   start_lookup(make_id_range(1000));
   answer_plan(take_message<PlanRequest>());
   run_for(200ms);
+  EXPECT_EQ(core_->get_statistics().hedged_reads, 0);
   EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
   run_for(1s);
   size_t repeated_count = core_->get_statistics().hedged_reads;
@@ -151,8 +152,7 @@ TEST_F(Hedge, StopsOnceEveryBatchIsSlow) {
 
 TEST_F(Hedge, StartsWithinMillisecondsEvenAfterSlowLookups) {
   start_client();
-  for (int index = 0; index < 300; ++index) count_hedges(index % 20 == 9 ? 50ms : 0ms);
-  run_for(1s);
+  for (int index = 0; index < 300; ++index) count_hedges(index % 20 == 19 ? 50ms : 0ms);
   EXPECT_GT(count_hedges(2ms), 0);
 }
 
