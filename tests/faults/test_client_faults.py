@@ -14,13 +14,21 @@ from pathlib import Path
 
 import batchstore
 import numpy as np
+from bench_load import BENCH_TABLE_ID, list_row_holders
 from fault_cluster import MAX_FAULT_DELAY_SECONDS, FaultCluster
 from fault_run import FaultRun
 from fault_scale import SCALE
 from numpy.testing import assert_array_equal
 from recorder import RECORDED_TABLE_NAMES
 from support.local_cluster import COMMAND_TIMEOUT_SECONDS, EXECUTABLE, Json, wait_until
-from training_load import TABLE_NAMES, TrainingLoad, check_recovery_sets, create_trained_tables, read_counts
+from training_load import (
+    ROW_COUNT,
+    TABLE_NAMES,
+    TrainingLoad,
+    check_recovery_sets,
+    create_trained_tables,
+    read_counts,
+)
 
 CLIENT_SIGNALS = (signal.SIGKILL, signal.SIGSTOP)
 WRITTEN_SHAPE = (256, 4)
@@ -78,6 +86,7 @@ def test_a_snapshot_survives_the_loss_of_its_client_and_of_disks_between_its_ste
     cluster, generator = new_run.cluster, random.Random(7)
     client = batchstore.connect(cluster.cluster_file, timeout=120)
     tables = create_trained_tables(client)
+    holders = list_row_holders(cluster, BENCH_TABLE_ID + 1, ROW_COUNT)
     cluster.run_command("expand", "--servers", SCALE.server_count)
     new_run.start_recorder()
     recorded_table = client.open_table(RECORDED_TABLE_NAMES[0])
@@ -91,7 +100,7 @@ def test_a_snapshot_survives_the_loss_of_its_client_and_of_disks_between_its_ste
             with interrupt_command(cluster, "snapshot", names, signal_number, view_count=2):
                 training.wait_for_progress()
                 end_time = time.monotonic()
-                erased_servers = generator.sample(cluster.list_members(), cluster.parameters["f"])
+                erased_servers = cluster.refresh_nodes(holders[: cluster.parameters["f"]])
                 cluster.fail_nodes("erase", erased_servers)
                 training.wait_for_progress()
                 cluster.start_nodes(erased_servers)
@@ -103,7 +112,12 @@ def test_a_snapshot_survives_the_loss_of_its_client_and_of_disks_between_its_ste
                 )
                 cluster.wait_until_repaired()
         snapshots = [client.open_table(names[table]) for table in tables]
+        # Without these servers, the rows of one slot can be decoded only from the rebuilt ones.
+        other_servers = cluster.refresh_nodes(holders[cluster.parameters["f"] :])
+        cluster.kill_nodes(other_servers)
         counts = read_counts(snapshots)
+        cluster.start_nodes(other_servers)
+        cluster.wait_until_repaired()
         training.check_instant(counts - initial_counts, start_time, end_time)
         training.check_all_steps(read_counts(tables) - initial_counts)
         check_recovery_sets(

@@ -63,17 +63,24 @@ def test_snapshots_that_fill_the_disks_lose_no_row_and_can_be_restored(small_run
         table = client.create_table("items", len(ids), dimension)
         table.put(ids, np.ones((len(ids), dimension)))
         snapshots = [table.create_snapshot(f"items-{index}") for index in range(24)]
-        with pytest.raises(batchstore.DiskFullError) as error:
+        with pytest.raises(
+            (batchstore.DiskFullError, batchstore.OutcomeUnknownError), match="is full"
+        ) as error:
             table.add(ids, np.ones((len(ids), dimension)))
-        expected_rows = 1 + (error.value.versions != 0)[:, None]
-        assert (table.get(ids) == expected_rows).all()
+        min_values = 1 + (error.value.versions != 0)[:, None]
+        max_values = min_values if error.type is batchstore.DiskFullError else 2
 
+        def check_rows() -> None:
+            rows = table.get(ids)
+            assert ((min_values <= rows) & (rows <= max_values)).all()
+
+        check_rows()
         nodes = cluster.refresh_nodes(servers) + cluster.list_nodes(state="leader")
         assert all(node["pid"] for node in nodes), "a full disk has stopped a server"
         cluster.kill_nodes(nodes)
         cluster.start_nodes(nodes)
         small_run.recorder.wait_for_progress(includes_writes=False)
-        assert (table.get(ids) == expected_rows).all()
+        check_rows()
         assert all((snapshot.get(ids) == 1).all() for snapshot in (snapshots[0], snapshots[-1]))
 
         table.restore_snapshot(snapshots[-1].name)
