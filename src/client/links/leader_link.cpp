@@ -79,6 +79,7 @@ bool LeaderLink::require_plan_route() {
 Duration LeaderLink::begin_plan_request() {
   const Duration now = context_.runtime.get_time();
   if (is_direct()) watch_leader(now);
+  if (!is_direct() && !gateway_wait_start_) gateway_wait_start_ = now;
   return now;
 }
 
@@ -109,8 +110,13 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 }
 
 Status LeaderLink::check_leader() const {
-  if (!uses_coordinators()) return context_.gateways->check_gateway();
-  if (!is_leader_doubted()) return {};
+  if (uses_coordinators()) {
+    if (!is_leader_doubted()) return {};
+  } else if (Status status = context_.gateways->check_gateway();
+             !status.ok() || !gateway_wait_start_ ||
+             context_.runtime.get_time() - *gateway_wait_start_ < kLeaderSilenceTimeout) {
+    return status;
+  }
   return describe_missing_leader(fmt::format("group {}", group_), coordinators_);
 }
 
@@ -325,6 +331,7 @@ void LeaderLink::update_route() {
   const PlanRoute route = context_.gateways->get_route(group_);
   if (std::exchange(route_, route) == route) return;
   gateway_view_send_time_.reset();
+  gateway_wait_start_.reset();
   plans_->lose_route();
   if (std::exchange(needs_view_, false)) refresh_view();
   on_change_();
@@ -334,12 +341,17 @@ bool LeaderLink::handle_gateway_plans(const PlanBatch& batch) {
   if (route_.kind != PlanRoute::Kind::kGateway) return true;
   if (const auto send_time = plans_->find_send_time(batch))
     context_.gateways->record_plan_latency(context_.runtime.get_time() - *send_time);
-  return plans_->handle_batch(batch);
+  const bool is_valid = plans_->handle_batch(batch);
+  if (batch.lost_ids.empty())
+    gateway_wait_start_ =
+        plans_->has_open_requests() ? std::optional(context_.runtime.get_time()) : std::nullopt;
+  return is_valid;
 }
 
 bool LeaderLink::handle_gateway_view(const ViewReply& reply) {
   if (!gateway_view_send_time_ || reply.request_id != gateway_view_request_.request_id) return true;
   if (!is_view_valid(reply.view)) return false;
+  if (!plans_->has_open_requests()) gateway_wait_start_.reset();
   const Duration request_time = *std::exchange(gateway_view_send_time_, std::nullopt);
   is_view_outdated(reply.view, request_time) ? request_gateway_view() : install_view(reply, request_time);
   return true;

@@ -118,6 +118,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   PlanRoute route_;
   ViewRequest gateway_view_request_;                // The last, with the hash of the last Topology.
   std::optional<Duration> gateway_view_send_time_;  // Set until it is answered.
+  // Since when the gateway has owed plans and sent none. It answers probes while it waits for a leader.
+  std::optional<Duration> gateway_wait_start_;
   GroupView view_;
   // Kept only by a gateway: the last of each coordinator, and that of the view's sender.
   std::vector<std::shared_ptr<const TopologyFrame>> topologies_;

@@ -255,6 +255,14 @@ TEST_F(Gateways, NameTheCoordinatorsOfAGroupWithoutLeader) {
   EXPECT_THAT((*call)->message, testing::HasSubstr("group 1 has no leader that answers"));
 }
 
+TEST_F(Gateways, ThatStillHoldTheRequestsOfAGroupWithoutMajorityHideNoOutage) {
+  start_gateways(1, 3);
+  for (ServerId id = 7; id < 11; ++id) cluster_->servers[id].lose_power();
+  for (int count = 0; count < 5; ++count)
+    EXPECT_EQ(wait_for_call(start_read({find_row(1)}, 2, /*timeout=*/400ms)), ErrorCode::kUnavailable)
+        << count;
+}
+
 using GatewayTakeover = GatewayScenario;
 
 TEST_F(GatewayTakeover, IsHiddenFromTheClients) {
