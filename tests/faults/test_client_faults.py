@@ -103,6 +103,7 @@ def test_a_snapshot_survives_the_loss_of_its_client_and_of_disks_between_its_ste
                 erased_servers = cluster.refresh_nodes(holders[: cluster.parameters["f"]])
                 cluster.fail_nodes("erase", erased_servers)
                 training.wait_for_progress()
+                training.stop_trainers()  # A later fold would start a lost symbol's repair again.
                 cluster.start_nodes(erased_servers)
                 wait_for_rebuild(cluster, erased_servers)
                 cluster.start_nodes(killed_servers)

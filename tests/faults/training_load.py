@@ -62,6 +62,9 @@ class TrainingLoad:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self.stop_trainers()
+
+    def stop_trainers(self) -> None:
         self.stop_event.set()
         self.executor.shutdown()
         for future in self.futures:
