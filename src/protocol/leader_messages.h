@@ -67,8 +67,8 @@ struct CatalogNotice {
   static constexpr MessageType kType = MessageType::kCatalogNotice;
   Epoch epoch = 0;  // Of a view in which the server is not a member, or is out.
   Catalog catalog;
-  BATCHSTORE_FIELDS(epoch, catalog)
 };
+BATCHSTORE_DECLARE_PROTOBUF(CatalogNotice);
 
 struct DeltaReport {
   RowKey row;
