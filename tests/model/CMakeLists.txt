@@ -1,3 +1,8 @@
+# The verifiers are compiled without the preset's flags, so a sanitizer preset would only repeat the searches.
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
+  return()
+endif()
+
 # Adds a test that the instance with the given MACROS has no violation, and one for each of the RULES that the
 # same instance has a violation without that rule. A LARGE instance runs only with `ctest -C Large`.
 function(add_model_instance model name)
@@ -5,6 +10,7 @@ function(add_model_instance model name)
   set(command ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model} ${instance_MACROS})
   if(instance_LARGE)
     add_test(NAME model.large.${name} COMMAND ${command} CONFIGURATIONS Large)
+    set_tests_properties(model.large.${name} PROPERTIES ENVIRONMENT OPTIMIZATION_LEVEL=1)
   else()
     add_test(NAME model.${name} COMMAND ${command})
   endif()

@@ -8,8 +8,15 @@ function(add_simulation name)
   add_test(NAME simulate.${name} COMMAND simulate ${ARGN})
 endfunction()
 
+# The longest test, so it starts first and runs several seeds at a time.
+function(add_small_simulation)
+  set(job_count 8)
+  add_simulation(small --jobs ${job_count} ${ARGN})
+  set_tests_properties(simulate.small PROPERTIES PROCESSORS ${job_count} COST 1000)
+endfunction()
+
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
-  add_simulation(small --count 40)
+  add_small_simulation(--count 40)
   add_simulation(simplex31 --layout simplex31 --count 2)
   return()
 endif()
@@ -21,7 +28,7 @@ set(rare_probes catalog.overtaken_request coordinator.lease_expired
                 recovery.stable_index_unconfirmed server.old_fence_refused
                 server.read_refused_for_missing_delta snapshot.copied_before_repair snapshot.fold_awaits_space
                 storage.direct_read storage.stale_slot)
-add_simulation(small --count 500 --require-probes --optional-probes ${rare_probes})
+add_small_simulation(--count 500 --require-probes --optional-probes ${rare_probes})
 foreach(layout simplex31 simplex63 simplex127 simplex15,simplex15 parity3,parity3,parity3,parity3,parity3)
   add_simulation(${layout} --layout ${layout} --count 2)
 endforeach()
