@@ -235,3 +235,18 @@ For the default code, on one core of a shared AMD EPYC (family 26) virtual machi
 | 40 | 24 | 1 to 4 rows | 1.3 | 15.2 | 2.85 | 25 |
 
 The worst p99.9 of the other codes in the comparison is 46 µs, except products with `qc27_10`: 140 µs.
+
+## Proofs for `simplex63`, `simplex127` and `lifted8`
+
+For simplex codes with k >= 6, t = 2^(k-1) is an open conjecture on functional batch codes. Fix a hyperplane H, which has
+N = 2^(k-1) vectors. By M. Hall's theorem on abelian groups, any N - 1 vectors outside H are the sums of disjoint
+pairs with one vector in H and one outside. Translating all pairs keeps their sums and makes an N-th vector a
+direct read. A request inside H is the sum of two vectors outside it, and takes two pairs. On average over
+hyperplanes, t (N - 1) / (2N - 1) requests lie inside, so t is served if t + floor(t (N - 1) / (2N - 1)) <= N.
+
+**`lifted8`** is the binary functions on AG(3, 8) that sum to zero on every line, shortened on the first 32
+points. The 73 lines through a point give it 74 disjoint recovery sets of at most 7 servers, so the distance is at
+least 74. For t = 17, read each distinct position directly, then serve the repeats in increasing multiplicity with
+any free line. Take a position with multiplicity m. Another position with j <= m requests uses 7j - 6 points, one
+with more has used only 1, and each point blocks one line. So at most (m - 2) + 7 (17 - m) - 6 ceil((17 - m) / m)
+<= 69 lines are blocked. A down server also blocks one line, so with 24 down any 7 requests are still served.
