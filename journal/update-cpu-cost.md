@@ -37,7 +37,16 @@ On an idle machine, 200 updates/s on disk took 24 to 26 ms each, kernel threads 
 | | Its median write latency, ms | 1.6 | 17.5 |
 
 With all steps, 32 holders at 930 updates/s on tmpfs took 2.2 ms and 23 context switches per update, at a load average of 77. Twice that would meet the
-target, but a busy machine flatters it, and the scale model itself was not run.
+target, but a busy machine flatters it, and the scale model was not run at that rate.
+
+The final code ran once beside 0.4.0, with 32 holders, while other work saturated the cores and the disk. It shows no gain on disk, where a PREPARE now takes 8 KiB
+instead of 4.6. The higher lookup p99 on tmpfs is unexplained; the lookups' flow control differs too.
+
+| | ms per update: 0.4.0, now | lookup p99, ms | write p99, ms |
+|---|---|---|---|
+| tmpfs, 930 updates/s | 2.45, 1.79 | 301, 1,319 | 356, 459 |
+| Disk, 93 updates/s | 9.6, 10.5 | 107, 62 | 114, 76 |
+| Disk, 930 updates/s | 2.43, 2.38 | 528, 391 | 803, 1,638 |
 
 - **Datagrams** are only for single-row calls. Those of a large call would reach a holder from all primaries at once, and overflow its socket.
 - **The 16 ms** trade latency for CPU time and syncs, and start at 125 PREPAREs per second and server. They apply from 32 holders; the
