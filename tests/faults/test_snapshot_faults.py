@@ -1,4 +1,4 @@
-"""Snapshots, restores, resizes and replacements that overlap the loss of f disks and all leaders."""
+"""Snapshots, backups, restores, resizes and replacements that overlap the loss of f disks and all leaders."""
 
 import random
 import threading
@@ -51,6 +51,12 @@ def test_a_snapshot_of_several_tables_has_one_instant_and_restores_it(new_run: F
         training.check_all_steps(final_counts - initial_counts)
         with pytest.raises(AssertionError, match="a step is missing"):
             training.check_instant(final_counts - initial_counts, start_time, end_time)
+
+        backup_file = cluster.directory / f"backup-{index}.safetensors"
+        with cluster.inject_faults(generator):
+            snapshots[0].export(backup_file, written_only=True, progress=False)
+        copy = client.import_table(f"copy-{index}", backup_file, progress=False)
+        assert_array_equal(read_counts([copy])[0], counts[0])
 
         for table in tables:
             table.put(len(table) - 1, np.ones(TRAINER_COUNT))
