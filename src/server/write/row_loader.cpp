@@ -61,6 +61,12 @@ void RowLoader::start_coded_reads() {
 
 void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {
   const size_t row_bytes = read.contents.size() / read.loads.size();
+  // A plan of a later epoch can yield a commit whose request ids this server's history lacks. A retry of one
+  // of those writes would then be applied again.
+  if (get_stamp_epoch(peer_reader_.get_commit_index(context_.get_group())) > context_.get_epoch()) {
+    BATCHSTORE_PROBE("primary.load_from_later_epoch");
+    has_succeeded = false;
+  }
   for (size_t index = 0; index < read.loads.size(); ++index) {
     const Load& load = read.loads[index];
     Buffer record(has_succeeded ? get_record_bytes(row_bytes) : 0);

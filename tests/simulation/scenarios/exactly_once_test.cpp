@@ -57,6 +57,47 @@ TEST_F(DeltaAppliedTwice, RollForwardDoesNotRepeatAReplicatedDelta) {
   EXPECT_EQ(read_row(kRow), kOneAdd);
 }
 
+// The second primary does not hear of the next term, but reads the first attempt's value from its leader.
+TEST_F(RetriedRequest, IsNotAppliedToAValueFromALaterTerm) {
+  start_cluster({.code = "simplex15"});
+  ServerNode& first_primary = cluster_->servers[get_plain_server(kRow)];
+  std::string second_primary;
+  size_t second_prepare_count = 0;
+  bool holds_commit = true;
+  bool holds_load = true;
+  bool holds_fence = false;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    const MessageType type = get_message_type(info.frame);
+    if (type == MessageType::kWriteRequest && info.destination != first_primary.get_name() &&
+        second_primary.empty())
+      second_primary = info.destination;
+    intercepted_count_ += type == MessageType::kCommitRequest ? 1 : 0;
+    second_prepare_count += type == MessageType::kPrepare && info.source == second_primary ? 1 : 0;
+    const bool is_held =
+        (holds_commit && type == MessageType::kCommitRequest) ||
+        (holds_load && type == MessageType::kPlanRequestBatch && info.source == second_primary) ||
+        (holds_fence && type == MessageType::kFence && info.destination == second_primary);
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const PendingCall add = start_write(WriteKind::kAdd, {kRow});
+  wait_for_interception();
+  wait_until([&] { return get_probe_count("primary.coded_read") > 0; });
+  cluster_->find_leader(0)->crash();
+  holds_commit = false;
+  holds_fence = true;
+  wait_until([&] { return get_probe_count("recovery.delta_rolled_forward") > 0; });
+  EXPECT_EQ(read_row(kRow, 1), kOneAdd);
+  holds_load = false;
+  cluster_->world.links.retry_held_frames();
+  run_for(100ms);
+  EXPECT_GT(get_probe_count("primary.load_from_later_epoch"), 0);
+  EXPECT_EQ(second_prepare_count, 0);  // A later takeover could roll such a delta forward.
+  cluster_->set_frame_hook(nullptr);
+  wait_for_call(add);
+  run_for(1s);
+  EXPECT_EQ(read_row(kRow), kOneAdd);
+}
+
 TEST_F(RetriedRequest, IsDeduplicatedByTheNextPrimary) {
   start_cluster({});
   intercept_frames(MessageType::kWriteReply, FrameAction::kHold);

@@ -24,7 +24,7 @@ endif()
 set(rare_probes catalog.overtaken_request coordinator.lease_expired
                 client.verification_failed copy.delta_missing copy.memory_full
                 delta.marked_unstable delta.pending_replaced
-                detector.partition_side_evicted membership.promotion_awaits_holder
+                detector.partition_side_evicted membership.promotion_awaits_holder primary.load_from_later_epoch
                 recovery.stable_index_unconfirmed server.old_fence_refused
                 server.read_refused_for_missing_delta snapshot.copied_before_repair snapshot.fold_awaits_space
                 storage.direct_read storage.stale_slot)
