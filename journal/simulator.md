@@ -143,3 +143,15 @@ Seeds 2,000,000 to 2,099,999 then ran at 373ceac. None gave a wrong answer. Five
 | 2092546 | Rows stay unreadable after the faults end | The view of epoch 110 evicted two servers. The next one still used the failures from before it, and made both unreachable, so they counted as copies and two more were evicted. Only an active member can now fail, and the leader asserts that only a catch-up ends an eviction. |
 | 2062599 | A lookup times out with survivable faults | Its client sends nothing for the last 1.8 s. |
 | 2067725 | A write times out with survivable faults | Its primary answers BUSY, with `queued_write_bytes = 1`, below the minimum of 64 KiB. It took one write at a time while a holder restarted repeatedly. Such seeds still run, but may time out; a scripted test covers the minimum. |
+
+## 60,000 seeds with gateways, sessions and cluster-owned operations
+
+Two failed at 631496a.
+
+- **3028528 applied an add twice.** The code dates from 0.4.0. The first primary prepared the add, and lagged. The second began a coded read of the row
+  in epoch 4, and missed the next term's FENCE. The new leader rolled the first attempt forward and planned that read, so the second primary got the
+  add's result, but not its request id. It prepared the add again on top, and a later takeover rolled that forward too. The check of the version's
+  epoch missed it, because a delta keeps its version when it is rolled forward. A primary now discards a record that it read under a later epoch.
+- **3023754** left a client without a route for 5 s, while its gateways crashed in turn; see [gateways](gateways.md).
+
+An earlier seed, 602173, failed a call on a table whose group the client had not yet heard of. Such a call now waits for the topology.

@@ -27,21 +27,29 @@ CallRegistry::CallRegistry(Runtime& runtime)
     : runtime_(runtime), retire_timer_(runtime.create_timer([this] { retire_finished_calls(); })) {}
 
 CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition,
-                                uint64_t table_creation_id) {
+                                uint64_t table_creation_id, absl::AnyInvocable<Status()> check_readiness) {
   Call& started = *call;
   started.registry_ = this;
   started.id_ = next_id_++;
   started.table_creation_id_ = table_creation_id;
   started.start_time_ = runtime_.get_time();
   started.deadline_ = deadline;
+  started.check_readiness_ = std::move(check_readiness);
   calls_.emplace_hint(calls_.end(), started.id_, std::move(call));
   if (deadline != kNoDeadline) {
-    started.deadline_timer_ =
-        runtime_.create_timer([&started] { started.abort(started.describe_timeout()); });
+    started.deadline_timer_ = runtime_.create_timer([&started] {
+      started.abort(started.check_readiness_ ? started.check_readiness_() : started.describe_timeout());
+    });
     started.deadline_timer_->set_deadline(deadline);
   }
-  precondition.ok() ? started.start() : started.finish(std::move(precondition));
+  precondition.ok() ? start_if_ready(started) : started.finish(std::move(precondition));
   return started.id_;
+}
+
+void CallRegistry::start_if_ready(Call& call) {
+  if (call.check_readiness_ && !call.check_readiness_().ok()) return;
+  call.check_readiness_ = nullptr;
+  call.start();
 }
 
 void CallRegistry::cancel_call(CallId id) {
@@ -70,7 +78,7 @@ void CallRegistry::abort_table_calls(uint64_t table_creation_id, const Status& c
 
 void CallRegistry::notify_group_change() {
   for (Call* call : list_calls()) {
-    if (!call->is_finished()) call->on_group_change();
+    if (!call->is_finished()) call->check_readiness_ ? start_if_ready(*call) : call->on_group_change();
   }
 }
 

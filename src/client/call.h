@@ -55,6 +55,7 @@ class Call {
   Duration deadline_{};
   StatusCallback on_complete_;
   std::optional<Status> result_;
+  absl::AnyInvocable<Status()> check_readiness_;  // Set until the call starts.
   bool is_stopped_ = false;
   std::unique_ptr<Timer> deadline_timer_;
 };
@@ -65,9 +66,10 @@ class CallRegistry {
 
   explicit CallRegistry(Runtime& runtime);
 
-  // Unless `precondition` is OK, the call fails with it instead of starting.
+  // Unless `precondition` is OK, the call fails with it instead of starting. While `check_readiness` fails,
+  // the call waits for a group change, and at its deadline fails with that error.
   CallId start_call(std::unique_ptr<Call> call, Duration deadline, Status precondition = {},
-                    uint64_t table_creation_id = 0);
+                    uint64_t table_creation_id = 0, absl::AnyInvocable<Status()> check_readiness = nullptr);
   // Runs the callback before it returns, unless it has run already.
   void cancel_call(CallId id);
   void abort_all_calls(const Status& cause);
@@ -84,6 +86,7 @@ class CallRegistry {
  private:
   friend class Call;
 
+  static void start_if_ready(Call& call);
   static void run_callback(Call& call);
   // A copy, because a call can start another while the caller iterates.
   std::vector<Call*> list_calls() const;

@@ -55,13 +55,15 @@ struct ClientCore::State {
   }
 
   template <typename CallType, typename... Arguments>
-  CallId start_table_call(Role required_role, Duration deadline, const client::TableContext& table,
+  CallId start_table_call(Role required_role, Duration deadline,
+                          const std::shared_ptr<const client::TableContext>& table,
                           Arguments&&... arguments) {
     Status precondition = check_role(required_role);
-    if (precondition.ok()) precondition = tables.check_table(table);
+    if (precondition.ok()) precondition = tables.check_table(*table);
     auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
     return context.calls.start_call(std::move(call), deadline, std::move(precondition),
-                                    table.spec.creation_id);
+                                    table->spec.creation_id,
+                                    [this, table] { return tables.check_groups(*table); });
   }
 
   client::ClientContext context;
@@ -84,7 +86,7 @@ ClientCore::~ClientCore() = default;
 CallId ClientCore::get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
                             StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, *entry, entry, arguments,
+  return state_->start_table_call<client::LookupCall>(Role::kReader, deadline, entry, entry, arguments,
                                                       std::move(on_complete));
 }
 
@@ -93,7 +95,7 @@ CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<
                               Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, *entry, state_->restore_generations, entry,
+      Role::kWriter, deadline, entry, state_->restore_generations, entry,
       client::WriteArguments{kind, ids, rows, expected_version, versions}, std::move(on_complete));
 }
 
@@ -102,7 +104,7 @@ CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, 
                                StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, *entry, state_->restore_generations, entry,
+      Role::kWriter, deadline, entry, state_->restore_generations, entry,
       client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update}, std::move(on_complete));
 }
 
@@ -112,8 +114,8 @@ CallId ClientCore::decode_symbols(const TableSpec& table, Position position,
                                   StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::DecodeCall>(
-      Role::kReader, deadline, *entry, entry,
-      client::DecodeArguments{position, stripes, std::move(on_symbol)}, std::move(on_complete));
+      Role::kReader, deadline, entry, entry, client::DecodeArguments{position, stripes, std::move(on_symbol)},
+      std::move(on_complete));
 }
 
 CallId ClientCore::submit_command(CatalogCommand command, Duration deadline,
@@ -143,7 +145,7 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
 CallId ClientCore::list_written_rows(const TableSpec& table, const RowListArguments& arguments,
                                      RowList& result, Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, *entry, entry, arguments,
+  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, entry, entry, arguments,
                                                        result, std::move(on_complete));
 }
 

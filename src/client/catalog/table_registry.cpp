@@ -27,8 +27,14 @@ std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& sp
 
 Status TableRegistry::check_table(const TableContext& table) {
   if (missing_creation_ids_.contains(table.spec.creation_id)) return make_missing_table_error();
+  if (!check_groups(table).ok()) {
+    for (const auto& group : groups_) group->get_leader().refresh_view();
+  }
+  return {};
+}
+
+Status TableRegistry::check_groups(const TableContext& table) const {
   if (table.group_count <= groups_.size()) return {};
-  for (const auto& group : groups_) group->get_leader().refresh_view();
   return {ErrorCode::kUnavailable,
           fmt::format("table '{}' is stored in {} groups, but the coordinators have announced only {}",
                       table.spec.name, table.group_count, groups_.size())};

@@ -16,8 +16,11 @@ class TableRegistry {
   TableRegistry(ClientContext& context, const GroupClients& groups) : context_(context), groups_(groups) {}
 
   std::shared_ptr<const TableContext> get_table(const TableSpec& spec);
-  // Returns the error with which a call on the table must fail at once, if any.
+  // Returns the error with which a call on the table must fail at once, if any. Asks for the groups that the
+  // client lacks.
   Status check_table(const TableContext& table);
+  // Fails while the client has not learned of all the groups that store `table`.
+  Status check_groups(const TableContext& table) const;
   void on_view_change(GroupId group);
 
  private:

@@ -10,7 +10,7 @@ ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptio
       context_(context),
       groups_(groups),
       options_(std::move(options)),
-      parts_(groups.size()) {
+      parts_(std::max<size_t>(groups.size(), options_.table->group_count)) {
   for (GroupId group = 0; group < parts_.size(); ++group) {
     parts_[group].options = &options_;
     parts_[group].sink = this;

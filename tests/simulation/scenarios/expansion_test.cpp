@@ -103,6 +103,18 @@ TEST_F(Expansion, NewTablesAndAddedRowsUseANewGroupOnceItIsActive) {
   update_and_read_rows(0);
 }
 
+TEST_F(Expansion, ACallWaitsUntilItsClientKnowsTheGroupsOfItsTable) {
+  start_new_nodes();
+  restart_coordinators(cluster_->config);
+  activate_group();
+  EXPECT_TRUE(run_command(ListTables{}).ok());
+  ASSERT_EQ(import_table("new")->get_group_count(), 2U);
+  cluster_->clients[1].restart_with_config(old_config_);
+  const PendingCall write = start_write(WriteKind::kPut, make_id_range(0, 100), 1);
+  EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 100), 1)), ErrorCode::kOk);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+}
+
 TEST_F(Expansion, AServerWithTheOldFileRebuildsATableThatSpansTheNewGroup) {
   start_new_nodes();
   restart_coordinators(cluster_->config);
