@@ -13,6 +13,7 @@ import pytest
 from support.workload import assert_table_equals, import_random_table
 
 ERROR_FLAG = 1 << 31
+RENEWAL_FLAG = 1 << 30
 MAX_FRAME_BYTES = 16 << 20
 WRITE_REQUEST = 5
 CATALOG_REQUEST = 9
@@ -58,8 +59,10 @@ class Connection:
         self.send_bytes(struct.pack("<I", len(payload)) + payload)
 
     def receive_frame(self):
+        """Skips the session ticket, which a server sends to a client in a renewal frame."""
         (header,) = struct.unpack("<I", self.process.stdout.read(4))
-        return self.process.stdout.read(header & ~ERROR_FLAG)
+        payload = self.process.stdout.read(header & ~(ERROR_FLAG | RENEWAL_FLAG))
+        return self.receive_frame() if header & RENEWAL_FLAG else payload
 
 
 @pytest.fixture(scope="module")
