@@ -499,3 +499,75 @@ writes more rows.
 | Fuzzers: trailing bytes, Protocol Buffers and some TLS header bytes are accepted | Weaker, as the formats require. |
 | The missing-library message of the Python package | Deleted with that code. |
 | Caches, client writes, bench, access, deployment, metadata backup | As strict. |
+
+## The check of version 0.5.0
+
+### Promises that no recorded history checked
+
+| promise | new test |
+|---|---|
+| Losing any or all gateways costs only time, also in a takeover, with caches and hot copies | `test_gateway_faults.py`; the deposed leader behind a gateway; `BATCHSTORE_FAULT_GATEWAYS` for every other scenario |
+| Several tables have one instant; a backup has every written row | `test_snapshot_faults.py`. The trainers now alternate between two tables, and each group loses f disks |
+| A follower of a name reads one current table | The same file |
+| The cluster completes a snapshot or restore whose client died, and a repetition is not undone | `test_client_faults.py` |
+| No write from before a restore applies after it | The same file, with a killed, a paused and a running writer |
+| No hot copy or cached row outlasts a restore | `test_cache_faults.py`. Copies now survive other catalog changes, and no test or planted bug covered this exception |
+| Expansion, then failures | `test_expansion_faults.py` |
+| Snapshots that fill the disks stop no server | `test_resource_faults.py` |
+| A spike from new clients removes no node and fails no other client's call | `test_overload.py` |
+
+Hedges without a plan, datagram sessions and datagram PREPAREs have no scenario of their own. Every paused server causes hedges, and every
+encrypted scenario that restarts a server renews sessions. Only the simulator loses or reorders datagrams.
+
+A snapshot takes milliseconds, so a fault between its steps needs a way to stop it there. The test creates the trained tables before an expansion, and
+adds a table of both groups to the snapshot. Group 1 then loses more servers than it can evict, which delays the publication while the trainers go on.
+
+### Do the new tests detect anything?
+
+| planted bug | test | result |
+|---|---|---|
+| `apply_write_after_restore` | writer before a restore | rows differ from the snapshot |
+| Hot copies are kept across a restore | hot copies and a restore | stale read |
+| `trust_the_lease_alone` | deposed leader | stale read without a gateway. **Not detected behind one**, in three runs; the cause is unknown |
+| `forward_plan_as_confirmed` | deposed leader behind a gateway | Not detected. With a read budget, the servers refuse the old term's reads anyway |
+| `discard_repairs_of_unpublished_snapshot` | disks between a snapshot's steps | **Not detected**, even with the other holders killed and the trainers stopped. Probably a later view requests the lost symbols again |
+| `copy_symbols_without_space` | snapshots that fill the disks | Not detected. Probably writes pause before a copy lacks space |
+| `ignore_change_log_gap` | hot copies and a restore | Not detected |
+
+So the gateways' freshness rules rest on the model and the scripted scenarios, not on these tests.
+
+### Findings
+
+| # | symptom | outcome |
+|---|---|---|
+| 29 | Through a gateway, a lookup in a group without a majority failed with `kTimeout`, not `kUnavailable`, until the gateway gave up on the group. | Fixed: the client counts the time without a plan, since the gateway still answers probes. |
+| 30 | By reading: a write call that has seen neither a row's result nor a view before a restore cannot tell that it preceded the restore, and is repeated after it. | Open, and a stated limit. The call overlaps the restore, so the rows stay linearizable. A killed client repeats nothing. |
+| 31 | The descriptor test no longer reached its server's limit, because small lookups need no connection now. | Its lookups have two plans, which use TCP. The assertions are unchanged. |
+
+Three wrong guesses. With 4 of 7 servers killed, lookups sometimes went on for a moment; the lease was valid, and the leader had live witnesses or,
+presumably, had named new ones. A rebuilt server counts as catching up until the snapshot is published, so the first version of that test waited until the cluster
+abandoned the snapshot. The first full-disk test refused the documented unknown outcome of finding 25.
+
+Reading the gateway's relay, the plan dispatcher, hedges, hot copies, datagram PREPAREs, snapshot symbols, the bucket map and row lists found no way to break P1 or P2.
+In the simulator, a server with a round trip of 240 ms still rejoins, and one with 280 ms does not.
+
+### Replaced tests
+
+| change | verdict |
+|---|---|
+| `test_repeated_part_overwrites_no_newer_row` | Its successor also covers optimizer states, but depends on when the pause arrives. `AWriteThatIsBoundToANameEndsWithARename` is deterministic, so together they are as strict. |
+| A dead creator's snapshot, two scenarios | As strict. The bound on the write pause stays, and `AStuckSnapshotLastsAsLongAsItsClient` requires the drop within 32 s instead of 62. |
+| `StaggeredFailure`: the median of 15 as the baseline | Stricter: 1.17 ms, against 1.20 ms for the first sample. The slowest write takes 1.66 ms, and the limit is 1.76. |
+| `SlowMember`: 100 ms before counting | As strict. Late reads of a slow member count too. |
+| `Hedge.DoesNotAmplifyAGeneralDelay` | **It required no plan request, which a hedge no longer sends; the count of hedges is restored.** It covers 200 ms instead of 250. |
+| `Hedge.StartsWithinMillisecondsEvenAfterSlowLookups` | **It had gained ten fast lookups and a second of rest; restored.** It passes. |
+| The other hedge, datagram and confirmation tests | As strict. |
+| The window tests | Replaced with their controller. A lookup whose rows are all cached is no longer required to overtake a refused one. |
+| The round gate | Weaker by design: a read may precede its round. The bound of P3 and the refusal of a used round are unchanged. |
+| Refused writes | Weaker by design: their order is no longer required. All must end within two blocking timeouts of the queue's release. |
+| Simulator: no write liveness below `queued_write_bytes` = 64 KiB | **That exempted every reduced value that was drawn; 64 KiB is drawn now too.** 1,200 seeds pass. |
+| Simulator: disks of 1 GiB | Weaker, like the product: a store with over 4 GiB free may stop if all of it disappears at once. |
+| Four more optional probes | Three are new. `coordinator.lease_expired` replaces a required one, but a scenario and the import fault tests require its effect. |
+| Planted bugs `expire_renewed_lease` and `continue_change_log_per_gateway` deleted | The first went with its code. `keep_outdated_cache_at_takeover` plants a bug in the second's condition. |
+| Exports after import faults got `--no-snapshot` | **Restored**, except while servers are unreachable. |
+| Catalog and snapshot rules, leases, loans, storage, handshakes, the failed export | As strict, or stricter. |
