@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxWaitingBytes = size_t{32} << 20U;
 constexpr size_t kRequestOverheadBytes = 1024;
-// Limits overlapping probes to 10,000 messages per second.
+// Limits overlapping probes to 10,000 messages per second, or 6,000 to three of five witnesses.
 constexpr Duration kProbeIntervalPerTarget = std::chrono::microseconds(100);
 // More probes would shorten a confirmation by less than a quarter.
 constexpr int kProbesPerRoundTrip = 4;
@@ -51,8 +51,8 @@ void TermConfirmer::send_probe() {
   last_probe_ = {take_sequence(), now, targets == all_targets};
   open_probes_.push_back(last_probe_);
   const Duration longest_wait = now + context_.get_timing().lease_duration - requests_.front().deadline;
-  next_probe_time_ =
-      now + std::max<Duration>(kProbeIntervalPerTarget * targets.size(), longest_wait / kProbesPerRoundTrip);
+  next_probe_time_ = now + std::max<Duration>(kProbeIntervalPerTarget * all_targets.size(),
+                                              longest_wait / kProbesPerRoundTrip);
   for (const Position position : targets& group_.responsive) {
     send_term_probe(context_.environment.network, group_.sessions[position].connection,
                     {group_.view.term, last_probe_.sequence, !last_probe_.has_spare_targets});

@@ -1,0 +1,83 @@
+# Gateways in front of the leaders
+
+## Problem
+
+Nearly every lookup asks every leader. On 232 VMs, 0.4.0 had a p50 of 205 ms and a p99 of 2,425 ms at 1.5 M rows/s, and 60 and 221 ms
+with the same tokens in a sixth of the plan requests. So the leaders' packets were the limit. Two attempts to thin them out had been
+reverted (`scale-out.md`).
+
+## Options
+
+| design | why not, or why |
+|---|---|
+| Read cold rows without a plan | In a token model it falls from 556 to 339 rows per round when the hot set moves, and it gives up the t' guarantee. |
+| Clients plan | The same, at 301. |
+| Several planners per group | Each needs the commit log, and the calendar is split: 265 rows per round on uniform load with 16. |
+| **Gateways** | Plans stay central. In bare UDP on the VMs the p50 was 41 to 44 ms, against 76 to 153 when each lookup asks the leaders. |
+
+## Decisions
+
+- **One protocol on all three links.** A gateway reads only an envelope (id, code, remaining rounds, the cache's cursor) and copies the rest.
+  `PlanStream` is the sending end in clients and gateways, and `ChangeLog::fill_batch` the listing end in leaders and gateways.
+- **A watermark confirms plans that have already arrived, and is not stored.** My first design stored it, and sent it ahead of the held plans.
+  But a request can be confirmed before it is planned. If the leader is then lost and the request resent, the old watermark covers a deposed
+  leader's plan. The model finds this (`CONFIRM_PLANS_ONLY`), but only with two reconnections, which the first check did not allow.
+- **A gateway resends only when it loses the leader.** Resending one request that the leader gave up would reorder a client's ids, and the
+  watermark could no longer be translated. Those go back to the client.
+- **The leader sends a gateway its whole change log once,** at most 1 MiB by default. A copy that starts at the gateway's start would empty every
+  cache that lags behind it.
+- **Clients rank gateways at random.** Ranking by the host cache's id would spread only 38 hosts over 8 gateways, and nothing needs a host's
+  clients on one gateway.
+- **A view through a gateway is always asked for anew,** merged with the others of its tick. Writes and imports rely on a view's age, so a cached one
+  would have needed a second kind of request.
+- **The topology's hash leaves out the sender's group.** A client then gets it once instead of from each leader.
+
+## The tick
+
+`simulated_goodput zipf1.1`, 480 servers at a budget of 500, round trip 0.2 ms, one run each. Messages are a leader's plan requests, plans and watermarks.
+
+| gateways | load | plan requests per round | messages | probes | p50 / p99, rounds |
+|---:|---:|---:|---:|---:|---|
+| 0 | 24% | 2.3 | 4.8 | 6.5 | 0.8 / 1.3 |
+| 0 | 97% | 9.1 | 19.6 | 19.1 | 6.0 / 13.2 |
+| 8 | 24% | 2.3 | 3.0 | 3.7 | 3.2 / 6.1 |
+| 8 | 97% | 9.1 | 3.7 | 4.2 | 9.2 / 16.9 |
+
+At a budget of 5,000 with CPU time counted, 8 gateways sustain 99.9% of the token roofline. Without gateways, a load of 90% collapses.
+300 workers on one cold row take 6.3 rounds in all at a budget of 500. At 5,000, where a round trip is one round, they take 13.4, against 6.4 without
+gateways, and 15.7 with CPU time counted.
+
+A fixed tick of five rounds was wrong for the VMs, whose round trips are 5 to 15 ms: a leader still moved 22,000 packets/s each way. The watermark waited
+only 1.5 ticks for the next plans, less than the jitter. Now the tick is at least a quarter of the round trip, the watermark waits three ticks, and a
+gateway holds partial replies for half a round trip. Simulated at 10 ms and 1.5 M rows/s, these together cut a leader's messages from 13,800 to 5,650 per second,
+and raised the p50 from 38.7 to 40.2 ms. At 5 ms, the burst rose from 114 to 124 rounds; three of the slowest round trips are 112. I did not measure them separately.
+
+## CPU time
+
+`plan_rate_benchmark` against a leader of 225 servers at a budget of 5,000, on a loaded machine, one run each. The idle leader takes 0.17 to 0.24 cores.
+
+| rows per request | requests per message | requests/s | cores |
+|---:|---:|---:|---:|
+| 2 | 1 | 28,000 | 1.00 |
+| 2 | 40 | 291,000 | 0.77, or 1.04 with four socket threads |
+| 2 | 80 | 361,000 | 0.89 |
+| 32 | 9 | 25,000 | 0.93, of which 0.21 in user space |
+
+`--count-cpu` takes its costs from these: 10 µs per packet, and 7 µs per KiB at a leader, which is 1.3 µs per request of two rows. A gateway's 2.5 µs per KiB
+is from its share of a profile of the simulator. Every node has one core there, so socket threads are not modelled.
+
+| 7,680 servers, 1,200 workers, 91% of the roofline | leader's core | gateway's core | result |
+|---|---:|---:|---|
+| Budget 5,000, 32 gateways | 106% | 115% | Fails: 45% of the roofline, p99 1,065 rounds. |
+@@BIG@@
+
+At 5,000 a leader gets 550,000 requests/s of two rows, so its cost per request is the limit, no longer its packets. Merging the requests' rows into one job per
+tick would be the next step. A run takes 55 GB, because each simulated server keeps the whole topology.
+
+## Failures on the way
+
+- The timeout for a gateway first followed the latency of plans. After a takeover of 0.75 s, clients then took 0.98 s to leave a paused gateway.
+  A late plan now only triggers a probe, and the probe is the sample.
+- The first port of the freshness check to Spin had 30 million states, took 87 s, and missed two of ten rule removals for lack of a third message
+  and a second reconnection. Three instances, of 0.1 to 0.5 million states, find all ten.
+- A test of the view's age passed with its rule removed. It compared with the writer's commit index, which may precede the write.
