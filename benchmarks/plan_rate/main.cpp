@@ -23,6 +23,7 @@ struct Options {
   uint32_t thread_count = 6;
   uint32_t connection_count = 300;
   uint32_t item_count = 32;
+  uint32_t cached_item_count = 0;
   uint32_t batch_size = 1;
   uint32_t seconds = 5;
 };
@@ -67,6 +68,10 @@ class PlanLoad : private NetworkHandler {
     if (decode_message(frame, reply_)) {
       if (reply_.is_not_leader)
         on_disconnect(0, absl::FailedPreconditionError("--coordinator no longer leads"));
+      if (reply_.change_log_id != 0) {  // One change behind, so that the cached items must be looked up.
+        request_.change_log_id = reply_.change_log_id;
+        request_.cache_cursor = std::max<uint64_t>(reply_.cache_cursor, 1) - 1;
+      }
       for (const EncodedPlan& plan : reply_.plans)
         ++(plan.code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
       if (reply_.plans.empty() || reply_.plans.back().request_id % options_.batch_size != 0) return;
@@ -81,14 +86,19 @@ class PlanLoad : private NetworkHandler {
   }
 
   const PlanRequest& draw_request() {
-    request_.items.clear();
-    while (request_.items.size() < options_.item_count) {
+    draw_items(options_.item_count, request_.items);
+    draw_items(options_.cached_item_count, request_.cached_items);
+    return request_;
+  }
+
+  void draw_items(size_t count, std::vector<PlanItem>& items) {
+    items.clear();
+    while (items.size() < count) {
       const RowLocation row = placement_.value().locate_row(loop_->generate_random() % row_count_);
       if (row.group != config_.coordinators[options_.coordinator].group) continue;
-      request_.items.push_back(
+      items.push_back(
           {row.stripe, row.pattern, layout_->get_plain_position(row.pattern, row.slot), row.slot});
     }
-    return request_;
   }
 
   void adopt_catalog(Bytes frame) {
@@ -130,6 +140,7 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--connections", options.connection_count);
   app.add_option("--items", options.item_count, "Rows per request");
+  app.add_option("--cached-items", options.cached_item_count, "Cache hits per request");
   app.add_option("--batch", options.batch_size, "Requests per message, as from a gateway")
       ->check(CLI::Range(size_t{1}, kMaxPlanBatchRequests));
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);

@@ -28,8 +28,11 @@ void ChangeService::index_new_changes() {
   new_changes_.clear();
   last_indexed_cursor_ = std::max(last_indexed_cursor_, log_.get_first_cursor());
   log_.list_changes(last_indexed_cursor_, new_changes_);
-  for (const RowKey& row : new_changes_)
-    last_changes_[hash_row_key(row) % kChangeSlotCount] = ++last_indexed_cursor_;
+  for (const RowKey& row : new_changes_) {
+    const uint64_t row_hash = hash_row_key(row);
+    last_changes_[row_hash % kChangeSlotCount] = ++last_indexed_cursor_;
+    coarse_changes_[row_hash % coarse_changes_.size()] = last_indexed_cursor_;
+  }
 }
 
 void ChangeService::validate_cached_items(PlanRequest& request, std::vector<ChangedItem>& changed_items) {
@@ -44,6 +47,7 @@ void ChangeService::validate_cached_items(PlanRequest& request, std::vector<Chan
     ChangedItem changed{.item = index};
     if (knows_changes) {
       const uint64_t row_hash = hash_row_key({item.stripe, request.table, item.slot});
+      if (coarse_changes_[row_hash % coarse_changes_.size()] <= *cursor) continue;
       changed.cursor = last_changes_[row_hash % kChangeSlotCount];
       if (changed.cursor <= *cursor) continue;
       const uint64_t read_hash = mix_bits(mix_bits(row_hash + changed.cursor) + request.cache_id);

@@ -1,6 +1,7 @@
 // The leader's side of cache coherence: validates the hits of plan requests. Pure.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "coordinator/commit_log.h"
@@ -26,6 +27,8 @@ class ChangeService {
   const ChangeLog& log_ = commits_.get_changes();
   uint64_t last_indexed_cursor_ = 0;
   std::vector<RowKey> new_changes_;
+  // Like last_changes_, but small enough for the L1 cache. It rules out most rows if the cursor is recent.
+  std::array<uint64_t, 1024> coarse_changes_{};
   // Both are direct-mapped. A collision costs a read.
   std::vector<uint64_t> last_changes_;   // By row: the cursor just after its last change.
   std::vector<uint64_t> planned_reads_;  // Hashes of (cache, row, cursor of the change).

@@ -9,11 +9,12 @@ namespace batchstore::client {
 namespace {
 
 constexpr Duration kMinGatewayTimeout = std::chrono::milliseconds(50);  // Outlasts a wait for a CPU.
-constexpr Duration kMaxGatewayTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxGatewayTimeout = std::chrono::milliseconds(500);
 // TCP's handshake, that of TLS, and the first request.
 constexpr int kTimeoutsPerNewConnection = 4;
 // A short stall of the gateways must not make every client connect to every coordinator.
 constexpr int kTimeoutsBeforeFallback = 8;
+constexpr Duration kMaxFallbackDelay = std::chrono::seconds(1);
 constexpr Duration kMaxReturnDelay = std::chrono::seconds(1);
 
 }  // namespace
@@ -178,7 +179,8 @@ void GatewayLink::choose_gateway(Duration now) {
   } else {
     if (uses_leaders_) return;
     if (!fallback_time_)
-      fallback_time_ = now + add_jitter(context_.runtime, kTimeoutsBeforeFallback * get_timeout());
+      fallback_time_ = now + add_jitter(context_.runtime,
+                                        std::min(kTimeoutsBeforeFallback * get_timeout(), kMaxFallbackDelay));
     if (now < *fallback_time_ && !std::ranges::all_of(gateways_, &Gateway::has_failed))
       return schedule_check(*fallback_time_);
     BATCHSTORE_PROBE("client.bypassed_gateways");

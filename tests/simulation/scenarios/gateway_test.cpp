@@ -229,6 +229,16 @@ TEST_F(Gateways, AreNotAbandonedOnASlowNetwork) {
   EXPECT_EQ(coordinator_frame_count_, 0);
 }
 
+TEST_F(Gateways, ThatWereSlowBeforeTheyFailedAreBypassedInTime) {
+  start_gateways(2, 4);
+  for (const Node& gateway : cluster_->gateways)
+    cluster_->world.links.get_host(gateway.get_name()).extra_delay = 100ms;
+  run_load(10s, 500ms);
+  ASSERT_EQ(count_clients("gateway"), 4);
+  std::ranges::for_each(cluster_->gateways, &Node::lose_power);
+  EXPECT_LT(run_load(1s, 500ms), 2100ms);
+}
+
 TEST_F(Gateways, ThatCannotReachALeaderAreLeftOrBypassed) {
   start_gateways(2, 12);
   const auto separate_from_group = [&](const std::string& gateway) {
