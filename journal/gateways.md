@@ -66,18 +66,30 @@ and raised the p50 from 38.7 to 40.2 ms. At 5 ms, the burst rose from 114 to 124
 `--count-cpu` takes its costs from these: 10 µs per packet, and 7 µs per KiB at a leader, which is 1.3 µs per request of two rows. A gateway's 2.5 µs per KiB
 is from its share of a profile of the simulator. Every node has one core there, so socket threads are not modelled.
 
-| 7,680 servers, 1,200 workers, 91% of the roofline | leader's core | gateway's core | result |
-|---|---:|---:|---|
-| Budget 5,000, 32 gateways | 106% | 115% | Fails: 45% of the roofline, p99 1,065 rounds. |
-@@BIG@@
+At 91% of the roofline, one run each. A third of the rounds are warm-up. Utilization is the mean over the groups; the hottest row's leader has more.
 
-At 5,000 a leader gets 550,000 requests/s of two rows, so its cost per request is the limit, no longer its packets. Merging the requests' rows into one job per
-tick would be the next step. A run takes 55 GB, because each simulated server keeps the whole topology.
+| servers | budget | gateways | rounds | leader's core | gateway's core | p99, rounds |
+|---:|---:|---:|---:|---:|---:|---:|
+| 1,920 | 2,500 | 16 | 1,200 | 66% | 37% | 38 |
+| 1,920 | 5,000 | 16 | 1,200 | 90% | 59% | 233 |
+| 3,840 | 2,500 | 32 | 900 | 72% | 39% | 104, and 95 without CPU costs |
+| 7,680 | 2,500 | 40 | 750 | 87% | 74% | 922 |
+| 7,680 | 5,000 | 32 | 900 | 106% | 115% | 1,065 |
+
+Only the first meets the bound of 50 rounds. At 7,680 servers and a budget of 5,000, a leader gets 550,000 requests/s of two rows, so its cost per request is the
+limit as well as its packets. At 3,840 the CPU is not the cause; my guess is that hot copies and loans need a longer warm-up, which I did not test. A run of 7,680 servers takes
+55 GB and over 10 minutes, because each simulated server keeps the whole topology.
+
+With host caches (`--items 6 --cached-items 26 --batch 50`, encrypted), one leader answered 141,000 requests/s. Four socket threads did not relieve its protocol thread:
+82 profile samples per 1,000 requests/s, against 79 without. Validating the hits was the largest part of its own code, at 13 of those samples, because the table
+of last changes takes 512 KiB. A table of 8 KiB in front of it left 2.6, in one run on a busier machine that reached only 57,000 requests/s.
 
 ## Failures on the way
 
 - The timeout for a gateway first followed the latency of plans. After a takeover of 0.75 s, clients then took 0.98 s to leave a paused gateway.
   A late plan now only triggers a probe, and the probe is the sample.
+- The fallback to the leaders waited for 8 timeouts of up to 2 s. One of 60,000 seeds left a client without a route for 5 s. Detection and fallback now
+  take at most 2 s together.
 - The first port of the freshness check to Spin had 30 million states, took 87 s, and missed two of ten rule removals for lack of a third message
   and a second reconnection. Three instances, of 0.1 to 0.5 million states, find all ten.
 - A test of the view's age passed with its rule removed. It compared with the writer's commit index, which may precede the write.
