@@ -197,3 +197,92 @@ latency of synced updates was worse with 512 KiB in two noisy pairs of three.
 `open` copies everything that it replays into a new checkpoint, and starts the log with a new salt. Syncing the
 old files would be cheaper, but after a failed `fsync` Linux may mark pages clean that never reached the device,
 and a new batch written over a torn one could revive it. The copy takes 0.13 s at 62 million symbols.
+
+## The read path of release 0.5.0
+
+| Source | How | CPU time |
+|---|---|---|
+| Symbol cache | One hash probe for a symbol that is already verified. `limits.symbol_cache_bytes` bounds it; eviction is CLOCK. | 0.2 to 0.3 µs, without the caller's copy |
+| Page cache hit | `preadv2(RWF_NOWAIT)` and the checksum, inline | 2 to 4 µs |
+| Page cache miss | The same call starts the device read, and a thread waits for it. Readahead is off. | 22 to 30 µs |
+| Direct I/O | Linux AIO from the event loop, up to 128 reads at a time. io_uring is not used. | 10 to 12 µs |
+
+A read that misses the symbol cache uses the page cache, until the store finds that the kernel evicts its pages.
+From then on, all reads use the page cache while its hit rate h is at least 50%. Below that, a share of
+h / (1 - h) does, at least 1/32, and the others use direct I/O. Below 25%, the share stays at 1/32 until h has
+doubled from its lowest value.
+
+Every read [verifies](../docs/formats/symbols.md#verification) that the slot is the image written last. For a symbol that has not
+changed since its import or rebuild, the checksum shows that. Any other needs its bucket's index page, of 8 or 16 bytes per
+symbol. A cache of half of `limits.symbol_cache_bytes` holds the pages of one to two million symbols, and the page cache the
+others. A lookup that misses both takes a second device read. To avoid that on a fully rewritten table, leave the page
+cache 32 bytes per symbol: 2 GB at 62 million symbols.
+
+Folds use the symbol cache but never add to it. The scrubber reads symbols with direct I/O, past both caches.
+
+A server that uses direct I/O takes 128 of the host's `fs.aio-max-nr` events, 65,536 by default. If the kernel
+refuses them, it logs a warning and uses only the page cache. On a file system without `RWF_NOWAIT`, every read
+that misses the symbol cache goes through the reading thread.
+
+## Measurements by case
+
+The machine is a 32-core VM with ext4 on a virtio disk. The comparisons with fio ran in alternation while it was idle,
+and each percentage compares a run with the fio run before it. For the other figures it was shared with other work (load
+average 25 to 200), and ranges cover three runs. Symbols have 4,240 bytes unless stated.
+
+`benchmarks/storage/compare_with_fio.sh DIRECTORY build/release/store_benchmark` uses 2.1 GB of symbols, a
+queue depth of 64, and a 256 MB memory limit for the reads. It needs the packages in
+`packages/benchmarks.txt`. For RocksDB 7.8, configure with
+`-DBATCHSTORE_BUILD_ROCKSDB_BENCHMARK=ON` and add `build/release/rocksdb_benchmark`.
+
+| | Symbol store | RocksDB | fio, direct I/O |
+|---|---|---|---|
+| Sequential import, MB/s | 1,560 to 1,960 | 490 to 550 | 1,380 to 2,490 |
+| Peak memory during the import, MB | 28 | 161 | |
+| Random reads/s | 75,000 to 109,000 | 50,000 to 63,000, on 64 threads | 82,000 to 113,000 (8 KiB) |
+| CPU time per read, µs | 10 to 14 | 53 to 70 | 8 to 10 |
+| Device reads per symbol (the rest hit a cache) | 0.98 | 0.95 | |
+
+Uncached reads reach a median of 85% of fio's rate, and 60% when no core is idle. A server's reference budget is 5,000 reads/s.
+
+`benchmarks/storage/compare_import_with_fio.sh DIRECTORY build/release/batchstore SERVERS ROWS PARTS...` times
+`batchstore import` into a new local cluster, from process start until the table is visible, and then exports the table.
+These runs use one part, an input file in the page cache, no read budget, and a `FIO_SIZE` near the size of the symbols.
+Each percentage is a share of fio's rate, which varied from 1,350 to 3,480 MB/s.
+
+| Servers | Rows | Symbols | Runs | Import, MB/s of symbols | Share of fio | Export, MB/s of rows |
+|---|---|---|---|---|---|---|
+| 15 | 215,000 of 4 KiB | 3.4 GB | 6 | 1,580 to 2,060 | 79% to 93% | 1,620 to 1,910 |
+| | 1,500,000 of 512 B | 3.3 GB | 3 | 1,400 to 1,780 | 76% to 80% | 640 to 830 |
+| | 20,000 of 4 KiB | 0.3 GB | 3 | 700 to 830, in 0.4 s | 44% to 47% | 570 to 680 |
+| 480 | 108,000 of 4 KiB | 6.5 GB | 3 | 1,370 to 1,860 | 54% to 65% | 390 to 610 |
+| | 250,000 of 4 KiB | 15 GB | 3 | 1,180 to 1,360 | 41% to 87%, median 68% | 450 to 490 |
+| | 480,000 of 4 KiB | 29 GB | 1 | 870 | 65% | 310 |
+| | 500,000 of 512 B | 4.8 GB | 3 | 1,270 to 1,520 | 50% to 68% | 240 to 280 |
+| | 10,000 of 4 KiB | 0.9 GB | 3 | 610 to 720, in 1.3 s | 31% to 33% | 110 to 130 |
+
+An import peaks at 67 MiB on 15 servers and 163 MiB on 480, and an export at 102 MiB. When 450 servers share one disk,
+their checkpoints and the table's publication add about 0.5 s to the end of every import.
+
+The arguments below follow `build/release/store_benchmark --directory DIRECTORY`.
+
+| Case | Arguments | Result |
+|---|---|---|
+| Reads from the symbol cache | `--symbols 5000 read` | 2.3 to 3.3 million/s on one thread |
+| Import, one symbol per call | `--run-symbols 1 import` | 600 MB/s |
+| 62 million 28-byte symbols | `--symbols 62000128 --symbol-bytes 28`, `import` then `read` | 84 MB resident during the import, and 82 MB with a full symbol cache |
+| 450 stores, 13,050 synced updates/s in all | `update` | p50 1.8 to 2.9 ms, p99 10 to 26 ms |
+| One store, 6,000 synced updates/s | `--servers 1 --rate 6000 --seconds 8 update` | p50 0.84 ms, p99 21 ms |
+
+`benchmarks/storage/measure_device_bytes.py build/release/batchstore DIRECTORY` counts what a device writes per update of a 4 KiB row, on
+49 servers with 16 holders per row. With 512-byte physical sectors it is 185 KB on ext4, and 237 KB without a journal; 4 KiB sectors
+add about 50 KB. `benchmarks/update_cost.py build/release/batchstore` measures the CPU time per update.
+
+These use real servers, with `batchstore bench --cache-bytes 0` or `batchstore import`, and no read budget.
+
+| Case | Result |
+|---|---|
+| `simplex3`, 2.9 GB of symbols, 256 MB for the three servers together, uniform ids | 43,000 to 70,000 rows/s with 0.94 to 0.95 device reads each; fio reached 38,000 to 78,000/s between the runs |
+| Peak resident memory of one server during an import of 62 million 16-byte rows | 81 MB |
+| With 65 million rows under bulk puts; with four snapshots too | 168 MB; 239 MB |
+| Disk space of 10,000 scattered rows of 512 and 256 bytes on 49 servers, once idle | 1.23 and 1.45 times their symbols |

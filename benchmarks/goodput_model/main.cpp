@@ -1,4 +1,4 @@
-// Prints the highest offered load with p99 batch latency within 50 rounds. See docs/scheduler.md.
+// Prints the highest offered load with p99 batch latency within 50 rounds. See docs/codes.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

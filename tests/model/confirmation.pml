@@ -1,7 +1,15 @@
 /* Invariant I5 of docs/protocol.md: no leader answers a lookup that arrived after a successor deposed it.
  *
  * Each d_step is one action. No action is ever forced, so every process can stall or be cut off at any point.
- * Time is only an order: the leader stops counting a heartbeat before the server's wait for it ends. */
+ * Time is only an order: the leader stops counting a heartbeat before the server's wait for it ends.
+ *
+ * Options:
+ * - TERMS, CHECKED_TERM: The number of leaders (2), and the one whose lookups are checked (1).
+ * - RESTARTS: How many times a server restarts with an empty disk (0).
+ * - VIEW_CHANGES: One view replaces two witnesses or one server. Its write stays in doubt for any time.
+ * - STOPPED_CLOCKS: A leader's lease never expires. A successor then relies on its wait only if no
+ *   majority of the witnesses can follow the old leader.
+ * - WITHOUT_LEASE_WAIT: Successors always fence a majority of the witnesses. */
 
 #include "common.pml"
 

@@ -3,7 +3,14 @@
  * There is one row, whose value is its commit index, one host cache, one gateway, a leader and its successor,
  * and one holder that commits may skip. A cursor is a value too. A restore is a commit that the change log does
  * not list. The witnesses' majority is one condition; confirmation.pml checks it. Other clients appear as
- * messages without the lookup, and other gateways as refreshes of the cache. */
+ * messages without the lookup, and other gateways as refreshes of the cache.
+ *
+ * Options:
+ * - WATERMARKS=1: Probes and watermarks are separate steps. Otherwise a leader that is not deposed
+ *   confirms a plan at once.
+ * - CACHE=1: The cache, restores, and the gateway's copy of the change log.
+ * - HEDGES=1: A holder that commits skip or a view evicts, and a hedge that reads from it.
+ * - MESSAGES, RECONNECTS: The gateway's messages (2), and its restarts or changes of leader (1). */
 
 #include "common.pml"
 

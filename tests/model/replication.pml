@@ -1,6 +1,19 @@
 /* The replication of one row, as docs/protocol.md specifies it. docs/model.md lists the abstractions.
  *
- * Each d_step is one action. No action is ever forced, so every process can stall at any point. */
+ * Each d_step is one action. No action is ever forced, so every process can stall at any point.
+ *
+ * Options:
+ * - HOLDER_COUNT, EVICTED_HOLDER, WRITES: The holders (4), one that is out from the start (none), and the
+ *   number of deltas (1).
+ * - VIEWS: The views, in order: TAKEOVER, NO_CHANGE, MOVE_PRIMARY, LOWER_W, EVICT(h), MARK_UNREACHABLE(h),
+ *   MARK_REACHABLE(h), REJOIN(h), PROMOTE(h) or ANY.
+ * - FIRST_VIEW_CONDITION: An expression that must hold before the first of them.
+ * - OLD_LEADER: The predecessor keeps running after a takeover.
+ * - OLD_DISK: RESTARTING_HOLDER restarts once, with an empty disk or a copy from any earlier time.
+ * - VIEWS_IN_DOUBT: The leader learns late that its write to etcd succeeded.
+ * - PARTIAL_HEARTBEATS: A heartbeat can carry a prefix of the commit log.
+ * - DECODES: A holder can decode a missing delta instead of fetching it.
+ * - DELAYED_READS: One plan is executed at every later time. */
 
 #include "common.pml"
 

@@ -1,7 +1,13 @@
 /* One snapshot of one row, and its restore, as docs/snapshots.md specifies them. docs/model.md lists the
  * abstractions.
  *
- * Each d_step is one action. No action is ever forced, so every process can stall at any point. */
+ * Each d_step is one action. No action is ever forced, so every process can stall at any point.
+ *
+ * Options:
+ * - WRITES, SKIP_LIMIT: The number of deltas (2), and w (0).
+ * - RESTORE: The table is restored once the snapshot is published.
+ * - EVICTIONS, REPAIRS: How many times a holder is evicted and catches up (0), and repairs the symbol at
+ *   an arbitrary time (0). */
 
 #include "common.pml"
 
