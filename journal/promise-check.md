@@ -551,6 +551,23 @@ abandoned the snapshot. The first full-disk test refused the documented unknown 
 Reading the gateway's relay, the plan dispatcher, hedges, hot copies, datagram PREPAREs, snapshot symbols, the bucket map and row lists found no way to break P1 or P2.
 In the simulator, a server with a round trip of 240 ms still rejoins, and one with 280 ms does not.
 
+### Runs
+
+No run had a wrong or stale row, a lost write or a budget violation. The machine had 32 cores, and other builds and tests ran throughout.
+
+| scale | commit | result |
+|---|---|---|
+| Quick | ebf3224 | All 64 passed, in 128 s with `-n 6`. |
+| Quick, with two gateways in every scenario | f718920 | All 64 passed, in 151 s. An earlier run revealed finding 29. |
+| Quick, on 2 cores | 59c455d | The 17 tests of the new and extended files passed, in 263 s. The quorum file and the backup step did not run there. |
+| Quick, with the default timing, gateways, random seeds and more repetitions | 1b81127 | 20 tests passed. |
+| 104 servers, with the default timing | 59c455d | 10 new tests passed. |
+| Full | 01b7530 | Four passed, once each, with 187,500 recorded row operations: gateways during takeovers, the interrupted snapshot, the interrupted restore, and the spike. A first run of the restore test was stopped for lack of time. The others did not run. |
+
+The full-scale loads of 150,000 rows/s were slow before any fault: the median p99 of their first seconds was 0.5 to 1.8 s. Sanitizer tests were using
+at least nine cores when that was checked, so these runs say nothing about latency. They did show that 300 new encrypted clients at three times
+the budget caused no eviction, no takeover and no failed call of the running load, on a saturated machine. Its median p99 was 65 ms afterwards.
+
 ### Replaced tests
 
 | change | verdict |
