@@ -79,3 +79,18 @@ unmapped page after it. Any program, the server included, can get that layout. l
 
 gold later loaded one member of a static library twice, and refused to link `client_test` from the release preset's objects, which hold both
 machine code and LTO data. Blaming gold was a wrong guess: the default linker did the same. The archive's index listed `std::string::_M_create`, which only the LTO data defined.
+
+## Repeated and serial tests
+
+The first whole run of 0.5.0 showed three kinds of waste. Each figure is from one run, at a load average of 30 to 370.
+
+| Waste | Change | Effect |
+|---|---|---|
+| The `asan` preset registered the 94 Spin tests again, although its flags do not reach them | Only `release` runs them | 94 fewer tests |
+| A verifier took about 4 CPU-seconds to compile at `-O1`, and 0.2 to 1.4 to run | `-O0`, except for large instances | 1.4 to compile and 0.3 to 2.7 to run, on three instances |
+| The 500 small seeds ran in one process, minutes after all other tests had ended | 8 jobs, started first | 64 s instead of about 290 s. The ASan tests, with the first change too: 150 s instead of 287 s |
+
+Running only the two main-file checks in clang-tidy's second pass saved 0.6 of 3.6 s on one source, because parsing dominates. Rejected.
+
+A large layout's one seed has no stable cost: `parity3,parity5,simplex31` took 41 s and, 20 commits later, over 200 s.
+A profile of the second run showed mostly scrubbing, whose period the seed draws from 0.5 to 10 s.
