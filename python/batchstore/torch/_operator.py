@@ -67,7 +67,7 @@ def _run_backward(ctx: Any, gradients: Tensors) -> tuple[Any, ...]:
 def _register_operators() -> None:
     schema = "(Tensor[] modules, Tensor[] inputs, Tensor[] proxies, Tensor? prefetched) -> Tensor[]"
     # A replayed CUDA graph would not run the host's part.
-    tags = {"tags": torch.Tag.cudagraph_unsafe} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
+    tags = {"tags": (torch.Tag.cudagraph_unsafe,)} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
     define_operator = functools.partial(torch.library.custom_op, mutates_args=(), **tags)
     lookup = define_operator("batchstore::lookup", _look_up_rows, schema=schema)
     lookup.register_fake(_make_fake_rows)
