@@ -83,3 +83,13 @@ of the scale model from new clients on an idle machine, in thousand rows/s compl
 | 290,000 | 39, 118, 191; timeouts | 236, 274, 272; 4,424, 1,794, 2,327 |
 
 At 290,000 it sent 48,000 to 126,000 hedges. Since then, a read is not hedged before its plan's last round, which the lookup awaits anyway.
+
+## Later runs
+
+`scale_model.py` at fd8a14c on a shared machine, one run of 8 s per case, was far worse than at 2f1d68b on a dedicated one. It completed 90,000 of 150,000
+rows/s, 153,000 of 210,000, 204,000 of 290,000 and 251,000 of 600,000, all with timeouts, and 777,000 of 800,000 with caches. Nobody was evicted.
+The idle cluster already took 3.5 cores instead of 1, and lookups beside updates alone had a p50 of 62 ms, so the host is the suspect, but its steal time was not
+recorded. Minutes later, 150,000 rows/s had a p99 of 35 ms, against 30 ms at 5b75047. Repeat this alternately on a dedicated machine.
+
+A first run on 232 VMs gave no latencies: the workers' reports were too large to collect. In the second, the bare UDP pattern started late and is void,
+and the coordinators that lost power were the standbys.

@@ -155,3 +155,7 @@ Two failed at 631496a.
 - **3023754** left a client without a route for 5 s, while its gateways crashed in turn; see [gateways](gateways.md).
 
 An earlier seed, 602173, failed a call on a table whose group the client had not yet heard of. Such a call now waits for the topology.
+
+## 100,000 seeds at fd8a14c
+
+Seeds 4000000 to 4099999. One fails, and is not diagnosed: in 4088014 a server stops on a full disk.
