@@ -89,7 +89,9 @@ At 290,000 it sent 48,000 to 126,000 hedges. Since then, a read is not hedged be
 `scale_model.py` at fd8a14c on a shared machine, one run of 8 s per case, was far worse than at 2f1d68b on a dedicated one. It completed 90,000 of 150,000
 rows/s, 153,000 of 210,000, 204,000 of 290,000 and 251,000 of 600,000, all with timeouts, and 777,000 of 800,000 with caches. Nobody was evicted.
 The idle cluster already took 3.5 cores instead of 1, and lookups beside updates alone had a p50 of 62 ms, so the host is the suspect, but its steal time was not
-recorded. Minutes later, 150,000 rows/s had a p99 of 35 ms, against 30 ms at 5b75047. Repeat this alternately on a dedicated machine.
+recorded. Minutes later, 150,000 rows/s had a p99 of 35 ms, against 30 ms at 5b75047.
+A third run, with 5 s of steal time in all, had a p99 of 36, 101 and 635 ms at 150,000, 210,000 and 290,000 rows/s, no failed call, and completed 293,000 of 600,000.
+It took 152 µs of CPU time per row at 150,000. None of this has been repeated alternately on a dedicated machine.
 
 A first run on 232 VMs gave no latencies: the workers' reports were too large to collect. In the second, the bare UDP pattern started late and is void,
 and the coordinators that lost power were the standbys.
