@@ -43,8 +43,8 @@ class Benchmark {
 
   absl::Status start_workers() {
     BATCHSTORE_RETURN_IF_ERROR(pool_.start_workers());
-    BATCHSTORE_ASSIGN_OR_RETURN(cluster_,
-                                ClusterSession::open(options_.cluster_file, Role::kClient, kStatusTimeout));
+    BATCHSTORE_ASSIGN_OR_RETURN(
+        cluster_, ClusterSession::open(options_.cluster_file, Role::kAdministrator, kStatusTimeout));
     if (has_roofline()) query_servers();  // Opens the connections before the clock starts.
     return absl::OkStatus();
   }

@@ -31,8 +31,8 @@ void add_deploy_options(CLI::App& command, DeployArguments& options) {
 }
 
 absl::Status run_deploy(const DeployArguments& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   BATCHSTORE_RETURN_IF_ERROR(deploy_cluster(*session, options));
   fmt::print(stderr, "ready: {}\n", options.location.get_cluster_file().string());
   return absl::OkStatus();
@@ -147,8 +147,8 @@ absl::Status supervise_nodes(ClusterSession& session, const std::vector<Node>& n
 }
 
 absl::Status run_start_host(const StartHostOptions& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes,
                               find_host_nodes(session->get_config(), options.host));
   if (options.stays_in_foreground) return supervise_nodes(*session, nodes, options.timeout);

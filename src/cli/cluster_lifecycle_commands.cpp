@@ -75,8 +75,8 @@ absl::StatusOr<std::vector<Node>> find_nodes(const ClusterConfig& config,
 }
 
 absl::Status run_start_node(const NodeSelection& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes,
                               find_nodes(session->get_config(), options.names));
   BATCHSTORE_RETURN_IF_ERROR(session->start_nodes(nodes, options.timeout));
@@ -86,8 +86,8 @@ absl::Status run_start_node(const NodeSelection& options) {
 }
 
 absl::Status run_stop_node(const NodeSelection& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes,
                               find_nodes(session->get_config(), options.names));
   return session->stop_nodes(nodes);

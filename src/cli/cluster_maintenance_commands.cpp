@@ -55,8 +55,8 @@ void add_restart_options(CLI::App& command, RestartSelection& options) {
 }
 
 absl::Status run_restart(const RestartSelection& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   RestartOptions restart = options.restart;
   restart.nodes = list_deployed_nodes(session->get_config());
   if (!options.host.empty()) {
@@ -92,8 +92,8 @@ absl::Status run_backup(const BackupSelection& options) {
 }
 
 absl::Status run_restore(const BackupSelection& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
-                              ClusterSession::open(options.location.get_cluster_file(), Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
   return restore_metadata(*session, options.file);
 }
 

@@ -66,8 +66,9 @@ absl::Status watch_status(const StatusOptions& options, ClusterSession& session)
 }
 
 absl::Status run_status(const StatusOptions& options) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(options.location.get_cluster_file(),
-                                                                       Role::kClient, options.reply_timeout));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      const auto session,
+      ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator, options.reply_timeout));
   if (options.is_watching) return watch_status(options, *session);
   ClusterStatus status = session->query_status();
   // A view change pauses writes for a moment, which clients see only as latency.

@@ -71,7 +71,7 @@ void add_budget_options(CLI::App& command, ChangeArguments& arguments) {
 }
 
 absl::Status run_change(const ChangeArguments& arguments, EditFunction edit_config,
-                        Role role = Role::kClient) {
+                        Role role = Role::kAdministrator) {
   ChangeOptions options = arguments.change;
   options.directory = arguments.directory;
   options.departing_host = arguments.host;

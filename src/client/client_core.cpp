@@ -137,7 +137,7 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
                                 ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
                                 IfExists if_exists) {
   return state_->start_call<client::ImportCall>(
-      Role::kClient, client::CallRegistry::kNoDeadline,
+      Role::kAdministrator, client::CallRegistry::kNoDeadline,
       TableSpec{.name = name, .options = options, .replaces_existing = if_exists == IfExists::kReplace},
       std::move(source), part, std::move(on_complete));
 }

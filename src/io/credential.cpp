@@ -92,7 +92,7 @@ KeyPair derive_node_key_pair(const Secret& node_secret) {
 }
 
 Credential derive_client_credential(const Secret& node_secret, Role role) {
-  return {role, derive_secret(node_secret, role == Role::kClient ? "client" : get_role_name(role)),
+  return {role, derive_secret(node_secret, role == Role::kAdministrator ? "client" : get_role_name(role)),
           derive_node_key_pair(node_secret).public_key};
 }
 
@@ -112,7 +112,7 @@ absl::StatusOr<std::vector<Credential>> read_node_secret_file(const std::filesys
 }
 
 absl::StatusOr<std::vector<Credential>> read_client_secret_file(const std::filesystem::path& path) {
-  return read_secret_file(path, Role::kClient);
+  return read_secret_file(path, Role::kAdministrator);
 }
 
 }  // namespace batchstore

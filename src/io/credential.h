@@ -13,7 +13,7 @@
 
 namespace batchstore {
 
-inline constexpr std::array kClientRoles{Role::kReader, Role::kWriter, Role::kClient};
+inline constexpr std::array kClientRoles{Role::kReader, Role::kWriter, Role::kAdministrator};
 
 // X25519.
 struct KeyPair {

@@ -20,7 +20,7 @@ class Mailbox {
     ConnectionId connection = 0;
     uint32_t payload_size = 0;
     Kind kind = Kind::kFrame;
-    Role peer_role = Role::kClient;
+    Role peer_role = Role::kAdministrator;
     absl::StatusCode failure_code = absl::StatusCode::kOk;
   };
   using EventCallback = absl::AnyInvocable<void(const Event&, Bytes payload)>;

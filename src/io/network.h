@@ -23,9 +23,9 @@ inline constexpr size_t kMaxFramesPerSend = 64;
 // The replies that one peer may have outstanding in datagrams, unless a single datagram holds more.
 inline constexpr size_t kDatagramWindowBytes = size_t{32} << 10U;
 
-// Which secret the connecting side proved. Each role has the rights of those before it; kClient, the
-// administrator, has all rights of a client. On an outgoing connection, the peer is reported as kNode.
-enum class Role : uint8_t { kReader, kWriter, kClient, kNode };
+// Which secret the connecting side proved. Each role has the rights of those before it;
+// kAdministrator has all rights of a client. On an outgoing connection, the peer is reported as kNode.
+enum class Role : uint8_t { kReader, kWriter, kAdministrator, kNode };
 
 constexpr std::string_view get_role_name(Role role) {
   constexpr std::array<std::string_view, 4> kNames{"reader", "writer", "administrator", "node"};

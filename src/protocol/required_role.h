@@ -7,7 +7,7 @@ namespace batchstore {
 
 constexpr Role get_required_role(const CatalogCommand& command) {
   if (is_any_of<ListTables>(command)) return Role::kReader;
-  return is_any_of<CreateOptimizerState, AwaitChange>(command) ? Role::kWriter : Role::kClient;
+  return is_any_of<CreateOptimizerState, AwaitChange>(command) ? Role::kWriter : Role::kAdministrator;
 }
 
 // A client's message that is not listed here is reserved for administrators.
@@ -24,10 +24,10 @@ inline Role get_required_role(Bytes frame) {
       return Role::kWriter;
     case MessageType::kCatalogRequest: {
       CatalogRequest request;
-      return decode_message(frame, request) ? get_required_role(request.command) : Role::kClient;
+      return decode_message(frame, request) ? get_required_role(request.command) : Role::kAdministrator;
     }
     default:
-      return requires_node_role(type) ? Role::kNode : Role::kClient;
+      return requires_node_role(type) ? Role::kNode : Role::kAdministrator;
   }
 }
 

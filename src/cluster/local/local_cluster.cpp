@@ -128,7 +128,8 @@ class ClusterLauncher {
 };
 
 absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& report) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto session, ClusterSession::open(report.cluster_file, Role::kClient));
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
+                              ClusterSession::open(report.cluster_file, Role::kAdministrator));
   report.description = describe_layout(session->get_config(), session->get_parameters());
   absl::Status status = ClusterLauncher(*session, timeout, is_new, report.warnings).launch_cluster();
   if (status.ok()) return status;

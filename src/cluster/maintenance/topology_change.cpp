@@ -41,7 +41,8 @@ class TopologyChange {
   }
 
   absl::Status apply_files() {
-    BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, Role::kClient));
+    BATCHSTORE_ASSIGN_OR_RETURN(session_,
+                                ClusterSession::open(directory_ / kClusterFileName, Role::kAdministrator));
     BATCHSTORE_RETURN_IF_ERROR(start_added_servers());
     BATCHSTORE_RETURN_IF_ERROR(install_files(list_deployed_nodes(session_->get_config())));
     if (options_.repairs_cluster) BATCHSTORE_RETURN_IF_ERROR(repair_etcd());
@@ -162,7 +163,7 @@ class TopologyChange {
     ClusterConfig config = session_->get_config();
     config.etcd.certificate_file = config.etcd.member_certificate_file;
     config.etcd.key_file = config.etcd.member_key_file;
-    BATCHSTORE_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config, Role::kClient));
+    BATCHSTORE_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config, Role::kAdministrator));
     std::vector<Node> members =
         hosts_.select_reachable_nodes(list_nodes(session_->get_config(), NodeRole::kEtcd));
     std::erase_if(members, [&](const Node& member) { return client->query_status({member}).front().ok(); });

@@ -72,9 +72,9 @@ absl::Status create_cluster_secrets(const ClusterConfig& config) {
 
 absl::Status issue_client_secrets(const ClusterConfig& config) {
   BATCHSTORE_ASSIGN_OR_RETURN(const Credentials credentials, read_node_secret_file(config.node_secret_file));
-  for (const Role role : {Role::kClient, Role::kWriter, Role::kReader}) {
+  for (const Role role : {Role::kAdministrator, Role::kWriter, Role::kReader}) {
     std::filesystem::path path = config.client_secret_file;
-    if (role != Role::kClient) path.replace_filename(fmt::format("{}.secret", get_role_name(role)));
+    if (role != Role::kAdministrator) path.replace_filename(fmt::format("{}.secret", get_role_name(role)));
     BATCHSTORE_RETURN_IF_ERROR(
         write_credentials(path, {derive_client_credential(credentials.front().secret, role)}));
   }

@@ -14,7 +14,9 @@ using TableCallback = absl::AnyInvocable<void(Result<TableSpec>)>;
 class ClientNode final : public Node {
  public:
   ClientNode(const NodeContext& context, uint32_t index, const ClientOptions& options)
-      : Node(context, "client" + std::to_string(index), Role::kClient), index_(index), options_(options) {}
+      : Node(context, "client" + std::to_string(index), Role::kAdministrator),
+        index_(index),
+        options_(options) {}
   // Shares the cache and the clock of `neighbor`, which has been started. Network faults stay independent.
   ClientNode(uint32_t index, ClientNode& neighbor);
   ~ClientNode() override { crash(); }

@@ -87,7 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Links* links_ = nullptr;
   std::string address_;
-  Role client_role_ = Role::kClient;
+  Role client_role_ = Role::kAdministrator;
   std::function<void(bool)> on_answer_;
   bool is_established_ = false;
   bool is_reset_ = false;

@@ -75,7 +75,7 @@ class ScriptedCluster : public ::testing::Test {
   Duration get_time() { return process_.get_runtime().get_time(); }
 
   simulation::World world_{1};
-  simulation::Process process_{world_, "client", Role::kClient};
+  simulation::Process process_{world_, "client", Role::kAdministrator};
   std::shared_ptr<const Layout> layout_ = simulation::get_layout({});
   ClusterConfig config_;
   TableSpec table_{.id = 1,

@@ -28,7 +28,7 @@ INSTANTIATE_TEST_SUITE_P(IoThreads, AuthenticationTest,
 TEST_P(AuthenticationTest, ReportsTheProvenRole) {
   start_node();
   std::vector<Credential> credentials{{Role::kNode, node_secret_},
-                                      {Role::kClient, client_identity_.credentials[0].secret}};
+                                      {Role::kAdministrator, client_identity_.credentials[0].secret}};
   for (const Role role : kClientRoles) credentials.push_back(derive_client_credential(node_secret_, role));
   for (const Credential& credential : credentials) {
     client_ = create_client(make_identity(credential));
@@ -82,7 +82,7 @@ TEST_P(AuthenticationTest, RotationClosesOnlyTheConnectionsThatKeepTheOldSecret)
 
   const Credential added{Role::kNode, generate_secret()};
   write_secrets(node_identity_, {added});
-  write_secrets(client_identity_, {derive_client_credential(added.secret, Role::kClient)});
+  write_secrets(client_identity_, {derive_client_credential(added.secret, Role::kAdministrator)});
   EXPECT_THAT(wait_for_disconnect(outdated_handler, outdated),
               is_error(StatusCode::kPermissionDenied, "was retired"));
   EXPECT_TRUE(absl::IsPermissionDenied(wait_for_disconnect(

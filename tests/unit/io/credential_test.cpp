@@ -46,7 +46,8 @@ TEST_F(CredentialTest, BareDigitsAreTheAdministratorsSecretOfEarlierReleases) {
   EXPECT_THAT(
       read_client_secret_file(write_file("ab2d4f1f951b1aaed3a0c5c43f156fdab2c4a7aca7d854512d3ca8cf1d3151cc"))
           .value(),
-      ElementsAre(Credential{Role::kClient, derive_client_credential(node_secret, Role::kClient).secret}));
+      ElementsAre(Credential{Role::kAdministrator,
+                             derive_client_credential(node_secret, Role::kAdministrator).secret}));
 }
 
 TEST_F(CredentialTest, FilesRoundTripWithSurroundingWhitespace) {

@@ -30,7 +30,7 @@ TEST_P(DatagramTest, CarriesFramesOfTheConnectionUpToTheCapacity) {
   ASSERT_TRUE(run_until([&] { return node_handler_.frames.size() == 2; }));
   EXPECT_EQ(node_handler_.frames[1].text, "two");
   EXPECT_EQ(node_handler_.frames[1].connection, accepted_);
-  EXPECT_EQ(node_handler_.frames[1].peer_role, Role::kClient);
+  EXPECT_EQ(node_handler_.frames[1].peer_role, Role::kAdministrator);
 
   const std::string largest(node_->get_datagram_capacity(accepted_) - kFrameOverheadBytes, 'x');
   EXPECT_FALSE(try_send_texts(*node_, accepted_, {largest + "x"}));
@@ -142,7 +142,7 @@ class DatagramInputTest : public LoopTest {
     port_.start_listening();
     stream_ = port_.connect_socket();
     ASSERT_TRUE(channels_.start_listening(resolve_host("127.0.0.1").value(), port_.get_port()).ok());
-    channels_.add_channel({1, &handler_, stream_.get(), Role::kClient, true}, kKeys);
+    channels_.add_channel({1, &handler_, stream_.get(), Role::kAdministrator, true}, kKeys);
   }
 
   static Buffer seal_body(uint64_t counter, const Buffer& body,

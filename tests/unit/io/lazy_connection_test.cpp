@@ -39,7 +39,7 @@ TEST_P(LazyConnectionTest, CarriesDatagramsAtOnceWithoutAStream) {
   const ConnectionId connection = connect_lazily();
   EXPECT_GT(client_->get_datagram_capacity(connection), 4200);
   const ConnectionId accepted = deliver_datagram(connection);
-  EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kClient);
+  EXPECT_EQ(node_handler_.frames.back().peer_role, Role::kAdministrator);
   ASSERT_TRUE(try_send_texts(*node_, accepted, {"reply"}));
   const ReceivedFrame reply = wait_for_reply();
   EXPECT_EQ(std::tuple(reply.connection, reply.peer_role, reply.text),
@@ -195,7 +195,7 @@ TEST_P(SessionRotationTest, EndsOnlyTheSessionsThatKeepTheOldSecret) {
   const std::vector<Credential> added{{Role::kNode, generate_secret()}};
   std::ofstream(node_identity_.secret_file) << format_credentials(added);
   std::ofstream(client_identity_.secret_file)
-      << format_credentials(std::vector{derive_client_credential(added[0].secret, Role::kClient)});
+      << format_credentials(std::vector{derive_client_credential(added[0].secret, Role::kAdministrator)});
   while (deliver_datagram(connection) == old_session) run_for(milliseconds(20));
   ASSERT_TRUE(try_send_texts(*node_, old_session, {"late reply"}));
   EXPECT_EQ(wait_for_reply().connection, connection);

@@ -13,7 +13,7 @@ namespace batchstore {
 
 struct ReceivedFrame {
   ConnectionId connection = 0;
-  Role peer_role = Role::kClient;
+  Role peer_role = Role::kAdministrator;
   std::string text;
 };
 
@@ -90,7 +90,8 @@ class NetworkTest : public LoopTest, public testing::WithParamInterface<NetworkP
 
   const Secret node_secret_ = generate_secret();
   NetworkIdentity node_identity_ = make_identity({Role::kNode, node_secret_});
-  NetworkIdentity client_identity_ = make_identity(derive_client_credential(node_secret_, Role::kClient));
+  NetworkIdentity client_identity_ =
+      make_identity(derive_client_credential(node_secret_, Role::kAdministrator));
   const ReservedPort port_;
   RecordingHandler node_handler_;
   RecordingHandler client_handler_;

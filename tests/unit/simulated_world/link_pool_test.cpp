@@ -41,7 +41,7 @@ class LinkPoolTest : public testing::TestWithParam<size_t>, public NetworkHandle
 
   World world_{1};
   std::optional<Process> server_;
-  Process client_{world_, "client", Role::kClient};
+  Process client_{world_, "client", Role::kAdministrator};
   bool should_reply_ = true;
   int reply_count_ = 0;
   int failure_count_ = 0;

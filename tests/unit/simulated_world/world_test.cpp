@@ -40,7 +40,7 @@ class WorldTest : public ::testing::Test {
 
   World world_{1};
   Process server_{world_, "server", Role::kNode};
-  Process client_{world_, "client", Role::kClient};
+  Process client_{world_, "client", Role::kAdministrator};
   Recorder server_handler_;
   Recorder client_handler_;
   ConnectionId connection_ = 0;
@@ -54,7 +54,7 @@ TEST_F(WorldTest, DeliversFramesInOrderAndThenTheClose) {
   client_.get_network().close(connection_);
   world_.events.run_for(1s);
   EXPECT_EQ(server_handler_.values, expected);
-  EXPECT_EQ(server_handler_.last_role, Role::kClient);
+  EXPECT_EQ(server_handler_.last_role, Role::kAdministrator);
   EXPECT_EQ(server_handler_.disconnect_count, 1);
   EXPECT_EQ(client_handler_.disconnect_count, 0);
 }
