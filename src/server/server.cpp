@@ -1,5 +1,7 @@
 #include "server/server.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/frame_guard.h"
 #include "server/membership/follower.h"
 #include "server/server_topology.h"
@@ -14,15 +16,27 @@ class ServerProcess final : public Server, private NetworkHandler {
       : topology_(environment),
         environment_(topology_.rebind_environment(std::move(environment))),
         replica_(environment_, [this](const absl::Status& cause) { stop(cause); }),
+        open_timer_(environment_.runtime.create_timer([this] {
+          if (const absl::Status status = open(); !status.ok()) stop(status);
+        })),
         shutdown_timer_(environment_.runtime.create_timer([this] { continue_shutdown(); })) {}
 
   absl::Status open() {
-    if (absl::Status status = replica_.open(); !status.ok()) return status;
+    absl::Status status = replica_.open();
+    if (absl::IsResourceExhausted(status)) {
+      BATCHSTORE_PROBE("server.start_awaits_space");
+      spdlog::warn("the start waits for disk space: {}", std::string(status.message()));
+      open_timer_->set_deadline(environment_.runtime.get_time() +
+                                environment_.config.timing.get_settle_timeout());
+      return absl::OkStatus();
+    }
+    if (!status.ok()) return status;
     follower_.emplace(environment_, replica_);
     return environment_.network.listen(environment_.config.servers[environment_.id].address, *this);
   }
 
   void begin_shutdown() override {
+    if (!follower_) return stop(absl::OkStatus());
     if (shutdown_deadline_) return;
     const Timing& timing = environment_.config.timing;
     const Duration now = environment_.runtime.get_time();
@@ -32,7 +46,7 @@ class ServerProcess final : public Server, private NetworkHandler {
   }
 
   ServerStatus get_status() const override {
-    ServerStatus status = follower_->get_status();
+    ServerStatus status = follower_ ? follower_->get_status() : ServerStatus{};
     status.read_budget = environment_.config.read_budget;
     return status;
   }
@@ -72,6 +86,7 @@ class ServerProcess final : public Server, private NetworkHandler {
   void stop(const absl::Status& cause) {
     if (std::exchange(is_stopped_, true)) return;
     if (!cause.ok()) BATCHSTORE_PROBE("server.stopped_by_disk_failure");
+    open_timer_->cancel();
     shutdown_timer_->cancel();
     if (environment_.on_stopped) environment_.on_stopped(cause);
   }
@@ -79,7 +94,8 @@ class ServerProcess final : public Server, private NetworkHandler {
   ServerTopology topology_;
   ServerEnvironment environment_;
   Replica replica_;
-  std::optional<Follower> follower_;
+  std::optional<Follower> follower_;  // Once the store is open.
+  std::unique_ptr<Timer> open_timer_;
   std::unique_ptr<Timer> shutdown_timer_;
   std::optional<Duration> shutdown_deadline_;
   bool is_stopped_ = false;

@@ -12,7 +12,8 @@ namespace batchstore {
 // Destroying a server without begin_shutdown is equivalent to a crash. Destroy the network with it.
 class Server {
  public:
-  // Recovers the store and listens. Fails if the directory belongs to another cluster or server.
+  // Recovers the store and listens. Fails if the directory belongs to another cluster or server. If the
+  // recovery lacks disk space, it succeeds, and the server listens once a later attempt has the space.
   static absl::StatusOr<std::unique_ptr<Server>> start(ServerEnvironment environment);
 
   virtual ~Server() = default;

@@ -76,30 +76,34 @@ class BodyWriter {
 }  // namespace
 
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
-                                                const std::string& temporary_name, CapturedState state,
+                                                const std::string& temporary_name, CapturedState& state,
                                                 const LogStart& log_start) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                               directory.open_file(temporary_name, OpenMode::kCreate));
   BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
   BodyWriter body(directory, *file, get_first_cursor(log_start.position));
   uint64_t record_bytes = 0;
-  std::exchange(state.emit_records, nullptr)([&](Bytes record) {
+  state.emit_records([&](Bytes record) {
     record_bytes += record.size();
     body.append_entry(RecordEntry{record});
   });
   for (const auto& [id, table] : state.index.get_tables())
     table.emit_entries([&](const LogEntry& entry) { body.append_entry(entry); });
-  state.index = {};  // Frees the leaves that the store has replaced meanwhile.
   BATCHSTORE_RETURN_IF_ERROR(body.finish_body());
   CheckpointHeader header{.log_position = log_start.position, .batch_count = body.get_batch_count()};
   header.checksum = compute_checksum(header);
   BATCHSTORE_RETURN_IF_ERROR(
       directory.write_file(*file, 0, wire::encode(header, make_alignment_field(log_start))));
+  const CheckpointSize size{body.get_payload_bytes(), std::min(state.pending_bytes, record_bytes)};
+  state = {};  // Frees the leaves that the store has replaced meanwhile.
   BATCHSTORE_RETURN_IF_ERROR(file->sync());
+  return size;
+}
+
+absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name) {
   BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
   BATCHSTORE_RETURN_IF_ERROR(directory.rename_file(temporary_name, kCheckpointName));
-  BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
-  return CheckpointSize{body.get_payload_bytes(), std::min(state.pending_bytes, record_bytes)};
+  return directory.sync_directory();
 }
 
 absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start) {

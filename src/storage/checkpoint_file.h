@@ -28,11 +28,14 @@ struct CheckpointSize {
   uint64_t pending_bytes = 0;  // The part of them that CapturedState::pending_bytes covers.
 };
 
-// Writes the file `temporary_name`, makes the directory durable, and then replaces the checkpoint atomically
-// and durably. Holds one batch in memory at a time.
+// Writes and syncs the file `temporary_name`. Holds one batch in memory at a time. Empties `state` after the
+// last step that needs space.
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
-                                                const std::string& temporary_name, CapturedState state,
+                                                const std::string& temporary_name, CapturedState& state,
                                                 const LogStart& log_start);
+
+// Makes the directory durable, and then replaces the checkpoint by that file, atomically and durably.
+absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name);
 
 // Changes the checkpoint's LogStart::batch_alignment from 0, atomically and durably.
 absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start);

@@ -113,8 +113,11 @@ void Checkpointer::start_checkpoint() {
   store_.buffer.run_after_flush(
       [this, state = std::move(state), log_start, size]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
-        BATCHSTORE_ASSIGN_OR_RETURN(
-            *size, write_checkpoint(store_.directory, kNextCheckpointName, std::move(state), log_start));
+        if (state.emit_records != nullptr) {  // Otherwise an earlier attempt has written the file.
+          BATCHSTORE_ASSIGN_OR_RETURN(
+              *size, write_checkpoint(store_.directory, kNextCheckpointName, state, log_start));
+        }
+        BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(store_.directory, kNextCheckpointName));
         stored_pending_bytes_ = size->pending_bytes;
         return absl::OkStatus();
       },

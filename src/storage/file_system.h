@@ -24,7 +24,8 @@ struct DiskSpace {
 using DirectReadCallback = absl::AnyInvocable<void(Bytes)>;
 
 // Thread-safe. Every call but try_read may block. Holes read as zeros. A power loss keeps or loses each
-// unsynced 512-byte sector as a whole.
+// unsynced 512-byte sector as a whole. A call that fails with ResourceExhausted may be repeated. No sync
+// fails with that code, because a failed sync may have discarded the data.
 class File {
  public:
   virtual ~File() = default;

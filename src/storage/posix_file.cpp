@@ -117,7 +117,7 @@ class PosixFile final : public File {
   }
 
   absl::Status sync() override {
-    return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", path_);
+    return ::fdatasync(descriptor_.get()) == 0 ? absl::OkStatus() : make_sync_error(path_);
   }
 
   int get_nowait_descriptor() {
@@ -166,6 +166,10 @@ class PosixFile final : public File {
 absl::Status make_errno_status(const char* operation, const std::filesystem::path& path) {
   const int error_number = errno;
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.string()));
+}
+
+absl::Status make_sync_error(const std::filesystem::path& path) {
+  return absl::UnavailableError(make_errno_status("sync", path).message());
 }
 
 int get_direct_descriptor(File& file) { return static_cast<PosixFile&>(file).get_nowait_descriptor(); }

@@ -38,7 +38,7 @@ absl::Status convert_error(const std::error_code& error, const char* operation,
 absl::Status sync_directory_at(const std::filesystem::path& directory) {
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_open()) return make_errno_status("open", directory);
-  return ::fsync(descriptor.get()) == 0 ? absl::OkStatus() : make_errno_status("sync", directory);
+  return ::fsync(descriptor.get()) == 0 ? absl::OkStatus() : storage::make_sync_error(directory);
 }
 
 // `directory` is absolute.

@@ -30,9 +30,10 @@ absl::Status start_new_log(RecoveredStore& store, StoreObserver& observer, const
                            uint64_t salt) {
   const StoreDirectory& directory = store.directory;
   store.log_start = {.position = {.cursor = {.salt = salt}}};
-  BATCHSTORE_ASSIGN_OR_RETURN(
-      store.checkpoint_size,
-      write_checkpoint(directory, temporary_name, capture_state(observer, store.index), store.log_start));
+  CapturedState state = capture_state(observer, store.index);
+  BATCHSTORE_ASSIGN_OR_RETURN(store.checkpoint_size,
+                              write_checkpoint(directory, temporary_name, state, store.log_start));
+  BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(directory, temporary_name));
   for (size_t index = 0; index < store.log_files.size(); ++index) {
     LogFile& log = store.log_files[index];
     BATCHSTORE_ASSIGN_OR_RETURN(log.file, directory.open_file(get_log_name(index), OpenMode::kCreate));

@@ -54,8 +54,10 @@ StoreSpace SpaceMonitor::get_space() {
   const uint64_t capacity_bytes = measured_space_.capacity_bytes;
   const uint64_t headroom_bytes =
       std::clamp(capacity_bytes / kHeadroomDivisor, kMinHeadroomBytes, kMaxHeadroomBytes);
+  const bool lacks_space = store_.log.lacks_space() || store_.buffer.lacks_space();
   const uint64_t free_bytes =
-      subtract(measured_space_.available_bytes, unmeasured_bytes_ + get_idle_reserve_bytes());
+      lacks_space ? 0
+                  : subtract(measured_space_.available_bytes, unmeasured_bytes_ + get_idle_reserve_bytes());
   const uint64_t reclaimable_bytes =
       subtract(checkpointer_.get_reclaimable_bytes(), checkpointer_.get_min_compaction_gain());
   const uint64_t unused_bytes =

@@ -123,11 +123,12 @@ void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
 }
 
 absl::Status SymbolFiles::sync_files() {
-  for (const InstanceKey& segment : std::exchange(unsynced_segments_, {})) {
+  for (const InstanceKey& segment : unsynced_segments_) {
     const absl::StatusOr<std::shared_ptr<File>> file = open_file(segment, OpenMode::kExisting);
     if (absl::IsNotFound(file.status())) continue;  // Its table was dropped, or its symbols are corrupt.
     BATCHSTORE_RETURN_IF_ERROR(file.ok() ? (*file)->sync() : file.status());
   }
+  unsynced_segments_.clear();
   return absl::OkStatus();
 }
 

@@ -164,6 +164,8 @@ class FileSymbolStore final : public SymbolStore {
 
   StoreSpace get_space() override { return space_.get_space(); }
 
+  bool lacks_log_space() const override { return log_.lacks_space(); }
+
  private:
   TableIndex& get_table(TableId table_id) {
     TableIndex* table = index_.find_table(table_id);

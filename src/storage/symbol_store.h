@@ -48,7 +48,7 @@ enum class ReadMode : uint8_t {
 // Writes a record to the memory that it is given.
 using RecordEncoder = absl::FunctionRef<void(std::byte*)>;
 using RecordSink = absl::FunctionRef<void(Bytes)>;
-// Passes records to the sink. Runs once, on any thread, and owns or shares all that it reads.
+// Passes records to the sink. May run repeatedly, on any thread, and owns or shares all that it reads.
 using RecordSource = absl::AnyInvocable<void(RecordSink)>;
 
 // The store calls these on the runtime's thread.
@@ -67,8 +67,8 @@ class StoreObserver {
   // Returns the size of the records that the caller will turn into symbols. The store reserves space for
   // that.
   virtual uint64_t get_pending_bytes() const { return 0; }
-  // A write or sync failed, or found both the disk and the store's reserve exhausted. The store accepts calls
-  // but completes no further sync.
+  // A write or sync failed. The store accepts calls but completes no further sync. A write that only lacks
+  // space does not fail: it waits, and so do the syncs that depend on it.
   virtual void on_store_failure(const absl::Status& cause) = 0;
 };
 
@@ -185,6 +185,8 @@ class SymbolStore {
   virtual uint64_t get_buffered_bytes() const = 0;
   // Returns an estimate, and refreshes it and the reserve in the background. Call it many times per second.
   virtual StoreSpace get_space() = 0;
+  // Returns whether syncs wait because both the disk and the reserve are exhausted.
+  virtual bool lacks_log_space() const = 0;
 };
 
 }  // namespace batchstore

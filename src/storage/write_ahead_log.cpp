@@ -47,11 +47,11 @@ absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve&
 
 WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& reserve, LogFiles log_files,
                              const LogStart& start, FailureHandler on_failure)
-    : files_(files),
-      runtime_(runtime),
+    : runtime_(runtime),
       reserve_(reserve),
       alignment_(start.batch_alignment),
       on_failure_(std::move(on_failure)),
+      jobs_(files, runtime, JobQueue::kLog, on_failure_),
       open_position_(start.position),
       commit_timer_(runtime.create_timer([this] {
         write_next_batch();
@@ -139,7 +139,7 @@ void WriteAheadLog::write_next_batch() {
 
 // A handoff to the thread and back costs several times as much as copying a small batch.
 bool WriteAheadLog::can_write_inline() const {
-  if (job_count_ != 0) return false;
+  if (!jobs_.is_empty()) return false;
   const LogFile& log = log_files_[active_batch_.position.generation % 2];
   return log.file->is_memory_backed() && active_batch_.offset != kLogHeaderBytes &&
          active_batch_.end_offset - active_batch_.offset <= kMaxGrowthBytes &&
@@ -149,6 +149,7 @@ bool WriteAheadLog::can_write_inline() const {
 void WriteAheadLog::write_inline() {
   if (!can_write_inline()) return write_on_thread();
   const absl::Status status = write_batch(log_files_[active_batch_.position.generation % 2], active_batch_);
+  if (absl::IsResourceExhausted(status)) return write_on_thread();
   status.ok() ? finish_batch() : on_failure_(status);
 }
 
@@ -164,18 +165,13 @@ void WriteAheadLog::write_on_thread() {
 }
 
 void WriteAheadLog::submit_job(Job job, Callback on_success) {
-  ++job_count_;
-  files_.submit_job(
-      JobQueue::kLog,
+  jobs_.submit_job(
       [this, job = std::move(job)]() mutable {
-        if (job_status_.ok()) job_status_ = job();
+        absl::Status status = job();
         file_bytes_ = log_files_[0].durable_bytes + log_files_[1].durable_bytes - 2 * kEmptyLogBytes;
-        return job_status_;
+        return status;
       },
-      [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
-        --job_count_;
-        status.ok() ? on_success() : on_failure_(status);
-      });
+      std::move(on_success));
 }
 
 void WriteAheadLog::finish_batch() {

@@ -4,8 +4,8 @@
 #include <array>
 #include <atomic>
 #include <deque>
-#include <functional>
 
+#include "storage/job_sequence.h"
 #include "storage/log_format.h"
 #include "storage/space_reserve.h"
 
@@ -22,8 +22,6 @@ using LogFiles = std::array<LogFile, 2>;
 
 // Durably replaces the content of `log` by `header`. Blocks.
 absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve& reserve);
-
-using FailureHandler = std::function<void(const absl::Status&)>;
 
 class WriteAheadLog {
  public:
@@ -48,6 +46,7 @@ class WriteAheadLog {
   uint64_t get_buffered_bytes() const { return closed_bytes_ + open_batch_.get_payload_bytes(); }
   // Returns by how much the files are larger than empty ones. Thread-safe.
   uint64_t get_file_bytes() const { return file_bytes_; }
+  bool lacks_space() const { return jobs_.lacks_space(); }
 
  private:
   struct ClosedBatch {
@@ -74,11 +73,11 @@ class WriteAheadLog {
   absl::Status write_batch(LogFile& log, ClosedBatch& closed);
   void submit_job(Job job, Callback on_success);
 
-  FileSystem& files_;
   Runtime& runtime_;
   SpaceReserve& reserve_;
   const size_t alignment_;
   FailureHandler on_failure_;
+  JobSequence jobs_;
   std::atomic<uint64_t> file_bytes_ = 0;
 
   Batch open_batch_;
@@ -90,7 +89,6 @@ class WriteAheadLog {
   uint64_t idle_sequence_ = 0;     // The open batch's sequence number when idle_timer_ was set.
   uint64_t generation_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
-  uint64_t job_count_ = 0;
   uint64_t previous_generation_bytes_ = 0;
   bool last_batch_has_entries_ = false;
   bool is_writing_ = false;
@@ -100,9 +98,7 @@ class WriteAheadLog {
   std::unique_ptr<Timer> inline_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the log.
 
-  // These belong to the jobs while job_count_ is not 0.
-  absl::Status job_status_;  // After a failure, no queued job runs.
-  LogFiles log_files_;
+  LogFiles log_files_;  // Belongs to the jobs unless jobs_ is empty.
 };
 
 }  // namespace batchstore::storage

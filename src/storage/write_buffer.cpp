@@ -18,12 +18,11 @@ uint64_t get_memory_bytes(const MovedPage& moved) { return kRunOverheadBytes + m
 
 WriteBuffer::WriteBuffer(FileSystem& files, Runtime& runtime, SymbolFiles& symbol_files, WriteAheadLog& log,
                          uint64_t flush_bytes, FailureHandler on_failure)
-    : files_(files),
-      runtime_(runtime),
+    : runtime_(runtime),
       symbol_files_(symbol_files),
       log_(log),
       flush_bytes_(flush_bytes),
-      on_failure_(std::move(on_failure)),
+      jobs_(files, runtime, JobQueue::kWrite, std::move(on_failure)),
       flush_timer_(runtime.create_timer([this] { flush_logged_slots(); })) {}
 
 void WriteBuffer::add_logged_slot(std::shared_ptr<const SlotRun> run) {
@@ -160,16 +159,9 @@ void WriteBuffer::submit_imports() {
 
 void WriteBuffer::submit_job(Job job, Callback on_success) {
   if (is_stopped_) return;
-  files_.submit_job(
-      JobQueue::kWrite,
-      [this, job = std::move(job)]() mutable {
-        if (job_status_.ok()) job_status_ = job();
-        return job_status_;
-      },
-      [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
-        if (!status.ok()) return on_failure_(status);
-        if (!is_stopped_) on_success();
-      });
+  jobs_.submit_job(std::move(job), [this, on_success = std::move(on_success)]() mutable {
+    if (!is_stopped_) on_success();
+  });
 }
 
 void WriteBuffer::release_batch(const WriteBatch& batch, RunMap& owner) {

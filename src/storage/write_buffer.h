@@ -25,7 +25,7 @@ class WriteBuffer {
   // Calls `on_written`, never inline, once all imported slots so far are in their files.
   void wait_for_imports(Callback on_written);
   // Runs `job` once all log entries so far are durable and all slots so far are in their files. Then calls
-  // `on_success`, unless the store has failed.
+  // `on_success`, unless the store has failed. `job` must be idempotent.
   void run_after_flush(Job job, Callback on_success);
   // Like run_after_flush, but follows only the jobs that were submitted so far.
   void submit_job(Job job, Callback on_success);
@@ -39,6 +39,7 @@ class WriteBuffer {
   void overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,
                     MutableBytes page) const;
   uint64_t get_buffered_bytes() const { return buffered_bytes_; }
+  bool lacks_space() const { return jobs_.lacks_space(); }
 
   // These bracket a background read from `bucket`. end_read takes the result of begin_read, and returns
   // false if slots of the bucket left the buffer meanwhile, so that the bytes read may be stale or torn.
@@ -60,12 +61,11 @@ class WriteBuffer {
   void release_batch(const WriteBatch& batch, RunMap& owner);
   void invalidate_reads(const InstanceKey& bucket);
 
-  FileSystem& files_;
   Runtime& runtime_;
   SymbolFiles& symbol_files_;
   WriteAheadLog& log_;
   const uint64_t flush_bytes_;
-  FailureHandler on_failure_;
+  JobSequence jobs_;
 
   RunMap logged_runs_;  // The newest slot of each stripe. Takes precedence over imported_runs_.
   // The subset of logged_runs_ that no flush has taken yet. SymbolFiles sorts them.
@@ -83,9 +83,6 @@ class WriteBuffer {
   bool is_stopped_ = false;
   std::unique_ptr<Timer> flush_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Shows that a callback destroyed the buffer.
-
-  // Only jobs use this. After a failure no queued job may run: a checkpoint would omit the failed write.
-  absl::Status job_status_;
 };
 
 }  // namespace batchstore::storage

@@ -177,8 +177,10 @@ void Replica::sync(Callback on_durable) {
   });
 }
 
+// A wait for space shows in the disk state instead. As a stall, it would end the server's reads.
 Duration Replica::get_sync_delay() const {
-  return syncs_.empty() ? Duration{} : environment_.runtime.get_time() - syncs_.front().start_time;
+  if (syncs_.empty() || store_->lacks_log_space()) return {};
+  return environment_.runtime.get_time() - syncs_.front().start_time;
 }
 
 Duration Replica::get_sync_latency() const {

@@ -78,13 +78,8 @@ void ServerNode::crash_during_recovery(uint64_t operation_count) {
   crash();
 }
 
-void ServerNode::set_disk_capacity(uint64_t capacity_bytes, bool must_keep_running) {
-  disk_.get_behavior().capacity_bytes = capacity_bytes;
-  must_keep_running_ = must_keep_running;
-}
-
 void ServerNode::check_stop_cause(const absl::Status& cause) {
-  if (must_keep_running_ && absl::IsResourceExhausted(cause))
+  if (absl::IsResourceExhausted(cause))
     get_context().monitor.report_violation(get_name() + " stopped on a full disk: " + cause.ToString());
 }
 

@@ -72,9 +72,6 @@ class ServerNode final : public Node {
   // Starts the server, and crashes it after `operation_count` file operations of its recovery.
   void crash_during_recovery(uint64_t operation_count);
 
-  // With `must_keep_running`, it is a violation if the server stops for lack of space.
-  void set_disk_capacity(uint64_t capacity_bytes, bool must_keep_running);
-
   SimulatedDisk& get_disk() { return disk_; }
   // A server that is not running has the default status.
   ServerStatus get_status() const { return server_ ? server_->get_status() : ServerStatus{}; }
@@ -86,7 +83,6 @@ class ServerNode final : public Node {
 
   ServerId id_;
   SimulatedDisk disk_;
-  bool must_keep_running_ = false;
   std::optional<uint64_t> operation_limit_;
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<Server> server_;

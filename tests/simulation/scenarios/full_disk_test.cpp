@@ -18,9 +18,13 @@ class FullDisk : public SnapshotScenario {
     write_row(WriteKind::kPut, kRow);
   }
 
-  void shrink_all_disks() {
+  void set_disk_capacities(uint64_t capacity_bytes) {
     for (ServerNode& server : cluster_->servers)
-      server.get_disk().get_behavior().capacity_bytes = kCapacityBytes;
+      server.get_disk().get_behavior().capacity_bytes = capacity_bytes;
+  }
+
+  void shrink_all_disks() {
+    set_disk_capacities(kCapacityBytes);
     run_for(2s);
   }
 
@@ -123,6 +127,38 @@ TEST_F(FullDisk, RefusesAnOversizedImportBeforeItStoresASymbol) {
   EXPECT_EQ(spec.get_status().code, ErrorCode::kDiskFull);
   EXPECT_THAT(spec.get_status().message, testing::HasSubstr("too little free disk space"));
   EXPECT_EQ(intercepted_count_, 0);
+}
+
+// Another program takes all space at once, and also whatever the reserves release.
+TEST_F(FullDisk, WithExhaustedReservesServesReadsAndResumesWhenSpaceReturns) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  set_disk_capacities(0);
+  EXPECT_NE(put_value(ids_, 2), ErrorCode::kOk);
+  run_for(20s);
+  EXPECT_GT(get_probe_count("storage.job_awaits_space"), 0);
+  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
+  EXPECT_EQ(put_value(ids_, 3), ErrorCode::kDiskFull);
+
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+  run_for(2s);
+  EXPECT_EQ(put_value(ids_, 4), ErrorCode::kOk);
+  EXPECT_EQ(get_eviction_count(), 0);
+  restart_cluster_after_power_loss();
+  EXPECT_THAT(read_values(source_), testing::Each(4));
+}
+
+TEST_F(FullDisk, DelaysTheStartOfServersAndLosesNoAcknowledgedWrite) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  set_disk_capacities(0);
+  run_for(20s);
+  restart_cluster_after_power_loss();
+  run_for(5s);
+  EXPECT_GT(get_probe_count("server.start_awaits_space"), 0);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
 TEST_F(FullDisk, OfOneServerFailsNoWrite) {

@@ -18,30 +18,29 @@ void damage_file(SimulatedDisk& disk, Random& random, const std::string& name_pr
 }
 
 void free_disk(ServerNode& server) {
-  server.set_disk_capacity(kDiskCapacityBytes, /*must_keep_running=*/false);
-  server.start();
+  server.get_disk().get_behavior().capacity_bytes = DiskBehavior{}.capacity_bytes;
 }
 
 }  // namespace
 
 void FaultInjector::fill_disk() {
   ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
-  // With a capacity of 0, the reserve does not help either, and the server stops.
+  // With a capacity of 0, the reserve does not help either.
   const uint64_t allocated_bytes = server.get_disk().get_allocated_bytes();
-  server.set_disk_capacity(random_.draw_element<uint64_t>({0, allocated_bytes, allocated_bytes}),
-                           /*must_keep_running=*/false);
+  server.get_disk().get_behavior().capacity_bytes =
+      random_.draw_element<uint64_t>({0, allocated_bytes, allocated_bytes});
   schedule_undo("fill the disk of " + server.get_name(), [&server] { free_disk(server); });
 }
 
 // Leaves about the store's headroom, so that the workload's writes and the copies of its snapshots fill the
-// rest.
+// rest; or only the reserve; or takes what the reserve releases too.
 void FaultInjector::fill_all_disks() {
-  const uint64_t free_bytes = random_.draw_integer(900, 1100) << 10U;
-  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
-    ServerNode& server = cluster_.servers[id];
-    // A restored or replaced store can need any amount of space.
-    server.set_disk_capacity(server.get_disk().get_allocated_bytes() + free_bytes,
-                             server.get_process() != nullptr && !may_lose_data(id));
+  const uint64_t headroom_bytes = random_.draw_integer(900, 1100) << 10U;
+  const auto free_bytes =
+      random_.draw_element<std::optional<uint64_t>>({headroom_bytes, headroom_bytes, 0, std::nullopt});
+  for (ServerNode& server : cluster_.servers) {
+    SimulatedDisk& disk = server.get_disk();
+    disk.get_behavior().capacity_bytes = free_bytes ? disk.get_allocated_bytes() + *free_bytes : 0;
   }
   schedule_undo("fill all disks", [this] { std::ranges::for_each(cluster_.servers, free_disk); });
 }

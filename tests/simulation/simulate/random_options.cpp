@@ -109,7 +109,6 @@ void draw_environment(SimulatedCluster& cluster) {
   const Duration max_disk_delay = random.draw_log_duration(50us, 5ms);
   const double cache_miss_probability = random.draw_element({0.0, 0.2, 1.0});
   for (ServerNode& server : cluster.servers) {
-    server.get_disk().get_behavior().capacity_bytes = kDiskCapacityBytes;
     server.get_disk().get_behavior().max_delay = max_disk_delay;
     server.get_disk().get_behavior().cache_miss_probability = cache_miss_probability;
     server.get_disk().get_behavior().sector_bytes = random.draw_element<size_t>({512, kBlockBytes});

@@ -5,9 +5,6 @@
 
 namespace batchstore::simulation {
 
-// A fault takes all free space at once. A store reserves space for that only if less than 4 GiB were free.
-inline constexpr uint64_t kDiskCapacityBytes = uint64_t{1} << 30U;
-
 // `layout` is a code, or empty for a random small code or replication.
 ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout);
 std::string describe_options(const ClusterOptions& options);

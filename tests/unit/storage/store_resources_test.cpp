@@ -120,14 +120,36 @@ TEST_F(StoreResourcesTest, AnImportWithoutSpaceLosesOnlyItsOwnBucket) {
   EXPECT_EQ(read_symbol(kLargeShape, 300), kCorruptTag);
 }
 
-TEST_F(StoreResourcesTest, AnExhaustedReserveIsReportedAndNoSyncCompletesEvenAfterSpaceReturns) {
+TEST_F(StoreResourcesTest, AnExhaustedReserveDelaysSyncsUntilSpaceReturns) {
   disk.get_behavior().capacity_bytes = 0;
   write_symbol(kShape, 1, 2);
-  EXPECT_FALSE(sync_store());
-  EXPECT_TRUE(absl::IsResourceExhausted(observer.failure));
-  disk.get_behavior() = {};
-  EXPECT_FALSE(sync_store());
+  bool is_durable = false;
+  store->sync([&] { is_durable = true; });
+  EXPECT_EQ(poll_space().writable_bytes, 0U);
+  EXPECT_FALSE(is_durable);
   EXPECT_EQ(read_symbol(kShape, 1), 2U);
+  disk.get_behavior() = {};
+  EXPECT_GT(poll_space().writable_bytes, 0U);
+  EXPECT_TRUE(is_durable && observer.failure.ok());
+  disk.lose_power();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kShape, 1), 2U);
+}
+
+TEST_F(StoreResourcesTest, ACheckpointWithoutSpaceIsRepeatedWithItsWholeContent) {
+  store->create_table(kLargeShape);
+  ASSERT_TRUE(import_bucket(0) && sync_store());
+  disk.get_behavior().capacity_bytes = 0;
+  bool is_durable = false;
+  store->sync_imports(kLargeShape.id, [&] { is_durable = true; });
+  poll_space();
+  EXPECT_FALSE(is_durable);
+  disk.get_behavior() = {};
+  poll_space();
+  EXPECT_TRUE(is_durable && observer.failure.ok());
+  disk.lose_power();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kLargeShape, 255), 256U);
 }
 
 }  // namespace
