@@ -56,13 +56,13 @@ ChangeTracker::ChangeTracker(MutableBytes memory)
 
 ChangeView ChangeTracker::get_view(GroupId group) const {
   const Group& state = groups_[group];
-  // The snapshot is stored after the head and loaded before it, so it is never ahead.
+  // The read index is stored after the head and loaded before it, so it is never ahead.
   const uint32_t number = get_generation(state.head);
-  const auto snapshot = load_checked<CommitIndex>(state.snapshot, number);
+  const auto read_index = load_checked<CommitIndex>(state.read_index, number);
   const Stamp head = state.head;
   if (number == 0 || get_generation(head) != number) return {.group = group, .head = get_first_stamp(number)};
   return {group, head, load_checked<Generation>(state.generations[number % state.generations.size()], number),
-          snapshot};
+          read_index};
 }
 
 // Stamps of different groups are unrelated, so each group has its own range of slots.
@@ -120,7 +120,8 @@ void ChangeTracker::record_changes(const ChangeView& view, const PlanReply& repl
   }
   Group& state = groups_[view.group];
   raise_word(state.head, stamp);
-  if (reply.snapshot > view.snapshot) store_checked(state.snapshot, reply.snapshot, get_generation(stamp));
+  if (reply.read_index > view.read_index)
+    store_checked(state.read_index, reply.read_index, get_generation(stamp));
 }
 
 }  // namespace batchstore::cache

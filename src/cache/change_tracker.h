@@ -23,7 +23,7 @@ struct ChangeView {
   GroupId group = 0;
   Stamp head = 0;  // Every change up to it is recorded.
   Generation generation;
-  CommitIndex snapshot{};  // At most the leader's commit index at `head`.
+  CommitIndex read_index{};  // At most the leader's commit index at `head`.
 };
 
 // Each slot holds the highest stamp at which a row with its hash has changed. Slots and heads only increase,
@@ -54,7 +54,7 @@ class ChangeTracker {
 
   struct alignas(kCacheLineBytes) Group {
     SharedWord head;
-    CheckedWords<CommitIndex> snapshot;
+    CheckedWords<CommitIndex> read_index;
     std::array<CheckedWords<Generation>, 7> generations;  // By number, modulo the size.
   };
 

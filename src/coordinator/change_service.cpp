@@ -15,7 +15,7 @@ ChangeService::ChangeService(const CommitLog& commits)
 bool ChangeService::is_continued(const PlanRequest& request) const {
   const CommitLog::Predecessor& predecessor = commits_.get_predecessor();
   return request.change_log_id != 0 && request.change_log_id == predecessor.change_log_id &&
-         request.cache_snapshot >= predecessor.stable_index;
+         request.cache_read_index >= predecessor.stable_index;
 }
 
 std::optional<uint64_t> ChangeService::find_cursor(const PlanRequest& request) const {

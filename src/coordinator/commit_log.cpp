@@ -24,7 +24,7 @@ void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables)
       continue;
     if (entry.holders.intersects(activated)) {
       BATCHSTORE_PROBE("leader.blocked_commit_announced");
-      append_commit(entry.commit, entry.holders, entry.copies - activated);
+      append_commit(entry.commit, entry.holders, entry.synced_holders - activated);
     } else if (entry.holders.intersects(unreachable_)) {
       blocked_entries_.push_back(entry);
     }
@@ -32,10 +32,10 @@ void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables)
 }
 
 CommitIndex CommitLog::append_commit(CommitEntry commit, const PositionSet& holders,
-                                     const PositionSet& copies) {
+                                     const PositionSet& synced_holders) {
   commit.index = ++commit_index_;
   BATCHSTORE_CHECK(static_cast<uint32_t>(commit_index_) != 0);
-  entries_.push_back({.commit = commit, .holders = holders, .copies = copies});
+  entries_.push_back({.commit = commit, .holders = holders, .synced_holders = synced_holders});
   auto& pins = pins_[{commit.row.table, commit.row.stripe}];
   auto* pin = std::ranges::find(pins, commit.row.slot, &RowPin::slot);
   if (pin == pins.end()) pin = &pins.emplace_back(RowPin{commit.row.slot});
@@ -64,7 +64,7 @@ uint32_t CommitLog::count_lacking_holders(const PositionSet& positions,
   uint32_t max_count = 0;
   const auto count_entry = [&](const Entry& entry) {
     uint32_t count = 0;
-    for (const Position holder : (entry.holders & positions) - entry.copies) {
+    for (const Position holder : (entry.holders & positions) - entry.synced_holders) {
       count += durable_indexes[holder] < entry.commit.index ? 1 : 0;
     }
     max_count = std::max(max_count, count);

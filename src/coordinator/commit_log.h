@@ -19,7 +19,7 @@ class CommitLog {
   struct Entry {
     CommitEntry commit;
     PositionSet holders;
-    PositionSet copies;  // Holders that were known to have the bytes on disk at the commit.
+    PositionSet synced_holders;  // Holders that were known to have the bytes on disk at the commit.
   };
 
   // The previous leader's log. This log begins with every row that it changed after `stable_index`.
@@ -35,7 +35,8 @@ class CommitLog {
   // Moves on to the first index of the view's epoch. Appends the blocked commits again if one of their
   // holders has become active.
   void start_epoch(const GroupView& view, const TableDirectory& tables);
-  CommitIndex append_commit(CommitEntry commit, const PositionSet& holders, const PositionSet& copies = {});
+  CommitIndex append_commit(CommitEntry commit, const PositionSet& holders,
+                            const PositionSet& synced_holders = {});
   // `observer` runs inside each append_commit.
   void set_commit_observer(std::function<void(const CommitEntry&)> observer) {
     observer_ = std::move(observer);

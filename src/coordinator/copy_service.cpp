@@ -146,7 +146,7 @@ void CopyService::send_load(const PlannedLoad& load) {
                    .record_bytes = static_cast<uint32_t>(table.record_bytes),
                    .is_holder = row.is_holder(load.location),
                    .min_version = row.version,
-                   .snapshot = group_.commits.get_commit_index()};
+                   .read_index = group_.commits.get_commit_index()};
   const PlanItem item{.stripe = row.key.stripe};
   group_.commits.list_pins(row.key.table, {&item, 1}, message.pins);
   for (const Grant grant : load.grants)

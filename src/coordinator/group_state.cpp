@@ -150,16 +150,17 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   if (!is_leading(now) || is_log_full || is_paused) return CommitDecision::kDeferred;
 
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
-  const bool has_quorum = ((holders & (active | unreachable)) - unit.copies).size() <= skip_limit;  // I1.
+  const bool has_quorum =
+      ((holders & (active | unreachable)) - unit.synced_holders).size() <= skip_limit;  // I1.
   for (const CommitEntry& entry : unit.entries) {
     if (has_quorum) {
-      commits.append_commit(entry, holders, unit.copies);
+      commits.append_commit(entry, holders, unit.synced_holders);
       if (!unit.is_roll_forward) continue;
       recovery.finish_roll_forward(entry.row);
       inherited_index = commits.get_commit_index();
     } else if (unit.is_roll_forward) {
       BATCHSTORE_PROBE("leader.roll_forward_awaits_holder");
-      recovery.add_synced_holders(entry.row, unit.copies);
+      recovery.add_synced_holders(entry.row, unit.synced_holders);
     }
   }
   return has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;

@@ -139,7 +139,7 @@ void PlanService::remove_closed_rows(PlanTask& task) const {
 void PlanService::fill_context(Round round, PlanReply& reply) const {
   reply.term = group_.view.term;
   reply.roster_epoch = group_.view.roster_epoch;
-  reply.snapshot = group_.commits.get_commit_index();
+  reply.read_index = group_.commits.get_commit_index();
   reply.round = round;
   reply.readable = group_.readable - group_.slow;
 }

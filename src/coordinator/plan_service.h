@@ -1,4 +1,4 @@
-// Plans the requests of one round together, and adds the snapshot, its pins and the changed cache hits.
+// Plans the requests of one round together, and adds the read index, its pins and the changed cache hits.
 #pragma once
 
 #include "coordinator/change_service.h"

@@ -217,14 +217,14 @@ void GroupRelay::check_leader() {
   const Duration now = context_.runtime.get_time();
   const Timing& timing = context_.config.timing;
   leader_.require_leader();
-  if (leader_.has_view() && !leader_.is_leader_doubted()) {
-    doubt_time_.reset();
+  if (leader_.has_view() && !leader_.is_leader_suspected()) {
+    suspicion_time_.reset();
     if (std::exchange(is_served_, true)) return;
     spdlog::info("serving group {} in term {}", group_, leader_.get_view().term);
     return on_change_();
   }
-  if (!doubt_time_) doubt_time_ = now;
-  if (!is_served_ || now - *doubt_time_ < timing.get_takeover_timeout() + timing.lease_duration) return;
+  if (!suspicion_time_) suspicion_time_ = now;
+  if (!is_served_ || now - *suspicion_time_ < timing.get_takeover_timeout() + timing.lease_duration) return;
   BATCHSTORE_PROBE("gateway.stopped_serving_group");
   spdlog::warn("not serving: {}", leader_.check_leader().message);
   is_served_ = false;

@@ -91,7 +91,7 @@ class GroupRelay final : private client::PlanStream {
   size_t window_bytes_;
   absl::btree_map<ConnectionId, WaitingViewRequest> view_requests_;
   bool is_served_ = false;
-  std::optional<Duration> doubt_time_;  // Since when the leader has been missing.
+  std::optional<Duration> suspicion_time_;  // Since when the leader has been missing.
   // Kept only for their capacity.
   std::vector<ClientSession*> answered_clients_;
   PlanRequestBatch batch_{.is_from_gateway = true};

@@ -25,10 +25,10 @@ struct CopyLoad {
   uint32_t record_bytes = 0;
   bool is_holder = false;  // The server receives the row's deltas, and must apply them to the copy.
   Version min_version = 0;
-  CommitIndex snapshot = 0;
+  CommitIndex read_index = 0;
   std::vector<Pin> pins;
   std::vector<CopySource> sources;
-  BATCHSTORE_FIELDS(copy, key, hash_id, row, record_bytes, is_holder, min_version, snapshot, pins, sources)
+  BATCHSTORE_FIELDS(copy, key, hash_id, row, record_bytes, is_holder, min_version, read_index, pins, sources)
 };
 
 // Also sent unrequested, when the server discards a copy.

@@ -18,17 +18,17 @@ enum class DigestKind : uint8_t {
   kUsedBuckets,
 };
 
-// Asks about the server's symbols at a stable snapshot.
+// Asks about the server's symbols at a stable read index.
 struct DigestRequest {
   static constexpr MessageType kType = MessageType::kDigestRequest;
   uint64_t request_id = 0;
   TableId table = 0;
   Position position = 0;
   Position requester = 0;
-  CommitIndex snapshot = 0;
+  CommitIndex read_index = 0;
   DigestKind kind = DigestKind::kBucketDigests;
   std::vector<uint64_t> buckets;
-  BATCHSTORE_FIELDS(request_id, table, position, requester, snapshot, kind, buckets)
+  BATCHSTORE_FIELDS(request_id, table, position, requester, read_index, kind, buckets)
 };
 
 struct DigestReply {

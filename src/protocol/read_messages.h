@@ -34,10 +34,11 @@ struct PlanRequest {
   uint32_t refusal_count = 0;              // Of earlier requests for these items, with kBusy.
   uint32_t remaining_rounds = UINT32_MAX;  // Until the call times out.
   uint64_t cache_id = 0;                   // Equal for the clients that share a cache.
-  // The position up to which the cache knows all changes, or zeros. cache_snapshot may be of an earlier one.
+  // The position up to which the cache knows all changes, or zeros. cache_read_index may be of an earlier
+  // one.
   uint64_t change_log_id = 0;
   uint64_t cache_cursor = 0;
-  CommitIndex cache_snapshot{};
+  CommitIndex cache_read_index{};
   std::vector<PlanItem> cached_items;  // Rows that the client needs only if they have changed since then.
   std::vector<PlanItem> items;         // A request with nothing to read is answered at once.
   std::vector<Position> excluded;
@@ -45,7 +46,7 @@ struct PlanRequest {
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   BATCHSTORE_FIELDS(table, creation_id, is_background, refusal_count, cache_id, change_log_id, cache_cursor,
-                    cache_snapshot, cached_items, items, excluded, allows_copies, excluded_servers)
+                    cache_read_index, cached_items, items, excluded, allows_copies, excluded_servers)
 };
 
 struct Grant {
@@ -112,7 +113,7 @@ struct PlanReply {
   bool is_unconfirmed = false;
   Epoch term = 0;
   Epoch roster_epoch = 0;  // GroupView::roster_epoch. Fetch the view if yours is older.
-  CommitIndex snapshot = 0;
+  CommitIndex read_index = 0;
   uint64_t change_log_id = 0;  // Never 0. Cursors are comparable only if their ids are equal.
   // The request named the previous leader's log, and this log has all changes after the request's position.
   bool continues_change_log = false;
@@ -129,7 +130,7 @@ struct PlanReply {
   std::vector<Grant> grants;
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
-  PositionSet readable;                // A hedge may read these positions, with the snapshot and the pins.
+  PositionSet readable;                // A hedge may read these positions, with the read index and the pins.
   BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, set_sizes, grants, pins,
                     copy_grants)
 };
@@ -159,16 +160,16 @@ struct ReadRequest {
   // Nobody awaits an item for longer than this after the start of its round. 0 means no limit.
   Duration lifetime{};
   Epoch term = 0;
-  CommitIndex snapshot = 0;
+  CommitIndex read_index = 0;
   std::vector<ReadItem> items;
   std::vector<Pin> pins;  // The plan's pins for these items; Pin::item indexes `items`.
   std::vector<CopyReadItem>
       copy_items;  // Of the other fields, only is_datagram, lifetime and term apply to these.
-  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, lifetime, term, snapshot, items,
+  BATCHSTORE_FIELDS(table, position, with_versions, is_datagram, is_hedge, lifetime, term, read_index, items,
                     pins, copy_items)
 };
 
-// Every row in the symbol is at a committed version: that of the snapshot, or a later one if the server has
+// Every row in the symbol is at a committed version: that of the read index, or a later one if the server has
 // already folded it. Symbols at different versions do not decode, which the row's hash detects.
 struct SymbolReply {
   static constexpr MessageType kType = MessageType::kSymbolReply;

@@ -67,9 +67,9 @@ struct CommitUnit {
   uint64_t sequence = 0;  // This and `prepare_epoch` are the DeltaUnit's.
   Epoch prepare_epoch = 0;
   bool is_roll_forward = false;
-  PositionSet copies;  // The holders that have synced it.
+  PositionSet synced_holders;  // The holders that have synced it.
   absl::InlinedVector<CommitEntry, 1> entries;
-  BATCHSTORE_FIELDS(sequence, prepare_epoch, is_roll_forward, copies, entries)
+  BATCHSTORE_FIELDS(sequence, prepare_epoch, is_roll_forward, synced_holders, entries)
 };
 
 // From a primary to the leader. A unit that is not answered before the next Fence has not committed.

@@ -84,7 +84,7 @@ byte log_term;         /* The gateway's copy. */
 byte log_first_cursor;
 byte log_cursor;
 byte log_changes;
-byte gateway_snapshot;
+byte gateway_read_index;
 
 byte route_term = 1;
 byte sent_id;
@@ -126,7 +126,7 @@ inline list_changes() {
   if
   :: message_term == route_term -> reply.request_cursor = message_cursor
   :: message_term == 1 && route_term == 2 &&
-     (message_cursor >= successor_base || (!HAS_RULE(CONTINUE_PER_CACHE) && gateway_snapshot >= successor_base)) ->
+     (message_cursor >= successor_base || (!HAS_RULE(CONTINUE_PER_CACHE) && gateway_read_index >= successor_base)) ->
      reply.request_cursor = successor_base
   :: else -> reply.request_cursor = NONE
   fi
@@ -151,7 +151,7 @@ inline copy_changes() {
   IF(log_term != route_term || (reply.listed_from > log_cursor && HAS_RULE(DISCARD_AT_GAP)))
     log_first_cursor = reply.listed_from; log_changes = 0
   END;
-  IF(!HAS_RULE(CONTINUE_PER_CACHE) && route_term == 1) gateway_snapshot = reply.cursor END;
+  IF(!HAS_RULE(CONTINUE_PER_CACHE) && route_term == 1) gateway_read_index = reply.cursor END;
   log_term = route_term;
   log_cursor = reply.cursor;
   log_changes = log_changes | CHANGES(reply.listed_from, reply.cursor)

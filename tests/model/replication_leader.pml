@@ -288,7 +288,7 @@ inline plan_delayed_read() {
   d_step {
     l == CURRENT && LEADER.row_state == OPEN && delayed_plan.term == 0 && committed_version != 0 ->
     delayed_plan.term = LEADER.term;
-    delayed_plan.snapshot = LEADER.commit_index;
+    delayed_plan.read_index = LEADER.commit_index;
     delayed_plan.pins = LEADER.pins;
     delayed_plan.servers = LEADER_VIEW.in_sync;
     delayed_plan.minimum_version = committed_version

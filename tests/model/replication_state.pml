@@ -123,7 +123,7 @@ typedef Leader {
 
 typedef Plan {
   byte term;
-  byte snapshot;
+  byte read_index;
   byte pins;
   byte servers;
   byte minimum_version
@@ -158,20 +158,20 @@ hidden byte has_single_history, is_read_fresh, is_commit_durable, is_delta_retai
    CONTAINS(views[sessions[holder].epoch].in_sync, holder))
 
 /* Sets `version` to the result of a read, and is_satisfied to false if the holder refuses the read. */
-inline read_version(holder, read_snapshot, read_pins) {
+inline read_version(holder, at_index, read_pins) {
   version = disks[holder].symbol;
   FOR_EACH_DELTA(d) {
-    IF(CONTAINS(read_pins, d) || (disks[holder].indexes[d] != 0 && disks[holder].indexes[d] <= read_snapshot))
+    IF(CONTAINS(read_pins, d) || (disks[holder].indexes[d] != 0 && disks[holder].indexes[d] <= at_index))
       version = version | GET_VERSION(d)
     END
   }
   is_satisfied = IS_SUBSET(version, disks[holder].symbol | disks[holder].stored)
 }
 
-inline check_plan(plan_term, plan_snapshot, plan_pins, plan_servers, plan_minimum_version) {
+inline check_plan(plan_term, plan_read_index, plan_pins, plan_servers, plan_minimum_version) {
   FOR_EACH_HOLDER(i) {
     IF(CONTAINS(plan_servers, i) && SERVES_READS(i, plan_term))
-      read_version(i, plan_snapshot, plan_pins);
+      read_version(i, plan_read_index, plan_pins);
       is_read_fresh =
           !is_satisfied || (IS_SUBSET(plan_minimum_version, version) && IS_SUBSET(version, committed_version));
       assert(is_read_fresh)
@@ -188,7 +188,7 @@ inline check_properties() {
                  committed_version)
     END
   }
-  check_plan(delayed_plan.term, delayed_plan.snapshot, delayed_plan.pins, delayed_plan.servers,
+  check_plan(delayed_plan.term, delayed_plan.read_index, delayed_plan.pins, delayed_plan.servers,
              delayed_plan.minimum_version);
 
   FOR_EACH_DELTA(d) {

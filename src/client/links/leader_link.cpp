@@ -91,7 +91,8 @@ void LeaderLink::send_plan_requests(PlanRequestBatch& batch) {
 // A gateway follows a new leader on the same connection, and the commit indexes of a cluster that was
 // restored from a copy are unrelated to the earlier ones.
 void LeaderLink::record_plan(const PlanReply& plan) {
-  is_direct() || plan.change_log_id == view_.leader_id ? record_commit_index(plan.snapshot) : refresh_view();
+  is_direct() || plan.change_log_id == view_.leader_id ? record_commit_index(plan.read_index)
+                                                       : refresh_view();
 }
 
 void LeaderLink::refresh_view() {
@@ -111,7 +112,7 @@ void LeaderLink::record_commit_index(CommitIndex index) {
 
 Status LeaderLink::check_leader() const {
   if (uses_coordinators()) {
-    if (!is_leader_doubted()) return {};
+    if (!is_leader_suspected()) return {};
   } else if (Status status = context_.gateways->check_gateway();
              !status.ok() || !gateway_wait_start_ ||
              context_.runtime.get_time() - *gateway_wait_start_ < kLeaderSilenceTimeout) {
@@ -129,7 +130,7 @@ bool LeaderLink::is_awaiting_leader() const {
                                 (is_direct() && plans_->has_open_requests()));
 }
 
-bool LeaderLink::is_leader_doubted() const {
+bool LeaderLink::is_leader_suspected() const {
   return leader_ == nullptr || is_leader_recovering_ ||
          (is_awaiting_leader() && context_.runtime.get_time() - silence_start_ >= kLeaderSilenceTimeout);
 }
@@ -149,7 +150,7 @@ void LeaderLink::schedule_check(Duration delay) {
 
 void LeaderLink::run_check() {
   if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
-  if (is_leader_doubted()) {
+  if (is_leader_suspected()) {
     for (CoordinatorLink& coordinator : coordinators_) send_probe(coordinator);
   } else if (needs_view_) {
     send_probe(*leader_);

@@ -9,7 +9,7 @@
 
 namespace batchstore::client {
 
-// A leader that is silent or answers kRetry is doubted. It keeps its requests, since it may only be slow,
+// A leader that is silent or answers kRetry is suspected. It keeps its requests, since it may only be slow,
 // while every coordinator is probed with a ViewRequest. The requests move when another one answers as leader,
 // or announces its election.
 //
@@ -29,7 +29,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   // Returns whether requests can be sent. If not, searches for a leader while any call is in progress.
   bool require_leader();
   bool has_leader() const { return leader_ != nullptr; }
-  bool is_leader_doubted() const;
+  bool is_leader_suspected() const;
 
   // Requires a leader. Sets request.request_id. `on_reply` runs once, never inside this call.
   template <typename Request>

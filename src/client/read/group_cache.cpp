@@ -53,7 +53,7 @@ cache::ChangeView GroupCache::prepare_request(ReadBatch& batch, PlanRequest& req
   request.cache_id = cache_->id;
   request.change_log_id = view.generation.change_log_id;
   request.cache_cursor = view.get_cursor();
-  request.cache_snapshot = view.snapshot;
+  request.cache_read_index = view.read_index;
   request.cached_items.clear();
   if (!batch.get_options().uses_cache) return view;
 

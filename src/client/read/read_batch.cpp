@@ -176,7 +176,7 @@ void ReadBatch::begin_reading(const PlanReply& reply, const GroupView& view, Dur
     attempt.set_size = static_cast<uint16_t>(reads_.size() - attempt.first_read);
   }
   plan.term = reply.term;
-  plan.snapshot = reply.snapshot;
+  plan.read_index = reply.read_index;
   plan.round = reply.round;
   plan.readable = reply.readable;
   plan.pins = reply.pins;

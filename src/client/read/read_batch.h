@@ -35,7 +35,7 @@ struct UnconfirmedRow {
 // What a batch keeps of its plan, for its reads and their hedges.
 struct BatchPlan {
   Epoch term = 0;
-  CommitIndex snapshot = 0;
+  CommitIndex read_index = 0;
   Round round = 0;
   PositionSet readable;
   std::vector<Pin> pins;

@@ -11,7 +11,7 @@ constexpr size_t kInlineRequestBytes = 512;
 
 auto get_shared_fields(const ReadRequest& request) {
   return std::tie(request.table, request.position, request.with_versions, request.is_hedge, request.term,
-                  request.snapshot);
+                  request.read_index);
 }
 
 size_t count_reads(const ReadRequest& request) { return request.items.size() + request.copy_items.size(); }
@@ -41,7 +41,7 @@ void ReadSender::send_reads(ReadBatch& batch, const Options& options,
   request_.table = batch.get_options().table->spec.id;
   request_.with_versions = batch.get_options().with_versions;
   request_.is_hedge = options.first_read != 0;
-  request_.snapshot = batch.plan.snapshot;
+  request_.read_index = batch.plan.read_index;
   for (const ServerId server : used_servers_) send_server_reads(batch, server, options);
 }
 

@@ -41,7 +41,7 @@ void CopyLoader::start_load(CopyLoad message, RecordCallback on_record) {
     ReadRequest request{.table = message.key.table,
                         .position = source.position,
                         .term = source.term,
-                        .snapshot = message.snapshot};
+                        .read_index = message.read_index};
     if (source.is_copy) {
       request.copy_items = {{tag, source.round, message.copy, message.min_version}};
     } else {

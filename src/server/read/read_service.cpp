@@ -22,7 +22,7 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   start_copy_reads(connection, now);
   if (request_.items.empty()) return request_.pins.empty();
   // The plan's view may have switched the table to a snapshot.
-  const bool may_be_restored = get_stamp_epoch(request_.snapshot) > context_.get_epoch() &&
+  const bool may_be_restored = get_stamp_epoch(request_.read_index) > context_.get_epoch() &&
                                context_.state.get_view().has_pending_restore(request_.table);
   const ReplyCode access =
       may_be_restored ? ReplyCode::kRetry : check_access(request_.table, request_.position);
@@ -34,7 +34,7 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
     Read read{connection,
               item.tag,
               {request_.table, item.stripe},
-              request_.snapshot,
+              request_.read_index,
               now,
               request_.position,
               request_.with_versions,
@@ -180,7 +180,7 @@ void ReadService::send_symbol(const Read& read, const TableEntry& table, Bytes s
   Bytes symbol = stored;
   if (stored.empty() || !read.pins.empty() || ledger.has_deltas(read.stripe)) {
     copy_symbol(table, stored, symbol_);
-    if (!ledger.advance_to_snapshot(table, read.stripe.stripe, read.snapshot, read.pins, symbol_)) {
+    if (!ledger.advance_to_read_index(table, read.stripe.stripe, read.read_index, read.pins, symbol_)) {
       BATCHSTORE_PROBE("server.read_refused_for_missing_delta");
       return send_error(read, ReplyCode::kUnavailable);
     }

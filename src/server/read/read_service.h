@@ -1,4 +1,4 @@
-// Answers ReadRequests: each item passes the round gate, and is served as of its plan's snapshot.
+// Answers ReadRequests: each item passes the round gate, and is served as of its plan's read index.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -29,7 +29,7 @@ class ReadService {
     ConnectionId connection = 0;
     uint64_t tag = 0;
     StripeKey stripe;
-    CommitIndex snapshot = 0;
+    CommitIndex read_index = 0;
     Duration arrival_time{};
     Position position = 0;
     bool with_versions = false;

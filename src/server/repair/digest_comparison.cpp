@@ -27,7 +27,7 @@ void DigestComparison::start(const TableEntry& table, std::span<const uint64_t> 
   DigestRequest request{.request_id = request_id_,
                         .table = table.spec.id,
                         .requester = own_position,
-                        .snapshot = context_.state.get_stable_index(),
+                        .read_index = context_.state.get_stable_index(),
                         .kind = kind};
   for (const auto& [peer, indexes] : awaited_) {
     if (peer == own_position) continue;

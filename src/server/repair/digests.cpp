@@ -11,11 +11,11 @@ using ValuesCallback = absl::AnyInvocable<void(std::vector<uint64_t>)>;
 
 // XORs the retained deltas of a bucket into `digests`, which has one element or one per stripe.
 void add_retained_deltas(const ServerContext& context, TableId table, uint64_t bucket,
-                         uint32_t bucket_stripes, CommitIndex snapshot, std::span<uint64_t> digests) {
+                         uint32_t bucket_stripes, CommitIndex read_index, std::span<uint64_t> digests) {
   const StripeId first = bucket * bucket_stripes;
   context.state.get_ledger().visit_deltas(
       {table, first}, {table, first + bucket_stripes - 1}, [&](const RowKey& row, const Delta& delta) {
-        if (delta.absorption == Absorption::kAbsorbed || delta.is_pending() || delta.first_index > snapshot)
+        if (delta.absorption == Absorption::kAbsorbed || delta.is_pending() || delta.first_index > read_index)
           return;
         // The stored symbol may or may not contain a fetched or rolled-forward delta. A wrong guess could
         // match the error of the asking server, whereas a random digest makes it decode the symbol.
@@ -30,7 +30,7 @@ bool can_answer(const ServerContext& context, const DigestRequest& request) {
   return context.session.is_serving() && request.position == context.state.get_position() &&
          table != nullptr && context.state.is_table_complete(*table) &&
          !context.state.has_unfinished_restore(request.table) &&
-         context.state.get_applied_index() >= request.snapshot;
+         context.state.get_applied_index() >= request.read_index;
 }
 
 std::vector<uint64_t> list_used_buckets(const ServerContext& context, const SymbolStore& store,
@@ -68,7 +68,7 @@ std::vector<uint64_t> compute_bucket_digests(const ServerContext& context, const
     if (!store.list_lost_tags(request.table, bucket).empty())
       digest = context.environment.runtime.generate_random();
     add_retained_deltas(context, request.table, bucket, table.placement.get_bucket_stripes(),
-                        request.snapshot, {&digest, 1});
+                        request.read_index, {&digest, 1});
   }
   return digests;
 }
@@ -89,14 +89,14 @@ void read_tags(const ServerContext& context, SymbolStore& store, const TableEntr
         std::span(collection->tags).subspan(index * bucket_stripes, bucket_stripes);
     const uint64_t bucket = request.buckets[index];
     auto on_read = [=, &context, &store, id = request.table,
-                    snapshot = request.snapshot](std::span<const uint64_t> tags) {
+                    read_index = request.read_index](std::span<const uint64_t> tags) {
       std::ranges::copy(tags, output.begin());
       for (size_t offset = tags.size(); offset < output.size(); ++offset) {
         const StripeId stripe = bucket * bucket_stripes + offset;
         if (store.find_next_symbol(id, stripe) == stripe)
           output[offset] = context.environment.runtime.generate_random();
       }
-      add_retained_deltas(context, id, bucket, bucket_stripes, snapshot, output);
+      add_retained_deltas(context, id, bucket, bucket_stripes, read_index, output);
       if (--collection->remaining_count == 0) collection->on_tags(std::move(collection->tags));
     };
     store.read_bucket_tags(request.table, bucket, std::move(on_read));

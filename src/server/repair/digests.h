@@ -1,4 +1,4 @@
-// Digests of a server's symbols at a snapshot. The digests of one bucket form a codeword, so a server that
+// Digests of a server's symbols at a read index. The digests of one bucket form a codeword, so a server that
 // is up to date has the XOR of the digests of any of its recovery sets.
 #pragma once
 

@@ -284,10 +284,10 @@ bool DeltaLedger::advance_rows(const TableEntry& table, StripeId stripe, Mutable
   return true;
 }
 
-bool DeltaLedger::advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
-                                      std::span<const Pin> pins, MutableBytes symbol) const {
+bool DeltaLedger::advance_to_read_index(const TableEntry& table, StripeId stripe, CommitIndex read_index,
+                                        std::span<const Pin> pins, MutableBytes symbol) const {
   const bool is_complete = advance_rows(table, stripe, symbol, [&](Slot slot, const DeltaChain& chain) {
-    Version target = chain.find_version_at(snapshot);
+    Version target = chain.find_version_at(read_index);
     for (const Pin& pin : pins) {
       if (pin.slot == slot) target = std::max(target, pin.version);
     }

@@ -61,10 +61,10 @@ class DeltaLedger {
   // Returns the highest index of a delta that has been erased after its fold.
   CommitIndex get_retired_index() const { return retired_index_; }
 
-  // Advances each row of the stored `symbol` to its version at `snapshot`, or to its pin if that is newer.
+  // Advances each row of the stored `symbol` to its version at `read_index`, or to its pin if that is newer.
   // A row that is already newer stays. Returns false if a delta is not here.
-  bool advance_to_snapshot(const TableEntry& table, StripeId stripe, CommitIndex snapshot,
-                           std::span<const Pin> pins, MutableBytes symbol) const;
+  bool advance_to_read_index(const TableEntry& table, StripeId stripe, CommitIndex read_index,
+                             std::span<const Pin> pins, MutableBytes symbol) const;
   // Likewise, to each row's newest committed version from before `epoch`.
   bool advance_before_epoch(const TableEntry& table, StripeId stripe, Epoch epoch, MutableBytes symbol) const;
   // Likewise, to each row's newest version that has been stable since `time`.

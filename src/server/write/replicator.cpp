@@ -151,7 +151,7 @@ void Replicator::resend_lost_datagrams() {
     if (unit.start_time > loss_time) break;
     if (unit.is_requested || unit.datagram_recipients.empty()) continue;
     BATCHSTORE_PROBE("primary.datagrams_resent");
-    unit.recipients -= std::exchange(unit.datagram_recipients, {}) - unit.commit.copies;
+    unit.recipients -= std::exchange(unit.datagram_recipients, {}) - unit.commit.synced_holders;
     schedule_resend();
   }
 }
@@ -180,7 +180,7 @@ void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply
       datagram_latency_ =
           std::max(context_.get_time() - unit.start_time, datagram_latency_ - datagram_latency_ / 64);
     if (is_copy) {
-      unit.commit.copies.insert(holder);
+      unit.commit.synced_holders.insert(holder);
       request_commit_if_ready(unit);
     } else {
       unit.recipients.erase(holder);
@@ -191,10 +191,11 @@ void Replicator::handle_prepare_reply(Position holder, const PrepareReply& reply
 
 void Replicator::request_commit_if_ready(Unit& unit) {
   if (unit.is_requested || !context_.session.is_following()) return;
-  const PositionSet lacking = unit.holders - unit.commit.copies;
+  const PositionSet lacking = unit.holders - unit.commit.synced_holders;
   const size_t awaited_count = (lacking & context_.state.get_active()).size();
   const size_t skipped_count = awaited_count + (lacking & context_.state.get_unreachable()).size();
-  // A roll-forward that only unreachable holders lack cannot commit, but its copies permit promotions.
+  // A roll-forward that only unreachable holders lack cannot commit, but its synced holders permit
+  // promotions.
   const size_t skip_limit = context_.session.get_admission().skip_limit;
   if (awaited_count != 0 && skipped_count > skip_limit) {
     if (unit.datagram_recipients.size() >= kMinBatchedHolders / 2 && skipped_count > 2 * skip_limit)
@@ -258,7 +259,7 @@ void Replicator::start_epoch(bool is_continuous) {
   for (auto& [sequence, unit] : units_) {
     BATCHSTORE_PROBE("primary.unit_survived_view");
     unit.is_requested = false;
-    unit.commit.copies -= returned;
+    unit.commit.synced_holders -= returned;
     unit.recipients -= returned;
     schedule_resend();
   }
@@ -299,7 +300,7 @@ void Replicator::start_roll_forwards() {
 void Replicator::handle_disconnect(Position holder) {
   resume_times_[holder] = context_.get_time() + context_.get_timing().heartbeat_interval;
   for (auto& [sequence, unit] : units_) {
-    if (unit.commit.copies.contains(holder)) continue;
+    if (unit.commit.synced_holders.contains(holder)) continue;
     unit.recipients.erase(holder);
     schedule_resend();
   }
@@ -310,7 +311,7 @@ PositionSet Replicator::get_stalled_holders() const {
   PositionSet stalled;
   for (const auto& [sequence, unit] : units_) {
     if (unit.start_time > stall_time) break;
-    if (!unit.is_requested) stalled |= unit.holders - unit.commit.copies;
+    if (!unit.is_requested) stalled |= unit.holders - unit.commit.synced_holders;
   }
   stalled.erase(context_.state.get_position());
   return stalled & context_.state.get_active();

@@ -23,7 +23,8 @@ void RowLoader::read_own_symbol(const Load& load) {
 Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
   Buffer symbol;
   copy_symbol(table, stored, symbol);
-  if (!context_.state.get_ledger().advance_to_snapshot(table, load.key.stripe, kMaxCommitIndex, {}, symbol)) {
+  if (!context_.state.get_ledger().advance_to_read_index(table, load.key.stripe, kMaxCommitIndex, {},
+                                                         symbol)) {
     return {};
   }
   symbol.resize(table.record_bytes);

@@ -53,13 +53,13 @@ TEST_F(DatagramRead, IsRepeatedAfterItsLifetimeIfNoHedgeCanReplaceIt) {
 class PlansArriveTogether : public DatagramRead {
  protected:
   // Answers the plans of two lookups of one row in one turn. The second pins the row.
-  std::vector<Sent<ReadRequest>> answer_two_plans(CommitIndex second_snapshot) {
+  std::vector<Sent<ReadRequest>> answer_two_plans(CommitIndex second_read_index) {
     network_.datagram_capacity = 8000;
     start_lookup({kRow});
     start_lookup({kRow});
     const auto plans = network_.take_messages<PlanRequest>();
     PlanReply second = make_plan(plans.at(1).message);
-    second.snapshot = second_snapshot;
+    second.read_index = second_read_index;
     second.pins.push_back({0, placement_.locate_row(kRow).slot, 1});
     network_.deliver_message(plans[0].connection, make_plan(plans[0].message));
     network_.deliver_message(plans[1].connection, second);
@@ -77,11 +77,11 @@ TEST_F(PlansArriveTogether, TheirReadsShareADatagram) {
   for (const PendingCall& call : calls_) expect_rows(call);
 }
 
-TEST_F(PlansArriveTogether, ReadsAtDifferentSnapshotsStaySeparate) {
+TEST_F(PlansArriveTogether, ReadsAtDifferentReadIndexesStaySeparate) {
   const auto reads = answer_two_plans(commit_index_ + 1);
   ASSERT_EQ(reads.size(), 2);
-  EXPECT_EQ(reads[0].message.snapshot, commit_index_);
-  EXPECT_EQ(reads[1].message.snapshot, commit_index_ + 1);
+  EXPECT_EQ(reads[0].message.read_index, commit_index_);
+  EXPECT_EQ(reads[1].message.read_index, commit_index_ + 1);
 }
 
 TEST_F(DatagramRead, DoesNotWaitForAnUnansweredPlan) {

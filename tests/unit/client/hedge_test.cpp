@@ -46,7 +46,7 @@ TEST_F(Hedge, NeedsNoPlanAndIgnoresTheLateReply) {
   EXPECT_TRUE(network_.take_messages<PlanRequest>().empty());
 }
 
-TEST_F(Hedge, UsesTheReadablePositionsSnapshotAndPinsOfItsPlan) {
+TEST_F(Hedge, UsesTheReadablePositionsReadIndexAndPinsOfItsPlan) {
   start_client();
   for (int index = 0; index < 10; ++index) {
     start_lookup({kRow});
@@ -61,7 +61,7 @@ TEST_F(Hedge, UsesTheReadablePositionsSnapshotAndPinsOfItsPlan) {
     ASSERT_FALSE(hedges.empty());
     for (const auto& hedge : hedges) {
       EXPECT_NE(hedge.message.position, unreadable);
-      EXPECT_EQ(hedge.message.snapshot, plan.snapshot);
+      EXPECT_EQ(hedge.message.read_index, plan.read_index);
       EXPECT_EQ(hedge.message.pins.at(0).version, 9);
     }
     answer_reads(hedges);

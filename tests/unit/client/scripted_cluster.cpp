@@ -51,7 +51,7 @@ PlanReply ScriptedCluster::make_plan(const PlanRequest& request) const {
   PlanReply reply{.request_id = request.request_id,
                   .term = view_.term,
                   .roster_epoch = view_.roster_epoch,
-                  .snapshot = commit_index_,
+                  .read_index = commit_index_,
                   .change_log_id = change_log_id_,
                   .cache_cursor = changes_.size()};
   if (request.change_log_id == change_log_id_)

@@ -56,9 +56,9 @@ class GroupFixture : public testing::Test {
     group_.advance_watermarks(kNow);
   }
 
-  CommitDecision commit_write(const PositionSet& copies) {
+  CommitDecision commit_write(const PositionSet& synced_holders) {
     return group_.commit_unit({.prepare_epoch = kTerm,
-                               .copies = copies,
+                               .synced_holders = synced_holders,
                                .entries = {{.row = kRow, .version = make_stamp(kTerm, 1)}}},
                               kNow);
   }

@@ -93,7 +93,7 @@ TEST_F(GroupStateTest, KeepsARowClosedAndTheStableIndexBackUntilItsRollForward) 
   EXPECT_EQ(group_.commits.get_stable_index(), 0);
   EXPECT_EQ(group_.recovery.get_roll_forwards().at(kRow).source, 0);
   const CommitUnit unit{.is_roll_forward = true,
-                        .copies = make_range(0, 12),
+                        .synced_holders = make_range(0, 12),
                         .entries = {{.row = kRow, .version = kOldVersion}}};
   EXPECT_EQ(group_.commit_unit(unit, kNow), CommitDecision::kCommitted);
   EXPECT_FALSE(is_row_closed());
