@@ -20,13 +20,9 @@ if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
   add_simulation(simplex31 --layout simplex31 --count 2)
   return()
 endif()
-# About 1 seed in 100 or fewer reaches each of these, so only a long run requires them.
-set(rare_probes catalog.overtaken_request coordinator.lease_expired
-                client.verification_failed copy.delta_missing copy.memory_full
-                delta.marked_unstable delta.pending_replaced
-                detector.partition_side_evicted membership.promotion_awaits_holder primary.load_from_later_epoch
-                recovery.stable_index_unconfirmed server.old_fence_refused
-                server.read_refused_for_missing_delta snapshot.copied_before_repair snapshot.fold_awaits_space
+# At most about 1 seed in 70 reaches each of these, so only a long run requires them. Any other probe needs 1 in 50.
+set(rare_probes catalog.overtaken_request client.verification_failed coordinator.lease_expired
+                primary.load_from_later_epoch server.old_fence_refused snapshot.copied_before_repair
                 storage.direct_read storage.stale_slot)
 add_small_simulation(--count 500 --require-probes --optional-probes ${rare_probes})
 foreach(layout simplex31 simplex63 simplex127 simplex15,simplex15 parity3,parity3,parity3,parity3,parity3)

@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Disk
   cluster.set_frame_hook([this](const FrameInfo& info) { return inspect_frame(info); });
   schedule_fault();
   if (mode == FaultMode::kOutage) schedule_outage();
+  if (mode != FaultMode::kSurvivable && random_.draw_boolean(0.5)) interrupt_import_parts();
 }
 
 void FaultInjector::choose_victims() {
@@ -77,7 +78,7 @@ void FaultInjector::choose_faults() {
   permit_faults(is_unlimited(),
                 {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
                  &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,
-                 &Self::hold_message_type, &Self::fill_all_disks});
+                 &Self::hold_message_type, &Self::fill_all_disks, &Self::interrupt_roll_forward});
   permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(), {&Self::corrupt_log});
   random_.shuffle_elements(permitted);
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
@@ -88,11 +89,17 @@ void FaultInjector::choose_faults() {
   faults_ = std::move(permitted);
 }
 
+void FaultInjector::schedule_while_active(Duration delay, Callback callback) {
+  cluster_.world.events.schedule_after(delay,
+                                       [is_active = is_active_, callback = std::move(callback)]() mutable {
+                                         if (*is_active) callback();
+                                       });
+}
+
 void FaultInjector::schedule_fault() {
   if (faults_.empty()) return;
   const Duration delay = random_.draw_duration({}, 2 * mean_fault_interval_);
-  cluster_.world.events.schedule_after(delay, [this, is_active = is_active_] {
-    if (!*is_active) return;
+  schedule_while_active(delay, [this] {
     schedule_fault();
     // A trigger that has not fired by now becomes an ordinary fault.
     if (std::exchange(trigger_type_, std::nullopt) || random_.draw_boolean(0.5)) {
@@ -110,16 +117,17 @@ FrameAction FaultInjector::inspect_frame(const FrameInfo& info) {
       (held_frames_->second == info.source || held_frames_->second == info.destination)) {
     return FrameAction::kHold;
   }
+  for (const FrameHook* hook : {&roll_forward_hook_, &import_hook_}) {
+    if (*hook && (*hook)(info) == FrameAction::kReset) return FrameAction::kReset;
+  }
   if (trigger_type_ == type) {
     trigger_type_.reset();
     const std::string host(random_.draw_element({info.source, info.destination}));
-    cluster_.world.events.schedule_after(random_.draw_log_duration(1us, 2ms),
-                                         [this, is_active = is_active_, host] {
-                                           if (!*is_active) return;
-                                           trigger_host_ = host;
-                                           (this->*random_.draw_element(faults_))();
-                                           trigger_host_.clear();
-                                         });
+    schedule_while_active(random_.draw_log_duration(1us, 2ms), [this, host] {
+      trigger_host_ = host;
+      (this->*random_.draw_element(faults_))();
+      trigger_host_.clear();
+    });
   }
   return FrameAction::kDeliver;
 }
@@ -128,9 +136,7 @@ void FaultInjector::schedule_undo(const std::string& description, Callback undo)
   undos_.emplace(++undo_count_, std::move(undo));
   spdlog::info("fault {}: {}", undo_count_, description);
   const Duration duration = random_.draw_log_duration(max_fault_duration_ / 100, max_fault_duration_);
-  cluster_.world.events.schedule_after(duration, [this, is_active = is_active_, number = undo_count_] {
-    if (*is_active) run_undo(number);
-  });
+  schedule_while_active(duration, [this, number = undo_count_] { run_undo(number); });
 }
 
 void FaultInjector::run_undo(uint64_t number) {

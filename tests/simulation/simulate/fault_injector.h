@@ -40,6 +40,8 @@ class FaultInjector {
   bool is_unlimited() const { return mode_ == FaultMode::kUnlimited || mode_ == FaultMode::kOutage; }
   void choose_victims();
   void choose_faults();
+  // `callback` does not run after end_faults.
+  void schedule_while_active(Duration delay, Callback callback);
   void schedule_fault();
   FrameAction inspect_frame(const FrameInfo& info);
 
@@ -86,6 +88,10 @@ class FaultInjector {
   void restore_archived_disk(ServerId id);
   void lose_symbol_writes();
   bool may_lose_data(ServerId id) const { return std::ranges::count(damaged_servers_, id) != 0; }
+  // In staged_faults.cpp.
+  void interrupt_roll_forward();
+  void restart_leaders();
+  void interrupt_import_parts();
   // In outage_faults.cpp.
   void schedule_outage();
   // Lasts until the next outage, or the end of the phase.
@@ -125,6 +131,8 @@ class FaultInjector {
   std::optional<MessageType> trigger_type_;
   std::string trigger_host_;
   std::optional<std::pair<MessageType, std::string>> held_frames_;  // The type, and the host at either end.
+  FrameHook roll_forward_hook_;
+  FrameHook import_hook_;
   // Scheduled events outlive the injector, and do nothing once this is false.
   std::shared_ptr<bool> is_active_ = std::make_shared<bool>(true);
 };

@@ -12,11 +12,10 @@ void FaultInjector::schedule_outage() {
   // Mostly long enough for a takeover, the evictions and some writes.
   const Duration delay =
       random_.draw_boolean(0.25) ? random_.draw_log_duration(20ms, 1s) : random_.draw_duration(500ms, 2500ms);
-  cluster_.world.events.schedule_after(random_.draw_duration({}, delay), [this, is_active = is_active_] {
-    if (*is_active && random_.draw_boolean(0.8)) archive_disk();
+  schedule_while_active(random_.draw_duration({}, delay), [this] {
+    if (random_.draw_boolean(0.8)) archive_disk();
   });
-  cluster_.world.events.schedule_after(delay, [this, is_active = is_active_] {
-    if (!*is_active) return;
+  schedule_while_active(delay, [this] {
     start_outage();
     schedule_outage();
   });

@@ -66,6 +66,8 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   options.read_budget = random.draw_element({0, 0, 500, 5000});
   options.max_drift_ppm = random.draw_element<int64_t>({0, 100, kMaxDriftPpm});
   options.timing = draw_timing(random);
+  // A large group scrubs about as many symbols per second as a small one.
+  options.timing.scrub_period *= std::max(1U, parameters.position_count / kMaxSmallGroupSize);
   options.limits = draw_limits(random);
   if (parameters.position_count <= kMaxSmallGroupSize && random.draw_boolean(0.15))
     options.added_group_count = 1;

@@ -31,7 +31,8 @@ Workload::Workload(SimulatedCluster& cluster)
                                cluster.config.group_count;
   if (has_added_group || random_.draw_boolean(0.5))
     workers_.push_back({&cluster.clients.front(), true, 0, 1s});
-  if (cluster.config.read_budget != 0 && random_.draw_boolean(0.3)) {
+  // Only several groups can lend rounds to each other, and few seeds have them.
+  if (cluster.config.read_budget != 0 && random_.draw_boolean(cluster.config.group_count > 1 ? 0.6 : 0.2)) {
     const Duration think_time = cluster.config.read_budget > 1000 ? 100ms : 40ms;
     workers_.push_back({.client = &cluster.add_client({.cache_bytes = 0}),
                         .max_think_time = think_time,
