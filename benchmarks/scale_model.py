@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import Any
 
 SERVER_COUNT = 480
-START_DELAY_SECONDS = 7  # Release 0.4.0 needs it to connect.
+START_DELAY_SECONDS = 5
+LEGACY_START_DELAY_SECONDS = 20  # Before 0.5.0, each worker opens a TCP connection to each server.
 LOOKUPS = "--zipf 1.1 --update-rate 200 --cache-bytes 0 --rate"
 CACHES = "--zipf 1.1 --update-rate 200 --cache-bytes 25165824 --workers-per-host 8 --rate"
 CASES = {
@@ -25,6 +26,7 @@ CASES = {
     "roofline": f"{LOOKUPS} 290000",
     "overload": f"{LOOKUPS} 600000",
     "caches": f"{CACHES} 800000",
+    "caches_busy": f"{CACHES} 1000000",
     "caches_high": f"{CACHES} 1200000",
     "tenfold_updates": "--zipf 1.1 --update-rate 2000 --cache-bytes 0 --rate 150000",
 }
@@ -58,6 +60,8 @@ class ScaleModel:
         self.executable = executable
         self.directory = directory
         self.bench = ("bench", "--cluster", directory / "cluster.toml", "--rows", 200_000)
+        version = tuple(map(int, self.run_command("--version").split(b".")[:2]))
+        self.start_delay_seconds = START_DELAY_SECONDS if version >= (0, 5) else LEGACY_START_DELAY_SECONDS
 
     def start_command(self, *arguments: object) -> "subprocess.Popen[bytes]":
         return subprocess.Popen([self.executable, *map(str, arguments)], stdout=subprocess.PIPE)
@@ -72,7 +76,7 @@ class ScaleModel:
         return sum(group["evictions"] for group in status["groups"])
 
     def run_case(self, options: str, seconds: int) -> dict[str, Any]:
-        start_time = time.time() + START_DELAY_SECONDS
+        start_time = time.time() + self.start_delay_seconds
         timing = ("--seconds", seconds, "--timeout", 5, "--start-at", start_time)
         process = self.start_command(
             *self.bench, *options.split(), *timing, "--workers", 300, "--seed", 1, "--timeline", "--json"
@@ -85,6 +89,8 @@ class ScaleModel:
             "rows/s": sum(interval["verified_rows"] for interval in steady_intervals) / (seconds - 2),
             **{name: report[field] for name, field in REPORT_FIELDS.items()},
             "cpu_ms/s": 1000 * busy_cores,
+            "worker_cpu_ms/s": 1000 * report["client_cpu_seconds"] / report["seconds"],
+            "tokens/1000_rows": 1000 * report["tokens_per_row"],
             "first_p99": max(interval["batch_p99_ms"] for interval in report["timeline"][:20]),
         }
 
