@@ -61,9 +61,11 @@ struct ClientCore::State {
     Status precondition = check_role(required_role);
     if (precondition.ok()) precondition = tables.check_table(*table);
     auto call = std::make_unique<CallType>(context, groups, std::forward<Arguments>(arguments)...);
+    absl::AnyInvocable<Status()> check_readiness;
+    if (!tables.check_groups(*table).ok())
+      check_readiness = [this, table] { return tables.check_groups(*table); };
     return context.calls.start_call(std::move(call), deadline, std::move(precondition),
-                                    table->spec.creation_id,
-                                    [this, table] { return tables.check_groups(*table); });
+                                    table->spec.creation_id, std::move(check_readiness));
   }
 
   client::ClientContext context;

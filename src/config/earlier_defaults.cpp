@@ -5,6 +5,7 @@
 namespace batchstore {
 namespace {
 
+// Each release lists its differences from the previous one.
 constexpr std::string_view kEarlierDefaults = R"(
 [[timing]]  # 0.3
 heartbeat_interval_ms = 50
@@ -15,13 +16,8 @@ replacement_delay_ms = 60000
 scrub_period_ms = 604800000
 
 [[timing]]  # 0.4
-heartbeat_interval_ms = 50
 lag_timeout_ms = 100
 eviction_timeout_ms = 2000
-lease_duration_ms = 400
-delta_retention_ms = 1000
-replacement_delay_ms = 60000
-scrub_period_ms = 604800000
 
 [[limits]]  # 0.3
 token_burst = 16
@@ -36,18 +32,8 @@ symbol_cache_bytes = 33554432
 datagram_bytes = 65535
 
 [[limits]]  # 0.4
-token_burst = 16
-queued_reads = 4096
-queued_write_bytes = 16777216
-retained_delta_bytes = 33554432
-remembered_writes = 65536
-unstable_commits = 65536
-remembered_changes = 65536
 skipped_holder_percent = 50
-checkpoint_log_bytes = 16777216
-symbol_cache_bytes = 33554432
 hot_copy_bytes = 16777216
-datagram_bytes = 65535
 )";
 
 bool erase_defaults(const toml::table& defaults, toml::table& table) {
@@ -66,8 +52,10 @@ void erase_earlier_defaults(toml::table& file) {
   for (const toml::table tables = toml::parse(kEarlierDefaults); const auto& [name, releases] : tables) {
     toml::table* table = file[name].as_table();
     if (table == nullptr) continue;
-    for (const toml::node& defaults : *releases.as_array()) {
-      if (erase_defaults(*defaults.as_table(), *table)) break;
+    toml::table defaults;
+    for (const toml::node& differences : *releases.as_array()) {
+      for (const auto& [key, value] : *differences.as_table()) defaults.insert_or_assign(key, value);
+      if (erase_defaults(defaults, *table)) break;
     }
   }
 }

@@ -51,7 +51,7 @@ void LeaderLink::on_topology_change() {
 
 bool LeaderLink::require_leader() {
   if (leader_ == nullptr) is_leader_required_ = true;
-  // The checks stop while there is no call, even if the leader still owes a reply.
+  // The checks stop while there is no call, even if a reply is outstanding.
   if ((leader_ == nullptr || needs_view_ || is_awaiting_leader()) && !check_timer_->is_set())
     schedule_check(Duration{});
   return leader_ != nullptr;
@@ -73,7 +73,11 @@ bool LeaderLink::require_plan_route() {
   if (context_.gateways != nullptr) context_.gateways->resume_checks();
   if (is_direct()) return require_leader();
   if (!has_view()) refresh_view();
-  return has_view() && route_.kind == PlanRoute::Kind::kGateway;
+  return has_plan_route();
+}
+
+bool LeaderLink::has_plan_route() const {
+  return is_direct() ? has_leader() : has_view() && route_.kind == PlanRoute::Kind::kGateway;
 }
 
 Duration LeaderLink::begin_plan_request() {

@@ -42,6 +42,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   void set_plan_stream(PlanStream& stream) { plans_ = &stream; }
   // Like require_leader, for plan requests.
   bool require_plan_route();
+  bool has_plan_route() const;
   // Call before a request is added to the stream. Returns the time.
   Duration begin_plan_request();
   // Requires a route. Sets batch.group.
@@ -118,7 +119,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   PlanRoute route_;
   ViewRequest gateway_view_request_;                // The last, with the hash of the last Topology.
   std::optional<Duration> gateway_view_send_time_;  // Set until it is answered.
-  // Since when the gateway has owed plans and sent none. It answers probes while it waits for a leader.
+  // Since when plans have been outstanding without a reply. A gateway answers probes while it waits for a
+  // leader.
   std::optional<Duration> gateway_wait_start_;
   GroupView view_;
   // Kept only by a gateway: the last of each coordinator, and that of the view's sender.

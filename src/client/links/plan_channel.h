@@ -24,6 +24,7 @@ class PlanChannel final : private PlanStream {
 
   // Returns whether requests can be sent. If not, the group's change callback runs when they may be.
   bool require_route() { return leader_.require_plan_route(); }
+  bool has_route() const { return leader_.has_plan_route(); }
   // Requires a route. The requests of one turn of the event loop leave in one packet.
   void send_request(PlanRequest& request, uint64_t tag);
 

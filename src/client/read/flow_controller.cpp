@@ -54,41 +54,38 @@ void FlowController::add_call(Entry& call) {
   while (size_class.flows.size() < call.parts.size())
     size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
   for (ReadPart& part : call.parts) part.flow = &size_class.flows[part.group];
-  call.has_waited = !size_class.recent_calls.empty() || find_blocked_part(call) != nullptr;
+  call.has_waited = !size_class.recent_calls.empty();
   size_class.recent_calls[get_arrival_key(call)] = &call;
-  ++waiting_count_;
   schedule_steps();
 }
 
 void FlowController::remove_call(Entry& call) {
   SizeClass& size_class = size_classes_[call.class_index];
-  waiting_count_ -= size_class.recent_calls.erase(get_arrival_key(call)) +
-                    size_class.overdue_calls.erase(get_deadline_key(call));
+  size_class.recent_calls.erase(get_arrival_key(call));
+  size_class.overdue_calls.erase(get_deadline_key(call));
   schedule_steps();
 }
 
 void FlowController::schedule_steps() {
-  if (waiting_count_ != 0 && !timer_->is_set()) timer_->set_deadline(Duration{});
+  if (!timer_->is_set() && std::ranges::any_of(size_classes_, &SizeClass::has_calls))
+    timer_->set_deadline(Duration{});
 }
 
 // A call that overtakes another may fill only half of a window, so it cannot starve one that needs more
 // groups.
 const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_overtaking) const {
   const size_t max_rows = get_max_rows(call.options.reply_bytes);
-  const ReadPart* blocked_part = nullptr;
   for (const ReadPart& part : call.parts) {
     if (part.admitted_count == part.targets.size()) continue;
     const CongestionWindow& window = part.flow->get_window();
     // Rows in a backoff count against their own call only.
     const size_t open_rows = std::max(window.get_open_cost(), part.admitted_count - part.done_count);
-    // Every group without a route starts its search now.
-    if (!readers_[part.group]->require_route() ||
-        (blocked_part == nullptr &&
-         open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows))) {
-      blocked_part = &part;
+    if (!readers_[part.group]->has_route() ||
+        open_rows * (is_overtaking ? 2 : 1) >= std::min(window.get_size(), max_rows)) {
+      return &part;
     }
   }
-  return blocked_part;
+  return nullptr;
 }
 
 bool FlowController::advance_call(Entry& call, bool is_overtaking) {
@@ -105,11 +102,13 @@ bool FlowController::advance_call(Entry& call, bool is_overtaking) {
       readers_[part.group]->start_targets(part, std::span(part.targets).subspan(first_index, row_count));
       if (part.admitted_count < part.targets.size()) has_more_steps = true;
     }
-    if (has_more_steps) continue;
-    --waiting_count_;
-    return true;
+    if (!has_more_steps) return true;
   }
   BATCHSTORE_PROBE("client.lookup_held");
+  call.has_waited = true;
+  for (const ReadPart& part : call.parts) {
+    if (part.admitted_count < part.targets.size()) readers_[part.group]->require_route();
+  }
   return false;
 }
 

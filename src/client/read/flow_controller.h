@@ -23,7 +23,7 @@ class FlowController {
     std::span<ReadPart> parts;  // By group.
     size_t class_index = 0;
     bool has_started = false;
-    bool has_waited = false;  // For earlier calls, before its first step.
+    bool has_waited = false;  // For earlier calls, a window or a route.
     bool is_overdue = false;  // Over half of its timeout passed before its first step.
   };
 
@@ -47,6 +47,8 @@ class FlowController {
 
   // Lookups whose sizes differ by less than a factor of 8. A lookup waits only for those of its own class.
   struct SizeClass {
+    bool has_calls() const { return !recent_calls.empty() || !overdue_calls.empty(); }
+
     std::deque<ReadFlow> flows;  // By group.
     CallsByTime recent_calls;    // By arrival time.
     CallsByTime overdue_calls;   // By deadline.
@@ -66,7 +68,6 @@ class FlowController {
   std::unique_ptr<Timer> timer_;
   std::vector<GroupReader*> readers_;
   std::array<SizeClass, kSizeClassCount + 1> size_classes_;  // The last has the background calls.
-  size_t waiting_count_ = 0;
 };
 
 }  // namespace batchstore::client

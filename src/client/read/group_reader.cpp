@@ -55,6 +55,7 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
 }
 
 void GroupReader::start_targets(ReadPart& part, std::span<ReadTarget> targets) {
+  require_route();  // Resumes its failure detection, which stops while no call is in progress.
   ReadBatch& batch = batches_.create_batch(part);
   for (ReadTarget& target : targets) batch.add_attempt(target);
   request_plan(batch);
@@ -93,8 +94,9 @@ void GroupReader::settle_batch(ReadBatch& batch) {
       batch.plan.timing.row_count != 0) {
     batch.get_flow().record_batch(std::exchange(batch.plan.timing, {}));
   }
+  const CongestionWindow& window = batch.get_flow().get_window();
   batch.is_complete() ? release_batch(batch) : batch.update_window();
-  context_.flow_controller.schedule_steps();
+  if (window.get_open_cost() < window.get_size()) context_.flow_controller.schedule_steps();
 }
 
 void GroupReader::release_batch(ReadBatch& batch) {
@@ -135,11 +137,9 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
   if (retry.excluded_copy_server) request.excluded_servers.push_back(*retry.excluded_copy_server);
   const PositionSet suspects =
       retry.ignores_suspects ? PositionSet{} : suspects_.list_suspects(now, request.excluded_servers);
-  PositionSet excluded = suspects | retry.excluded;
-  if (const std::optional<Position> position = batch.get_options().excluded_position)
-    excluded.insert(*position);
   request.excluded.clear();
-  for (const Position position : excluded) request.excluded.push_back(position);
+  for (const Position position : suspects | batch.get_excluded_positions())
+    request.excluded.push_back(position);
   return !suspects.empty();
 }
 

@@ -15,6 +15,7 @@ class GroupReader final : private PlanListener {
 
   // Returns whether plans can be requested. If not, FlowController::schedule_steps runs when they may be.
   bool require_route() { return channel_.require_route(); }
+  bool has_route() const { return channel_.has_route(); }
   // Requires a route, and at most one plan's targets. `part` must stay valid until remove_part.
   void start_targets(ReadPart& part, std::span<ReadTarget> targets);
   void remove_part(ReadPart& part);

@@ -42,6 +42,12 @@ void ReadBatch::update_window() {
   window.add_open_cost(row_count);
 }
 
+PositionSet ReadBatch::get_excluded_positions() const {
+  PositionSet positions = retry_.excluded;
+  if (const std::optional<Position> position = get_options().excluded_position) positions.insert(*position);
+  return positions;
+}
+
 void ReadBatch::add_attempt(ReadTarget& target) {
   BATCHSTORE_CHECK(phase_ != Phase::kReading);
   attempts_.push_back({.target = &target});

@@ -104,6 +104,8 @@ class ReadBatch {
   const ReadOptions& get_options() const { return *part_->options; }
   Phase get_phase() const { return phase_; }
   const RetryState& get_retry_state() const { return retry_; }
+  // The positions that neither its plan nor its hedges may read.
+  PositionSet get_excluded_positions() const;
   bool excludes_suspects() const { return excludes_suspects_; }
   // The targets that have an open attempt.
   size_t get_open_count() const { return open_count_; }

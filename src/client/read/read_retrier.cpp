@@ -140,7 +140,7 @@ bool ReadRetrier::is_general_delay(ReadBatch& batch, Duration due_time) const {
 
 void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {
   const Duration due_time = now - get_hedge_delay(batch);
-  PositionSet avoided = batch.get_retry_state().excluded;
+  PositionSet avoided = batch.get_excluded_positions();
   std::vector<uint32_t> late_attempts;
   for (const SymbolRead& read : batch.get_reads()) {
     if (read.is_answered || read.round_time > due_time) continue;
@@ -152,8 +152,6 @@ void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {
   }
   std::vector<ServerId> other_suspects;
   avoided |= suspects_.list_suspects(now, other_suspects);
-  if (const std::optional<Position> position = batch.get_options().excluded_position)
-    avoided.insert(*position);
   for (Position position = 0; position < view_.members.size(); ++position) {
     if (!batch.plan.readable.contains(position)) avoided.insert(position);
   }

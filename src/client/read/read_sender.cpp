@@ -94,11 +94,12 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   ServerPath& path = paths_[server];
   const size_t reply_bytes =
       std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + batch.get_options().reply_bytes, kMinReplyCost);
-  const size_t owed_bytes = (path.owed_count + request_reads_.size()) * reply_bytes;
+  const size_t outstanding_bytes = (path.outstanding_count + request_reads_.size()) * reply_bytes;
   // The first retry costs no more than the first attempt. Later ones must not be lost in the same way.
-  request_.is_datagram = options.allows_datagrams && batch.get_retry_state().retry_count <= 1 &&
-                         owed_bytes <= context_.config.limits.datagram_bytes &&
-                         context_.network.has_room_for_reply(link.get_connection(), reply_bytes, owed_bytes);
+  request_.is_datagram =
+      options.allows_datagrams && batch.get_retry_state().retry_count <= 1 &&
+      outstanding_bytes <= context_.config.limits.datagram_bytes &&
+      context_.network.has_room_for_reply(link.get_connection(), reply_bytes, outstanding_bytes);
   // The leader made the plan after the request left, so both bounds are later than this client's.
   const BatchPlan& plan = batch.plan;
   request_.lifetime = batch.get_options().deadline - plan.request_time;
@@ -106,7 +107,7 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
     request_.lifetime =
         std::min(request_.lifetime, plan.arrival_time - plan.request_time + plan.loss_timeout);
     for (SymbolRead* const read : request_reads_) read->is_datagram = true;
-    path.owed_count += static_cast<uint32_t>(request_reads_.size());
+    path.outstanding_count += static_cast<uint32_t>(request_reads_.size());
     const Urgency urgency = batch.get_flow().get_urgency();
     const bool is_held = options.should_hold || count_reads(path.held_request) != 0;
     is_held ? hold_request(server, urgency) : send_datagram(server, request_, urgency);
@@ -167,7 +168,7 @@ void ReadSender::report_late_read(const ReadBatch& batch, const SymbolRead& read
     return;
   }
   path.late_time = Duration::max();
-  context_.network.suspend_datagrams(link.get_connection(), path.owed_count);
+  context_.network.suspend_datagrams(link.get_connection(), path.outstanding_count);
 }
 
 }  // namespace batchstore::client

@@ -8,7 +8,7 @@
 
 namespace batchstore::client {
 
-// A request is a datagram only if all the datagram replies that its server then owes fit in one datagram,
+// A request is a datagram only if all outstanding datagram replies of its server then fit in one datagram,
 // which the receive buffers are sized for.
 class ReadSender {
  public:
@@ -28,7 +28,8 @@ class ReadSender {
                   absl::FunctionRef<void(const SymbolRead&)> on_unreachable);
   // Marks `read` as answered: by a reply, or because its batch ends.
   void finish_read(SymbolRead& read) {
-    if (!std::exchange(read.is_answered, true) && read.is_datagram) --paths_[read.source.server].owed_count;
+    if (!std::exchange(read.is_answered, true) && read.is_datagram)
+      --paths_[read.source.server].outstanding_count;
   }
   // Call for each reply, also to a batch that has ended.
   void record_reply(ServerId server) {
@@ -42,7 +43,7 @@ class ReadSender {
 
   struct ServerPath {
     uint32_t first_read = kNoRead;  // Inside send_reads.
-    uint32_t owed_count = 0;
+    uint32_t outstanding_count = 0;
     Duration late_time = Duration::max();  // Of the first late datagram since the last reply.
     ReadRequest held_request;              // Has no items unless a datagram is held.
     Urgency held_urgency = Urgency::kImmediate;
