@@ -6,9 +6,8 @@ namespace batchstore::client {
 namespace {
 
 constexpr size_t kPrefetchDistance = 8;
-constexpr Duration kMinPollInterval = std::chrono::microseconds(50);
 constexpr Duration kPollIntervalPerWaiter = std::chrono::nanoseconds(250);  // Bounds the share of CPU time.
-constexpr int kPollBackoffDivisor = 4;
+constexpr int kPollsPerHedgeDelay = 8;
 constexpr Duration kMinClaimDuration = std::chrono::milliseconds(10);  // Outlasts a wait for a CPU.
 
 // Returns the stamps of the generation of `stamp`, from `change_count` changes before it.
@@ -29,7 +28,17 @@ GroupCache::GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_
 
 void GroupCache::remove_part(const ReadPart& part) {
   waiters_.erase(part.options->call);
-  if (!waiters_.empty()) poll_timer_->set_deadline(Duration{});  // They may be waiting for `part`.
+  schedule_poll();  // Other parts may be waiting for its reads.
+}
+
+void GroupCache::schedule_poll() {
+  if (!waiters_.empty()) poll_timer_->set_deadline(Duration{});
+}
+
+// While `part` has batches it cannot complete, so its polls only need to detect a failed reader.
+Duration GroupCache::get_poll_interval(const ReadPart& part) {
+  const Duration interval = part.flow->get_hedge_delay() / (part.batches.empty() ? kPollsPerHedgeDelay : 1);
+  return std::min(interval, kMinClaimDuration / 2);
 }
 
 Duration GroupCache::get_claim_duration(const ReadBatch& batch) {
@@ -151,7 +160,6 @@ void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
   waiter.target->has_waited = true;
   PartWaiters& entry = waiters_[part.options->call];
   entry.part = &part;
-  last_join_time_ = context_.runtime.get_time();
   entry.waiters.push_back(waiter);
   poll_timer_->set_deadline(Duration{});
 }
@@ -159,6 +167,7 @@ void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
 void GroupCache::poll_waiters() {
   const Duration now = context_.runtime.get_time();
   int64_t waiter_count = 0;
+  Duration interval = Duration::max();
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     ReadPart& part = *entry->second.part;
     std::vector<CachedTarget>& waiters = entry->second.waiters;
@@ -176,13 +185,12 @@ void GroupCache::poll_waiters() {
     });
     if (!missed_targets.empty()) BATCHSTORE_PROBE("client.shared_read_failed");
     if (ended_count != 0) on_wait_end_(part, missed_targets);
+    if (!waiters.empty()) interval = std::min(interval, get_poll_interval(part));
     waiter_count += std::ssize(waiters);
     entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
   }
   if (waiter_count == 0) return;
-  poll_timer_->set_deadline(
-      now + std::max({kMinPollInterval, waiter_count * kPollIntervalPerWaiter,
-                      std::min(now - last_join_time_, kMinClaimDuration) / kPollBackoffDivisor}));
+  poll_timer_->set_deadline(now + std::max(interval, waiter_count * kPollIntervalPerWaiter));
 }
 
 }  // namespace batchstore::client

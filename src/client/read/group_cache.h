@@ -17,6 +17,8 @@ class GroupCache {
   GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_wait_end);
 
   void remove_part(const ReadPart& part);
+  // Polls for the awaited rows later in this turn of the event loop. Call when a batch ends.
+  void schedule_poll();
 
   // Turns the attempts that need no read into cached targets, claims the others, and sets the cache's fields
   // of `request`. Returns the view that apply_reply needs.
@@ -44,6 +46,7 @@ class GroupCache {
 
   // Returns for how long a read is awaited after its plan request, and again after its round.
   static Duration get_claim_duration(const ReadBatch& batch);
+  static Duration get_poll_interval(const ReadPart& part);
   // Copies the row to the caller's buffer and sets cached.version, or returns false.
   bool try_read_row(const ReadPart& part, CachedTarget& cached);
   void deliver_row(ReadPart& part, const CachedTarget& cached);
@@ -55,7 +58,6 @@ class GroupCache {
   GroupId group_;
   WaitEndHandler on_wait_end_;
   absl::btree_map<CallId, PartWaiters> waiters_;
-  Duration last_join_time_{};
   std::unique_ptr<Timer> poll_timer_;
 };
 

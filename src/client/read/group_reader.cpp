@@ -102,6 +102,7 @@ void GroupReader::settle_batch(ReadBatch& batch) {
 void GroupReader::release_batch(ReadBatch& batch) {
   for (SymbolRead& read : batch.get_reads()) sender_.finish_read(read);
   batches_.release_batch(batch);
+  cache_.schedule_poll();
 }
 
 void GroupReader::queue_batch(ReadBatch& batch) {

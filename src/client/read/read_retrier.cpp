@@ -30,7 +30,7 @@ Duration ReadRetrier::draw_retry_time(const ReadBatch& batch, const RetryState& 
                                       bool is_immediate) const {
   const Duration now = context_.runtime.get_time();
   if (is_immediate) return now;
-  const Backoff backoff{get_hedge_delay(batch), 2 * kTargetQueueDelay};
+  const Backoff backoff{get_hedge_delay(batch), kRetryBackoff.max_delay};
   return now + backoff.draw_delay(context_.runtime, retry.retry_count - 1);
 }
 

@@ -1,13 +1,10 @@
 #include "client/read/read_sender.h"
 
-#include <absl/container/fixed_array.h>
-
 namespace batchstore::client {
 namespace {
 
 // Replies may come in separate datagrams, and even the smallest takes this much of a receive buffer.
 constexpr size_t kMinReplyCost = 1024;
-constexpr size_t kInlineRequestBytes = 512;
 
 auto get_shared_fields(const ReadRequest& request) {
   return std::tie(request.table, request.position, request.with_versions, request.is_hedge, request.term,
@@ -149,10 +146,9 @@ void ReadSender::flush_held_request(ServerId server) {
 
 void ReadSender::send_datagram(ServerId server, ReadRequest& request, Urgency urgency) {
   PeerLink& link = servers_.get_server_link(server);
-  absl::FixedArray<std::byte, kInlineRequestBytes> encoding(
-      wire::get_encoded_size(ReadRequest::kType, request));
-  wire::encode_into(encoding.data(), ReadRequest::kType, request);
-  const SplitFrame frame{encoding};
+  encoded_request_.resize(wire::get_encoded_size(ReadRequest::kType, request));
+  wire::encode_into(encoded_request_.data(), ReadRequest::kType, request);
+  const SplitFrame frame{encoded_request_};
   request.is_datagram = context_.network.try_send_datagram(link.get_connection(), {&frame, 1}, urgency);
   if (!request.is_datagram) return link.send(request);
   context_.statistics.datagram_reads += count_reads(request);

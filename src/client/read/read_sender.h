@@ -65,6 +65,7 @@ class ReadSender {
   std::vector<ServerId> holding_servers_;
   std::unique_ptr<Timer> flush_timer_;
   ReadRequest request_;
+  Buffer encoded_request_;  // Kept only for its capacity.
   std::vector<SymbolRead*> request_reads_;
 };
 
