@@ -80,5 +80,13 @@ class LocalCluster:
         """Takes the options of batchstore.connect."""
         return connect(self.cluster_file, **options)
 
+    def expand(self, servers: int) -> None:
+        """Grows the running cluster to `servers` servers, like `batchstore cluster expand`."""
+        _run_cluster_command("expand", self.directory, f"--servers={servers}")
+
+    def set_read_budget(self, read_budget: int) -> None:
+        """Changes the running cluster's symbols per second and server. 0 means no limit."""
+        _run_cluster_command("set-read-budget", self.directory, str(read_budget))
+
     def stop(self) -> None:
         self._finalizer()

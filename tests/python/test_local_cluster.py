@@ -1,5 +1,6 @@
 """The lifetime of a LocalCluster whose owner does not exit normally."""
 
+import json
 import os
 import signal
 import subprocess
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import batchstore
 import pytest
+from batchstore._command import run_executable
 from support.local_cluster import Cluster, get_error, wait_until
 
 # The forked child outlives its parent, like a DataLoader worker.
@@ -70,3 +72,17 @@ def test_owner_pid_refuses_a_directory_with_files(tmp_path):
     assert "must be empty" in get_error(
         "cluster", "up", "--dir", tmp_path, "--servers=3", "--owner-pid", os.getpid()
     )
+
+
+def test_expansion_and_a_new_read_budget_keep_a_client_working():
+    with batchstore.LocalCluster(7, code="simplex7") as cluster, cluster.connect() as client:
+        table = client.create_table("items", rows=10, dim=1)
+        table.put([1], [[2]])
+        cluster.expand(14)
+        cluster.set_read_budget(700)
+        status = json.loads(run_executable("cluster", "status", "--dir", cluster.directory, "--json").stdout)
+        assert (len(status["groups"]), status["read_budget"]) == (2, 700)
+        table.add([1], [[3]])
+        assert table.get([1]).tolist() == [[5]]
+        with pytest.raises(batchstore.LocalClusterError, match="BUDGET"):
+            cluster.set_read_budget(10**9)
