@@ -158,4 +158,4 @@ An earlier seed, 602173, failed a call on a table whose group the client had not
 
 ## 100,000 seeds at fd8a14c
 
-Seeds 4000000 to 4099999. One fails, and is not diagnosed: in 4088014 a server stops on a full disk.
+Seeds 4000000 to 4099999. In 4088014 a server stopped on a full disk; see [full disks](full-disks.md#an-exhausted-reserve).

@@ -69,7 +69,7 @@ Postponed folds at first advanced only every 5 s, and a put timed out after 20 s
 against the space. The store now flushes and compacts when those bytes exceed the unused space.
 
 One seed in about 17,000 stopped a server when all disks filled. The fault had cut an unlimited disk to 1 MB at once, and above 4 GiB of free space the reserve does not follow the
-pending bytes. That limit stays, and is now documented. Simulated disks have 1 GiB, so that the check covers what the store promises.
+pending bytes. Simulated disks were cut to 1 GiB, until the store learned to [wait for space](full-disks.md#an-exhausted-reserve).
 
 The abort near a full disk was an assertion that repeated the admission check. Free space changes between two calls, so it now asserts only what invariant I3 needs.
 

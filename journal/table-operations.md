@@ -48,11 +48,20 @@ the cut can become final, so no primary accepts a write from after the restore u
 
 `RowWrite::since` looked sufficient, but it must not change while an attempt is in doubt, or an add could apply twice.
 
-A live client that is refused cannot always tell whether its call or only its handle preceded the restore. Asking the leader before each write
-costs a round trip, and comparing ages would rest on clocks. So the call fails if anything shows that it came first: a primary had it queued, a row of it
-was acknowledged, or a view from after its start lacks the restore. A stalled call asks for views every 25 ms. One case remains: a process that is
-paused or cut off from just after sending until the restore has begun, none of whose rows reached a primary in time. Its call is still in progress, and
-takes effect after the restore.
+A live client that is refused must tell whether its call or only its handle preceded the restore.
+
+| option | verdict |
+|---|---|
+| Fail the call if a reply shows that it came first | The first design. A process that was paused just after sending had no such reply, and applied its write after the restore |
+| Ask the leader before each write | A round trip for each call |
+| Compare the call's age with the restore's | A stopped clock applies the write |
+| **Name the generation of a recent view, and let the restore outwait older views** | Chosen. The call never changes its generation, so safety needs no clock |
+
+The restore call takes 1.1 s longer, but writes resume as before. A writing client asks for at most two more views per second. A lifetime of 500 ms added a
+round trip to a write after a pause of that length, 81 instead of at most 70 ms in `FirstWriteOpensNoPeerLink`.
+
+The simulator's abandoned write could start after the restore's catalog change, and relied on being refused once. It now succeeds at once, which is
+right, so the workload sends it only before that change.
 
 Reporting the ended writes as successful and then discarded would spare the trainer an error, but needs invented versions, and is wrong for a compare-and-set.
 
@@ -69,4 +78,4 @@ all resume after the last, at the price that one unreachable server pauses the t
 | Restore of all 26 | 0.30, 0.30, 0.28 s |
 | Snapshot of one | 0.27, 0.28, 0.27 s |
 
-Most of that is waiting for the leaders' ticks of 50 ms.
+These restores did not yet wait for views to expire. Most of the time is waiting for the leaders' ticks of 50 ms.

@@ -390,6 +390,10 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.readable = group_.readable;
   status.slow = group_.slow;
   status.full_disks = full_disks_;
+  for (const TableSpec& table : group_.tables.get_catalog().tables) {
+    if (table.parent_id == 0 && group_.paused_tables.contains(table.id))
+      status.paused_tables.push_back(table.name);
+  }
   status.has_closed_rows = group_.recovery.has_closed_rows();
   const PositionSet silent = (group_.view.get_positions(MemberState::kInSync) - group_.responsive) |
                              (group_.active & (monitor_.get_lagging() | monitor_.get_failed()));

@@ -64,7 +64,8 @@ BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_r
                            plan_request_batches, plan_batches, term_probes, direct_reads, coded_reads,
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
                            planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
-                           awaits_silent_holders, hot_copies, copy_reads, copy_loads, lent_rounds)
+                           paused_tables, awaits_silent_holders, hot_copies, copy_reads, copy_loads,
+                           lent_rounds)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency)

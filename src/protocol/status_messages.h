@@ -107,15 +107,19 @@ struct CoordinatorStatus {
   uint64_t copy_reads = 0;
   uint64_t copy_loads = 0;
   uint64_t lent_rounds = 0;
-  uint32_t server_count = 0;  // In its cluster file.
+  uint32_t server_count = 0;               // In its cluster file.
+  std::vector<std::string> paused_tables;  // Their writes wait for a snapshot or a restore.
 
-  // Disregards full disks. A row waits for an unreachable holder, and for the view that replaces its primary.
+  // Disregards full disks and paused tables. A row waits for an unreachable holder, and for the view that
+  // replaces its primary.
   bool can_commit_every_row() const {
     const PositionSet primaries = view.get_positions(MemberState::kInSync) - view.get_lagging_positions();
     return accepts_reads && accepts_writes && !has_closed_rows && !awaits_silent_holders &&
            view.get_positions(MemberState::kUnreachable).empty() && (primaries - readable).empty();
   }
-  bool accepts_all_writes() const { return can_commit_every_row() && full_disks.empty(); }
+  bool accepts_all_writes() const {
+    return can_commit_every_row() && full_disks.empty() && paused_tables.empty();
+  }
 };
 BATCHSTORE_DECLARE_PROTOBUF(CoordinatorStatus);
 

@@ -15,7 +15,7 @@ struct WriteOperation {
   WriteKind kind = WriteKind::kPut;
   Version expected_version = 0;     // For kCompareAndSet.
   RowUpdate update;                 // For kUpdate.
-  uint64_t restore_generation = 0;  // TableSpec::restore_generation. A later restore ends the writes.
+  uint64_t restore_generation = 0;  // Of a catalog. A restore in a later one ends the writes.
   BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update, restore_generation)
 
   // Returns the size of each RowWrite::input.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/catalog/view_lifetime.h"
 #include "client/links/cluster_finder.h"
 #include "io/backoff.h"
 #include "protocol/row_values.h"
@@ -47,6 +48,7 @@ void CatalogCall::start() {
   }
   if (is_any_of<ListTables>(request_.command)) group_ = context_.runtime.generate_random();
   retry_timer_ = context_.runtime.create_timer([this] {
+    if (phase_ == Phase::kAwaitingViewExpiry) return finish({});
     if (is_awaiting_leader_ && is_any_of<ListTables>(request_.command)) ++group_;
     send_request();
   });
@@ -140,7 +142,14 @@ void CatalogCall::handle_completion(Catalog catalog) {
   const auto exists = [&](uint64_t id) {
     return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0;
   };
-  if (is_any_of<RestoreSnapshots>(request_.command) || std::ranges::all_of(ids, exists)) {
+  if (is_any_of<RestoreSnapshots>(request_.command)) {
+    reply_.catalog = std::move(catalog);
+    phase_ = Phase::kAwaitingViewExpiry;
+    last_failure_ = {ErrorCode::kTimeout, "the restore is complete, but some clients may not know of it yet"};
+    return retry_timer_->set_deadline(context_.runtime.get_time() +
+                                      kViewLifetime * 10 / 9);  // Clocks may drift.
+  }
+  if (std::ranges::all_of(ids, exists)) {
     if (!ids.empty()) reply_.catalog = std::move(catalog);
     return finish({});
   }

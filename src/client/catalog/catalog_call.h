@@ -21,6 +21,7 @@ class CatalogCall final : public Call {
     kReadingBase,  // For CatalogRequest::base_version.
     kSubmitting,
     kAwaiting,
+    kAwaitingViewExpiry,  // After a restore.
   };
 
   void start() override;

@@ -191,7 +191,7 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
 void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts) {
   if (attempts.empty()) return;
   servers_.get_server_link(server).send(
-      WriteRequest{.operation = unsent_source_->prepare_operation(),
+      WriteRequest{.operation = unsent_source_->get_operation(),
                    .remaining_time = unsent_source_->get_call().get_deadline() - context_.runtime.get_time(),
                    .is_single_row_call = unsent_source_->get_id_count() == 1,
                    .writes = std::exchange(attempts, {})});

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/catalog/view_lifetime.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
@@ -51,36 +52,37 @@ void WriteCall::start() {
   if (const auto known = restore_generations_.find(operation_.creation_id);
       known != restore_generations_.end())
     operation_.restore_generation = std::max(operation_.restore_generation, known->second);
+  awaits_view_ = true;
+  start_rows_if_view_is_fresh();
+}
+
+LeaderLink& WriteCall::get_first_leader() const {
+  return groups_[table_->placement.locate_row(static_cast<uint64_t>(arguments_.ids[0])).group]->get_leader();
+}
+
+// Any group's view serves, because a restore ends only after all groups have its catalog.
+void WriteCall::start_rows_if_view_is_fresh() {
+  const auto get_view_time = [](const auto& group) {
+    const LeaderLink& leader = group->get_leader();
+    return leader.get_catalog_progress().served_generation == 0 ? Duration::min() : leader.get_view_time();
+  };
+  const auto& newest = *std::ranges::max_element(groups_, {}, get_view_time);
+  if (get_view_time(newest) < get_start_time() - kViewLifetime / 2) get_first_leader().refresh_view();
+  if (get_view_time(newest) < get_start_time() - kViewLifetime) return;
+  awaits_view_ = false;
+  operation_.restore_generation =
+      std::max(operation_.restore_generation, newest->get_leader().get_catalog_progress().served_generation);
   next_indexes_.resize(groups_.size());
   for (const auto& group : groups_) group->get_writer().add_source(*this);
 }
 
-// A call that waits for a primary asks for views.
 void WriteCall::on_group_change() {
-  for (const auto& group : groups_) {
-    const uint64_t generation = group->get_leader().get_catalog_progress().served_generation;
-    if (generation != 0 && group->get_leader().get_view_time() > get_start_time())
-      observed_generation_ = std::min(observed_generation_, generation);
-  }
+  if (awaits_view_) start_rows_if_view_is_fresh();
 }
 
 void WriteCall::handle_restore(uint64_t restore_generation) {
   if (restore_generations_.size() > kMaxTableCount) restore_generations_.clear();
   restore_generations_[operation_.creation_id] = restore_generation;
-  reported_generation_ = std::max(reported_generation_, restore_generation);
-}
-
-bool WriteCall::precedes_restore(uint64_t restore_generation) const {
-  return restore_generation > operation_.restore_generation &&
-         (completed_count_ != 0 || restore_generation > observed_generation_);
-}
-
-// If only the handle preceded a restore, the call continues. It decides that as late as possible, so that a
-// process that was paused first reads all the replies that have arrived.
-const WriteOperation& WriteCall::prepare_operation() {
-  if (!precedes_restore(reported_generation_))
-    operation_.restore_generation = std::max(operation_.restore_generation, reported_generation_);
-  return operation_;
 }
 
 size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
@@ -122,8 +124,6 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
     case ReplyCode::kOutdatedTable:
-      if (!precedes_restore(result.version)) return {};
-      [[fallthrough]];
     case ReplyCode::kRestored:
       return {ErrorCode::kCancelled, "a restore of a snapshot ended the write to " + row};
     case ReplyCode::kHistoryTooShort:
@@ -161,6 +161,9 @@ Status WriteCall::describe_timeout() const {
         ErrorCode::kTimeout,
         fmt::format("the call was still progressing, at {:.0f} rows/s; use a longer timeout or fewer ids",
                     rate)};
+  } else if (awaits_view_) {
+    status = get_first_leader().check_leader();
+    if (status.ok()) status = {ErrorCode::kTimeout, "the leader has not answered"};
   } else {
     for (const auto& group : groups_) status = group->get_writer().describe_delay(*this).value_or(status);
   }

@@ -27,7 +27,7 @@ class WriteCall final : public Call, private WriteSource {
             StatusCallback on_complete);
 
  private:
-  const WriteOperation& prepare_operation() override;
+  const WriteOperation& get_operation() const override { return operation_; }
   const Call& get_call() const override { return *this; }
   size_t get_id_count() const override { return arguments_.ids.size(); }
   size_t get_row_cost() const override;
@@ -45,8 +45,9 @@ class WriteCall final : public Call, private WriteSource {
   Status get_abort_status(Status cause) const override;
 
   Status validate_arguments() const;
-  // Returns whether the call is known to have begun before the end of that restore.
-  bool precedes_restore(uint64_t restore_generation) const;
+  // Returns the leader of the first id's group.
+  LeaderLink& get_first_leader() const;
+  void start_rows_if_view_is_fresh();
 
   ClientContext& context_;
   const GroupClients& groups_;
@@ -60,9 +61,7 @@ class WriteCall final : public Call, private WriteSource {
   size_t open_count_ = 0;
   size_t completed_count_ = 0;  // Includes repeated ids.
   Duration last_completion_time_ = Duration::min();
-  // The restores after this generation of the catalog are known to have ended after the call began.
-  uint64_t observed_generation_ = UINT64_MAX;
-  uint64_t reported_generation_ = 0;  // Of the last restore that a primary has named.
+  bool awaits_view_ = false;
   Status result_;
 };
 

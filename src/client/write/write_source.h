@@ -18,8 +18,7 @@ class WriteSource {
 
   virtual ~WriteSource() = default;
   virtual const Call& get_call() const = 0;
-  // Is called for each request, just before it is sent.
-  virtual const WriteOperation& prepare_operation() = 0;
+  virtual const WriteOperation& get_operation() const = 0;
   virtual size_t get_id_count() const = 0;
   // Returns what each row counts against a window.
   virtual size_t get_row_cost() const = 0;

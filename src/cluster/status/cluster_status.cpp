@@ -202,6 +202,10 @@ absl::Status check_cluster_serving(const ClusterStatus& status) {
   BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
   for (GroupId group = 0; group < status.groups.size(); ++group) {
     if (status.groups[group].accepts_all_writes()) continue;
+    if (const auto& tables = status.groups[group].leader_status.paused_tables; !tables.empty()) {
+      return absl::UnavailableError(fmt::format(
+          R"(writes to "{}" wait for an unfinished restore or snapshot)", fmt::join(tables, R"(", ")")));
+    }
     return absl::UnavailableError(
         fmt::format("group {} refuses writes, because {} of its servers have a full disk", group,
                     status.groups[group].leader_status.full_disks.size()));

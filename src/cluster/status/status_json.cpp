@@ -53,6 +53,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
                {"epoch", leader.view.epoch},
                {"accepts_reads", leader.accepts_reads},
                {"accepts_writes", group.accepts_all_writes()},
+               {"paused_tables", leader.paused_tables},
                {"in_sync", group.in_sync_count},
                {"current_t", group.current_batch_size},
                {"direct_reads", leader.direct_reads},

@@ -35,10 +35,8 @@ void Repairer::request_lost_symbols() {
 void Repairer::start_batches() {
   if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
   for (size_t idle_count = 0; idle_count < repairs_.get_table_count() && batches_.size() < kMaxBatchCount;) {
-    if (replica_.is_write_buffer_full()) {
-      return timer_->set_deadline(context_.get_time() + std::chrono::milliseconds(2));
-    }
-    if (replica_.get_store().get_space().needs_pause()) return;  // Each heartbeat calls start_batches.
+    // Each heartbeat calls start_batches.
+    if (replica_.is_write_buffer_full() || replica_.get_store().get_space().needs_pause()) return;
     idle_count = start_batch(repairs_.select_next_table()) ? 0 : idle_count + 1;
   }
 }

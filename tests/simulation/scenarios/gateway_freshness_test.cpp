@@ -54,7 +54,10 @@ TEST_F(GatewayFreshness, ALookupDoesNotJoinAnEqualRequestInFlight) {
   cluster_->set_frame_hook(nullptr);
   EXPECT_EQ(wait_for_call(earlier_call), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
-  const auto& operations = table_->get_row(row_).operations;
+  auto operations = table_->get_row(row_).operations;
+  std::ranges::sort(operations, {}, [](const auto& operation) { return operation.start; });
+  std::erase_if(operations,
+                [](const auto& operation) { return operation.kind != history::OperationKind::kRead; });
   EXPECT_EQ(operations.back().value.put, value);
   EXPECT_NE(operations[operations.size() - 2].value.put, value);
 }

@@ -102,9 +102,12 @@ TEST_F(Operations, NoGroupTakesWritesBeforeAllHaveRestored) {
   const PendingCall write = start_increment(1);
   run_for(3s);
   EXPECT_EQ(cluster_->find_leader(0)->get_status().commits, commit_count);
+  EXPECT_THAT(cluster_->find_leader(1)->get_status().paused_tables, testing::ElementsAre("values"));
+  EXPECT_FALSE(cluster_->find_leader(1)->get_status().accepts_all_writes());
   release_frames();
   EXPECT_EQ(wait_for_call(restore), ErrorCode::kOk);
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_TRUE(cluster_->find_leader(1)->get_status().accepts_all_writes());
   EXPECT_EQ(read_values(), ones_);
 }
 
@@ -161,6 +164,32 @@ TEST_F(Operations, APausedClientDoesNotResumeAWriteOfWhichARestoreUndidAPart) {
   release_frames();
   EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
   EXPECT_EQ(read_values(), zeros_);
+}
+
+TEST_F(Operations, APausedClientThatHadNoReplyDoesNotRepeatItsWriteAfterARestore) {
+  for (const auto pause_client : {&Node::pause, &Node::pause_with_clock}) {
+    EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+    intercepted_count_ = 0;
+    intercept_frames(MessageType::kWriteRequest, FrameAction::kHold);
+    const PendingCall write = start_increment(0);
+    wait_for_interception();
+    (get_client(0).*pause_client)();
+    EXPECT_EQ(wait_for_call(start_restore(1)), ErrorCode::kOk);
+    release_frames();
+    get_client(0).resume();
+    EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
+    run_for(2s);
+    EXPECT_EQ(read_values(), zeros_);
+  }
+}
+
+TEST_F(Operations, AWriteThatStartsAfterARestoreSucceedsWithoutKnowingOfIt) {
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  get_client(0).pause();
+  EXPECT_EQ(wait_for_call(start_restore(1)), ErrorCode::kOk);
+  get_client(0).resume();
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  EXPECT_EQ(read_values(), ones_);
 }
 
 TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/catalog/view_lifetime.h"
 #include "simulation/cluster/final_checks.h"
 
 namespace batchstore::simulation {
@@ -126,8 +127,14 @@ void SnapshotWorkload::continue_restore(Step step) {
   const TableSpec& first_table = *catalog.find_table(restore_->snapshots.front()->spec.source_id);
   if (restore_->attempt_count == 1 && !restore_->is_repeated &&
       first_table.restore_generation > restore_->initial_generation) {
-    if (first_table.restore_source_id == 0) finish_restore();
-    return step.on_complete(Status{});
+    if (first_table.restore_source_id != 0) return step.on_complete(Status{});
+    // Waits as the interrupted call would have.
+    step.client.get_process()->get_runtime().schedule_after(
+        client::kViewLifetime * 10 / 9, [this, on_complete = std::move(step.on_complete)]() mutable {
+          finish_restore();
+          on_complete(Status{});
+        });
+    return;
   }
   for (const Snapshot* snapshot : restore_->snapshots) {
     if (has_open_calls_(*snapshot->table)) return step.on_complete(Status{});
@@ -162,6 +169,8 @@ void SnapshotWorkload::schedule_abandoned_write(ClientNode& client) {
   runtime.schedule_after(delay, [=, this, &client, &runtime, spec = table.spec,
                                  generation = restore_->initial_generation] {
     if (!restore_ || restore_->initial_generation != generation) return;
+    // A write that starts after the restore's catalog change may follow it.
+    if (cluster_.get_catalog().find_table(spec.id)->restore_generation > generation) return;
     const auto rows = std::make_shared<Buffer>(ids->size() * get_row_bytes(spec.options), std::byte{0x5a});
     const CallId call =
         client.get_core().write_rows(spec, WriteKind::kPut, *ids, *rows, 0, {},
