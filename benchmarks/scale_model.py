@@ -6,6 +6,7 @@ TMPDIR selects the disk.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
@@ -42,17 +43,21 @@ REPORT_FIELDS = {
 }
 
 
-def read_cpu_seconds() -> float:
-    user, nice, system, _, _, interrupt, soft_interrupt = map(
-        int, Path("/proc/stat").read_text().split()[1:8]
-    )
-    return (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK")
+def read_process_cpu_seconds() -> dict[str, float]:
+    """/proc/stat is sampled on the kernel's tick, and misses work that is periodic too."""
+    seconds = {}
+    for process_id in filter(str.isdigit, os.listdir("/proc")):
+        clock_id = (~int(process_id) << 3) | 2  # As clock_getcpuclockid, which Python lacks.
+        with contextlib.suppress(OSError):
+            seconds[process_id] = time.clock_gettime(clock_id)
+    return seconds
 
 
 def measure_busy_cores(seconds: float) -> float:
-    initial_seconds = read_cpu_seconds()
+    """Omits the processes that exit meanwhile."""
+    initial = read_process_cpu_seconds()
     time.sleep(seconds)
-    return (read_cpu_seconds() - initial_seconds) / seconds
+    return sum(value - initial.get(key, 0) for key, value in read_process_cpu_seconds().items()) / seconds
 
 
 class ScaleModel:
@@ -82,7 +87,7 @@ class ScaleModel:
             *self.bench, *options.split(), *timing, "--workers", 300, "--seed", 1, "--timeline", "--json"
         )
         time.sleep(start_time + 2 - time.time())
-        busy_cores = measure_busy_cores(seconds - 2)
+        busy_cores = measure_busy_cores(seconds - 2.5)  # Ends before the workers exit.
         report = json.loads(process.communicate()[0])
         steady_intervals = report["timeline"][20 : 10 * seconds]
         return {

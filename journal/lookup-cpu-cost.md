@@ -286,3 +286,49 @@ Three quarters of a worker's time is in the kernel, mostly in waking the servers
 Deferral was expected to save a third. It did remove wake-ups of servers, but spread the replies, so the workers woke 0.5 times per row instead of 0.2,
 and the median latency rose from 6 to 11 ms. It was not kept. Serving more reads ahead of their round removes timer wake-ups, and shortens the median too.
 Not tried: ordering the hot functions, static linking and huge pages for the code.
+
+## Polling ticks
+
+The scale model took 112 µs per row at 150,000 rows/s and 200 updates/s. A row needs 0.75 requests and replies, two copies of 4 KiB in the kernel and one
+hash. The bytes cost about 2 µs, and bare UDP with a wake-up per request 24 to 29. But the servers' protocol threads woke 189,000 times a second, at 47 µs
+each, and nearly a third of the workers' time went to waking them. The profile was flat, and the VMs have no performance counters.
+
+**Cheaper wake-ups** were the first guess. One run each on an idle 32-core VM, without LTO:
+
+| | servers' protocol threads, ms/s | their storage threads | idle protocol threads |
+|---|---|---|---|
+| No change; the host disturbed this run | 9,667 | 2,818 | 631 |
+| mimalloc | 9,446 | 2,599 | 586 |
+| jemalloc with huge pages | 9,337 | 2,717 | 598 |
+| glibc's heap in huge pages | 9,372 | 3,025 | 650 |
+| Code in huge pages; `MADV_COLLAPSE` failed, so probably no change | 9,275 | 2,745 | 606 |
+| No address randomization | 8,799 | 2,740 | 573 |
+| Each server pinned to a core | 7,479 | 1,498 | 750 |
+
+The allocators are within the noise, and 5% does not pay for address randomization.
+
+**Fewer wake-ups.** The earlier deferral failed because each server polled in its own phase, which spread a lookup's replies, and stopped polling after any empty
+poll. Now all servers poll at multiples of one period on the wall clock. One run each on another idle VM, with 50,000 rows:
+
+| | 150,000 rows/s: µs per row | p50, p99, ms | hedges | 290,000 rows/s: µs per row | p50, p99, ms | hedges |
+|---|---|---|---|---|---|---|
+| No ticks | 112 | 9.3, 17 | 51 | 83 | 15, 42 | 5,050 |
+| **Ticks of 8 rounds** | 80 | 19, 31 | 3,359 | 55 | 22, 37 | 1,411 |
+| + `SCHED_BATCH` | 79 | 19, 31 | 3,304 | 55 | 22, 35 | 2,545 |
+| + **clients defer replies** | 73 | 18, 30 | 3,218 | 52 | 21, 35 | 3,184 |
+| ... and pinned servers | 70 | 19, 31 | 3,608 | 49 | 22, 43 | 3,332 |
+| ... or ticks of 4 rounds | 83 | 14, 22 | 16 | 59 | 16, 32 | 47 |
+
+The two in bold were kept. They double the median at moderate load, and lower the p99 near the token roofline. `token_burst = 8` gives ticks of 4 rounds. The 3,300
+hedges are 0.4% of the reads; their cause was not traced. Pinning would expose a server to any busy process on its core.
+
+A rule on the arrival rate would let a few closed-loop clients keep a server polling, and slow themselves down. So the rule counts different senders. Likewise a
+client defers by a quarter of its queue delay and not of its latency, so that a long path costs nothing; the table's prototype used the latency.
+The simulator models neither.
+
+Without a budget, encrypted lookups of 64 ids took 54.1 µs per row, 48.5 with deferred replies, and 44.5 with the deferrable queue polled every 8 ms instead of 4.
+The rate rose from 512 to 612 and 651 thousand rows/s. Pinning (45.7) and no address randomization (46.6) added nothing. AES-GCM is 4% of that profile, so
+the cipher was left alone.
+
+**A measurement error.** `scale_model.py` read `/proc/stat`, which the kernel samples on its own tick. With polling ticks it reported 6,093 ms/s for a machine whose
+servers alone used 7,058. It now sums the processes' CPU clocks. The tables above use each thread's `schedstat`.

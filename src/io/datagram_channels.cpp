@@ -24,9 +24,17 @@ absl::Status DatagramChannels::start_listening(const IpAddress& address, uint16_
     auto socket = std::make_unique<DatagramSocket>(loop_, read_buffer_, static_cast<Receiver&>(*this));
     BATCHSTORE_RETURN_IF_ERROR(
         socket->start_receiving(std::move(descriptors[index]), static_cast<uint8_t>(index)));
+    const auto urgency = static_cast<Urgency>(index);
+    // An only socket also receives the control datagrams.
+    if (descriptors.size() > 1 && (urgency == Urgency::kImmediate || urgency == Urgency::kBatched))
+      socket->follow_schedule(schedule_);
     listening_sockets_.push_back(std::move(socket));
   }
   return absl::OkStatus();
+}
+
+void DatagramChannels::set_polling_period(Duration period) {
+  schedule_.set_period(period, std::chrono::system_clock::now().time_since_epoch() - loop_.get_time());
 }
 
 // Returns null in the improbable case that the channel id is in use.
@@ -287,6 +295,8 @@ void DatagramChannels::on_packet(DatagramSocket& socket, const IpAddress& source
     return;
   }
   channel.idle_period_count = 0;
+  if (channel.endpoint.is_accepted && channel.endpoint.peer_role != Role::kNode)
+    schedule_.record_sender(header.channel_id);
   first_frame_size == 0 ? handle_probe(channel, socket, source) : deliver_frames(channel, body);
 }
 

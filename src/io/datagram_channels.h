@@ -71,6 +71,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   uint32_t count_idle_period(ConnectionId id);
 
   // These have the contracts of the Network functions with the same names.
+  void set_polling_period(Duration period);
   void prioritize_connection(ConnectionId id);
   size_t get_datagram_capacity(ConnectionId id);
   bool try_send_datagram(ConnectionId id, std::span<const SplitFrame> frames, Urgency urgency);
@@ -134,6 +135,7 @@ class DatagramChannels final : private DatagramSocket::Receiver {
   absl::flat_hash_map<uint64_t, Channel> channels_;  // By the incoming channel id.
   absl::flat_hash_map<ConnectionId, uint64_t> incoming_ids_;
   Channel* last_channel_ = nullptr;  // Saves the lookups for a reply. Null once channels_ has changed.
+  PollingSchedule schedule_;
   std::vector<std::unique_ptr<DatagramSocket>> listening_sockets_;
   std::vector<OutgoingSocket> outgoing_sockets_;
 };

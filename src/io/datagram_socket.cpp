@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "common/check.h"
 #include "common/errors.h"
 #include "io/datagram_format.h"
 
@@ -40,9 +41,8 @@ absl::Status DatagramSocket::start_receiving(FileDescriptor socket, uint8_t queu
   socket_ = std::move(socket);
   max_datagrams_per_turn_ =
       queue == DatagramHeader::kHandshakeQueue ? kMaxHandshakesPerTurn : kMaxDatagramsPerTurn;
-  if (Urgency{queue} == Urgency::kBatched) polling_ = PollingPolicy(kMaxBatchDeferral);
-  if (Urgency{queue} == Urgency::kDeferrable || Urgency{queue} == Urgency::kBatched)
-    poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
+  if (Urgency{queue} == Urgency::kDeferrable) polling_.emplace(kMaxDatagramDeferral);
+  if (Urgency{queue} == Urgency::kBatched) polling_.emplace(kMaxBatchDeferral);
   if (Urgency{queue} == Urgency::kControl) prioritize_input();
   return absl::OkStatus();
 }
@@ -94,14 +94,24 @@ void DatagramSocket::receive_errors() {
   }
 }
 
+std::optional<Duration> DatagramSocket::choose_poll_time(size_t datagram_count) {
+  const Duration now = loop_.get_time();
+  const Duration delay = polling_ ? polling_->record_drain(now, datagram_count) : Duration{};
+  if (datagram_count >= kMaxDatagramsPerTurn) return std::nullopt;
+  if (const auto tick = schedule_ != nullptr ? schedule_->find_tick(now, delay) : std::nullopt) {
+    BATCHSTORE_PROBE("datagram.tick_scheduled");
+    return tick;
+  }
+  return delay == Duration{} ? std::nullopt : std::optional(now + delay);
+}
+
 void DatagramSocket::on_ready(uint32_t events) {
   if ((events & EPOLLERR) != 0) receive_errors();
   const size_t datagram_count = receive_datagrams();
-  if (!poll_timer_) return;
-  const Duration now = loop_.get_time();
-  const Duration delay = polling_.record_drain(now, datagram_count);
-  const bool should_poll = delay != Duration{} && datagram_count < kMaxDatagramsPerTurn;
-  if (should_poll) poll_timer_->set_deadline(now + delay);
+  if (schedule_ == nullptr && !polling_) return;
+  const std::optional<Duration> poll_time = choose_poll_time(datagram_count);
+  const bool should_poll = poll_time.has_value();
+  if (should_poll) poll_timer_->set_deadline(*poll_time);
   if (std::exchange(is_polling_, should_poll) != should_poll) {
     loop_.set_watched_events(socket_.get(), should_poll ? 0 : uint32_t{EPOLLIN}, *this);
   }

@@ -1,10 +1,12 @@
 // One bound UDP socket on an event loop.
 #pragma once
 
+#include <sys/epoll.h>
 #include <sys/uio.h>
 
 #include "io/event_loop.h"
 #include "io/polling_policy.h"
+#include "io/polling_schedule.h"
 #include "io/socket.h"
 
 namespace batchstore {
@@ -31,6 +33,8 @@ class DatagramSocket final : private DescriptorHandler {
 
   // `queue` is the byte that steers packets to `socket`; see DatagramHeader::kHandshakeQueue. Call it once.
   absl::Status start_receiving(FileDescriptor socket, uint8_t queue);
+  // The socket is read only on the ticks of `schedule` while those are in use. `schedule` must outlive it.
+  void follow_schedule(PollingSchedule& schedule) { schedule_ = &schedule; }
   // See EventLoop::prioritize_descriptor.
   void prioritize_input() { loop_.prioritize_descriptor(socket_.get(), *this); }
   bool try_send_packet(const IpAddress& destination, Bytes packet);
@@ -45,6 +49,8 @@ class DatagramSocket final : private DescriptorHandler {
   // Returns the number of datagrams.
   size_t receive_datagrams();
   void receive_errors();
+  // Returns nullopt to wait for input.
+  std::optional<Duration> choose_poll_time(size_t datagram_count);
 
   EventLoop& loop_;
   std::byte* read_buffer_;
@@ -52,8 +58,9 @@ class DatagramSocket final : private DescriptorHandler {
   FileDescriptor socket_;
   size_t max_datagrams_per_turn_ = 0;
   bool is_polling_ = false;
-  PollingPolicy polling_;
-  std::unique_ptr<Timer> poll_timer_;  // Null unless the datagrams are deferrable.
+  PollingSchedule* schedule_ = nullptr;
+  std::optional<PollingPolicy> polling_;  // Set if the datagrams are deferrable.
+  std::unique_ptr<Timer> poll_timer_ = loop_.create_timer([this] { on_ready(EPOLLIN); });
 };
 
 }  // namespace batchstore

@@ -36,7 +36,7 @@ constexpr std::string_view get_role_name(Role role) {
 // wake-up, and a kBatched one for kMaxBatchDeferral. That delays no other input. At a listening node,
 // kControl datagrams have a queue of their own, which is read in every turn.
 enum class Urgency : uint8_t { kImmediate, kDeferrable, kControl, kBatched };
-inline constexpr Duration kMaxDatagramDeferral = std::chrono::milliseconds(4);
+inline constexpr Duration kMaxDatagramDeferral = std::chrono::milliseconds(8);
 inline constexpr Duration kMaxBatchDeferral = std::chrono::milliseconds(16);
 
 // A frame whose content is `head` followed by `body`.
@@ -115,6 +115,9 @@ class Network {
                                  Urgency /*urgency*/) {
     return false;
   }
+  // While many clients send datagrams to a listening node, it may leave all but the kControl ones unread for
+  // `period`, which is initially 0. Repeat the call periodically, to follow adjustments of the wall clock.
+  virtual void set_polling_period(Duration /*period*/) {}
   // Reports a suspected loss on an outgoing connection. Its capacity is then 0 for a backoff delay, or until
   // datagrams have brought `awaited_frame_count` more frames, which shows that they were only late.
   virtual void suspend_datagrams(ConnectionId /*connection*/, size_t /*awaited_frame_count*/) {}

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-#include "io/network.h"
+#include "common/types.h"
 
 namespace batchstore {
 
 class PollingPolicy {
  public:
-  explicit PollingPolicy(Duration max_deferral = kMaxDatagramDeferral) : max_deferral_(max_deferral) {}
+  explicit PollingPolicy(Duration max_deferral) : max_deferral_(max_deferral) {}
 
   // Call it after each drain of the socket. Returns the delay until the next poll, or zero to wait for input.
   Duration record_drain(Duration now, size_t datagram_count) {

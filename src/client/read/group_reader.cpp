@@ -308,6 +308,12 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
     if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
   }
+  // A server that reads from its peers must keep serving its own rounds.
+  if (const Duration delay = batch->get_flow().get_reply_deferral();
+      delay != Duration{} && context_.network.get_role() != Role::kNode) {
+    context_.runtime.defer_input_until(batch->get_open_count() > 1 ? context_.runtime.get_time() + delay
+                                                                   : Duration{});
+  }
   settle_batch(*batch);
   return true;
 }

@@ -78,4 +78,12 @@ Urgency ReadFlow::get_urgency() const {
              : Urgency::kImmediate;
 }
 
+// A client with more rows in flight may be bound by its own CPU time, and a sleep would cost it throughput.
+Duration ReadFlow::get_reply_deferral() const {
+  const Duration max_deferral = kMaxDatagramDeferral / 2;
+  const Duration queue_delay = std::min(batch_mean_, last_batch_) - read_base_.get_value();
+  if (queue_delay < max_deferral || window_.get_open_cost() > kMaxFramesPerSend) return {};
+  return std::min(queue_delay / 4, max_deferral);
+}
+
 }  // namespace batchstore::client

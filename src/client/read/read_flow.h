@@ -44,6 +44,8 @@ class ReadFlow {
   Duration get_hedge_delay() const;
   // Returns kDeferrable if a deferral is short beside the present latency.
   Urgency get_urgency() const;
+  // Returns how long further replies may stay unread after one has arrived, so that they share a wake-up.
+  Duration get_reply_deferral() const;
 
  private:
   // A lookup starts when the previous one has fewer stragglers than this.

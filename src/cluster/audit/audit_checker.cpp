@@ -92,9 +92,10 @@ class AuditChecker {
     const auto burst = static_cast<uint64_t>((debt_ + round_nanoseconds_ - 1) / round_nanoseconds_);
     report_.max_burst = std::max(report_.max_burst, burst);
     if (burst <= token_burst_) return;
-    record_violation(report_.over_budget_count,
-                     fmt::format("a window of w rounds carries w + {} symbols, but token_burst is {}", burst,
-                                 token_burst_));
+    record_violation(
+        report_.over_budget_count,
+        fmt::format("a time window carries {} more symbols than it has rounds, but token_burst is {}", burst,
+                    token_burst_));
   }
 
   void record_violation(uint64_t& counter, const std::string& description) {

@@ -18,9 +18,10 @@ struct AuditReport {
   uint64_t maintenance_count = 0;
   uint64_t unbudgeted_count = 0;      // Entries without a read budget, to which no rule applies.
   uint64_t repeated_round_count = 0;  // Entries whose (term, round) had been used before.
-  uint64_t over_budget_count = 0;  // Entries that end a window of w rounds with more than w + burst entries.
-  uint64_t max_burst = 0;          // The largest excess of entries over rounds in any window.
-  std::string first_violation;     // Empty if there is none.
+  // Entries that end a window of round_count rounds with more than round_count + token_burst entries.
+  uint64_t over_budget_count = 0;
+  uint64_t max_burst = 0;       // The largest excess of entries over rounds in any window.
+  std::string first_violation;  // Empty if there is none.
 
   void add_report(const AuditReport& other);
 };

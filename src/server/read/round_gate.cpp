@@ -43,6 +43,9 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
       if (read.on_token) read.on_token(Admission::kInvalidGrant);
     }
   }
+  // The bucket holds the tokens of two periods, so a late poll loses none.
+  environment_.network.set_polling_period(
+      std::min(round_duration_ * (environment_.config.limits.token_burst / 2), kMaxBatchDeferral));
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
   clock_offset_samples_.push_back(leader_time - environment_.runtime.get_time());
   clock_offset_ = *std::max_element(clock_offset_samples_.begin(), clock_offset_samples_.end());

@@ -1,6 +1,6 @@
-// Enforces a server's read budget: one symbol per (term, round), and at most w + burst symbols in any w
-// rounds of the server's own clock. A read goes before its round only if it is the next, and the bucket is
-// over three quarters full. Without a budget the gate only counts.
+// Enforces a server's read budget: one symbol per (term, round), and at most round_count + token_burst
+// symbols in any round_count consecutive rounds of the server's own clock. A read goes before its round only
+// if it is the next, and the bucket is over three quarters full. Without a budget the gate only counts.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -19,8 +19,9 @@ class SafetyMonitor {
   void report_violation(std::string description);
   const std::optional<std::string>& get_violation() const { return violation_; }
 
-  // Checks that no (term, round) is used twice and that w rounds carry at most w + burst tokens, across
-  // restarts. `entry.time` must exclude the offset of the server's clock, which a restart changes.
+  // Checks that no (term, round) is used twice and that round_count rounds carry at most round_count +
+  // token_burst tokens, across restarts. `entry.time` must exclude the offset of the server's clock, which a
+  // restart changes.
   void check_token(ServerId server, const AuditEntry& entry);
   // Checks that no (term, position, round) is in two recovery sets, which makes a round's sets disjoint.
   void check_frame(const FrameInfo& info);

@@ -58,6 +58,20 @@ TEST_P(LazyConnectionTest, TicketFromAnEarlierProcessSavesTheKeyExchange) {
   EXPECT_GT(get_probe_counter("ticket_opened"), initial_count);
 }
 
+TEST_P(LazyConnectionTest, DeliversTheDatagramsOfManyClientsDuringAndAfterPolling) {
+  start_node(make_datagram_only_options());
+  node_->set_polling_period(milliseconds(4));
+  std::vector<ConnectionId> connections(100);
+  for (ConnectionId& connection : connections) deliver_datagram(connection = connect_lazily());
+  const uint64_t initial_count = get_probe_counter("datagram.tick_scheduled");
+  for (size_t index = 0; get_probe_counter("datagram.tick_scheduled") < initial_count + 10; ++index)
+    deliver_datagram(connections[index % connections.size()]);
+  node_->set_polling_period({});
+  const uint64_t final_count = get_probe_counter("datagram.tick_scheduled");
+  for (const ConnectionId connection : connections) deliver_datagram(connection);
+  EXPECT_EQ(get_probe_counter("datagram.tick_scheduled"), final_count);
+}
+
 TEST_P(LazyConnectionTest, HoldsNoMoreThanOneDatagramsCapacity) {
   const ConnectionId connection = connect_lazily();
   const std::string text(client_->get_datagram_capacity(connection) / 2, 'x');

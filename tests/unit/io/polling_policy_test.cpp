@@ -17,13 +17,13 @@ class PollingPolicyTest : public testing::Test {
   }
 
   Duration now_{};
-  PollingPolicy policy_;
+  PollingPolicy policy_{4ms};
 };
 
 TEST_F(PollingPolicyTest, PollsOnlyAsLongAsDatagramsMerge) {
   EXPECT_EQ(repeat_drains(3ms, 1), 0ms);
-  EXPECT_EQ(repeat_drains(1ms, 1), kMaxDatagramDeferral);
-  EXPECT_EQ(repeat_drains(4ms, 4), kMaxDatagramDeferral);
+  EXPECT_EQ(repeat_drains(1ms, 1), 4ms);
+  EXPECT_EQ(repeat_drains(4ms, 4), 4ms);
   EXPECT_EQ(repeat_drains(4ms, 1), 0ms);
 }
 
