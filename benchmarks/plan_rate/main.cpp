@@ -1,12 +1,14 @@
-// Measures how many plan requests per second one running leader answers. Each connection keeps one message of
-// requests for uniformly random rows of the cluster's first table in flight, and reads no symbol.
+// Gives a running cluster's gateways and leaders the plan requests of many workers, in an open loop, and
+// reads no symbol. The lookups use the first table. benchmarks/plan_cost.py reports the nodes' CPU time.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <set>
 #include <thread>
 
-#include "common/check.h"
+#include "bench/histogram.h"
+#include "bench/random.h"
 #include "config/cluster_layout.h"
 #include "config/config_file.h"
 #include "io/tcp_network.h"
@@ -17,21 +19,31 @@
 namespace batchstore {
 namespace {
 
+constexpr size_t kPreparedLookupCount = 16384;
+constexpr Duration kWarmupDuration = std::chrono::seconds(1);
+
 struct Options {
   std::string cluster_file;
-  uint32_t coordinator = 0;
   uint32_t thread_count = 6;
-  uint32_t connection_count = 300;
-  uint32_t item_count = 32;
-  uint32_t cached_item_count = 0;
-  uint32_t batch_size = 1;
+  uint32_t worker_count = 300;
+  uint32_t workers_per_host = 3;
+  uint32_t batch_size = 64;
+  double lookup_rate = 140'000;
+  double zipf_exponent = 1.1;
+  uint64_t cached_row_count = 0;
+  uint64_t seed = 1;
   uint32_t seconds = 5;
 };
 
+// After the warm-up.
 struct Totals {
+  std::atomic<uint64_t> sent_count = 0;
   std::atomic<uint64_t> planned_count = 0;
-  std::atomic<uint64_t> refused_count = 0;
+  std::atomic<uint64_t> busy_count = 0;
+  SharedHistogram latency;
 };
+
+using Lookup = std::vector<PlanRequest>;  // By group.
 
 template <typename T>
 T get_value_or_exit(absl::StatusOr<T> result) {
@@ -40,122 +52,198 @@ T get_value_or_exit(absl::StatusOr<T> result) {
   std::quick_exit(1);
 }
 
-class PlanLoad : private NetworkHandler {
- public:
-  PlanLoad(const Options& options, const ClusterConfig& config, Totals& totals)
-      : options_(options),
-        config_(config),
-        totals_(totals),
-        layout_(get_value_or_exit(make_cluster_layout(config))),
-        loop_(get_value_or_exit(EventLoop::create())),
+// An event loop and its connections. The loss of one ends the process.
+class Endpoint : protected NetworkHandler {
+ protected:
+  explicit Endpoint(const ClusterConfig& config)
+      : loop_(get_value_or_exit(EventLoop::create())),
         network_(create_tcp_network(
             *loop_,
             get_value_or_exit(NetworkIdentity::load_client(config.cluster_id, config.client_secret_file)),
             {.encryption = get_value_or_exit(parse_encryption(config.encryption))})) {}
 
-  void run_load() {
-    for (uint32_t index = 0; index < options_.connection_count / options_.thread_count; ++index) {
-      send_message(*network_, network_->connect(config_.coordinators.at(options_.coordinator).address, *this),
-                   CatalogRequest{});
-    }
-    const auto timer = loop_->create_timer([this] { loop_->stop(); });
-    timer->set_deadline(loop_->get_time() + std::chrono::seconds(options_.seconds + 2));
-    loop_->run();
-  }
+  EventLoop& get_loop() { return *loop_; }
+  Network& get_network() { return *network_; }
 
  private:
-  void on_frame(ConnectionId connection, Role /*peer_role*/, Bytes frame) override {
-    if (decode_message(frame, reply_)) {
-      if (reply_.is_not_leader)
-        on_disconnect(0, absl::FailedPreconditionError("--coordinator no longer leads"));
-      if (reply_.change_log_id != 0) {  // One change behind, so that the cached items must be looked up.
-        request_.change_log_id = reply_.change_log_id;
-        request_.cache_cursor = std::max<uint64_t>(reply_.cache_cursor, 1) - 1;
-      }
-      for (const EncodedPlan& plan : reply_.plans)
-        ++(plan.code == ReplyCode::kOk ? totals_.planned_count : totals_.refused_count);
-      if (reply_.plans.empty() || reply_.plans.back().request_id % options_.batch_size != 0) return;
-    } else {
-      adopt_catalog(frame);
-    }
-    batch_.requests.clear();
-    for (Buffer& storage : encoded_requests_)
-      batch_.requests.push_back(encode_plan_request(draw_request(), storage));
-    send_message(*network_, connection, batch_);
-    batch_.first_request_id += options_.batch_size;
-  }
-
-  const PlanRequest& draw_request() {
-    draw_items(options_.item_count, request_.items);
-    draw_items(options_.cached_item_count, request_.cached_items);
-    return request_;
-  }
-
-  void draw_items(size_t count, std::vector<PlanItem>& items) {
-    items.clear();
-    while (items.size() < count) {
-      const RowLocation row = placement_.value().locate_row(loop_->generate_random() % row_count_);
-      if (row.group != config_.coordinators[options_.coordinator].group) continue;
-      items.push_back(
-          {row.stripe, row.pattern, layout_->get_plain_position(row.pattern, row.slot), row.slot});
-    }
-  }
-
-  void adopt_catalog(Bytes frame) {
-    CatalogReply reply;
-    BATCHSTORE_CHECK(decode_message(frame, reply));
-    if (reply.catalog.tables.empty()) {
-      on_disconnect(0, absl::FailedPreconditionError("--coordinator must lead a cluster that has a table"));
-    }
-    const TableSpec& table = reply.catalog.tables.front();
-    request_.table = table.id;
-    row_count_ = table.options.row_count;
-    placement_.emplace(table, layout_->get_parameters());
-  }
-
   void on_disconnect(ConnectionId /*connection*/, const absl::Status& cause) override {
     get_value_or_exit<int>(cause);
   }
 
-  const Options& options_;
-  const ClusterConfig& config_;
-  Totals& totals_;
-  std::shared_ptr<const Layout> layout_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
-  std::optional<Placement> placement_;
-  uint64_t row_count_ = 0;
-  PlanRequest request_{.allows_copies = true};
-  std::vector<Buffer> encoded_requests_{options_.batch_size};
-  PlanRequestBatch batch_{.group = config_.coordinators.at(options_.coordinator).group};
+};
+
+class TableFinder : private Endpoint {
+ public:
+  explicit TableFinder(const ClusterConfig& config) : Endpoint(config) {
+    for (const NodeConfig& node : config.coordinators) {
+      send_message(get_network(), get_network().connect(node.address, *this), CatalogRequest{});
+      ++pending_count_;
+    }
+  }
+
+  absl::StatusOr<TableSpec> find_first_table() {
+    get_loop().run();
+    return table_;
+  }
+
+ private:
+  void on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes frame) override {
+    CatalogReply reply;
+    if (!decode_message(frame, reply)) return;
+    if (!reply.catalog.tables.empty()) table_ = reply.catalog.tables.front();
+    if (--pending_count_ == 0) get_loop().stop();
+  }
+
+  size_t pending_count_ = 0;
+  absl::StatusOr<TableSpec> table_ = absl::FailedPreconditionError("--cluster has no leader or no table");
+};
+
+std::vector<Lookup> prepare_lookups(const Options& options, const ClusterConfig& config) {
+  const TableSpec table = get_value_or_exit(TableFinder(config).find_first_table());
+  const std::shared_ptr<const Layout> layout = get_value_or_exit(make_cluster_layout(config));
+  const Placement placement(table, layout->get_parameters());
+  const ZipfDistribution distribution(table.options.row_count, options.zipf_exponent);
+  const RowPermutation rows(table.options.row_count, options.seed);
+  RandomSource random(options.seed);
+  std::vector<Lookup> lookups(kPreparedLookupCount,
+                              Lookup(config.group_count, {.table = table.id, .allows_copies = true}));
+  for (Lookup& lookup : lookups) {
+    std::set<uint64_t> ids;
+    for (uint32_t index = 0; index < options.batch_size; ++index)
+      ids.insert(rows.get_id(distribution.draw_rank(random)));
+    for (const uint64_t id : ids) {
+      const RowLocation row = placement.locate_row(id);
+      PlanRequest& request = lookup[row.group];
+      (rows.get_rank(id) < options.cached_row_count ? request.cached_items : request.items)
+          .push_back({row.stripe, row.pattern, layout->get_plain_position(row.pattern, row.slot), row.slot});
+    }
+  }
+  return lookups;
+}
+
+// One thread's share of the workers.
+class PlanLoad : private Endpoint {
+ public:
+  PlanLoad(const Options& options, const ClusterConfig& config, std::span<const Lookup> lookups,
+           Totals& totals)
+      : Endpoint(config), options_(options), lookups_(lookups), totals_(totals) {
+    const uint64_t first_gateway = get_loop().generate_random() % config.gateways.size();
+    std::shared_ptr<Cache> cache;
+    for (uint32_t index = 0; index * options.thread_count < options.worker_count; ++index) {
+      if (index % options.workers_per_host == 0)
+        cache = std::make_shared<Cache>(config.group_count, CacheState{get_loop().generate_random()});
+      const NodeConfig& gateway = config.gateways[(first_gateway + index) % config.gateways.size()];
+      connections_.push_back(get_network().connect(gateway.address, *this));
+      workers_[connections_.back()].cache = cache;
+    }
+  }
+
+  void run_load() {
+    timer_->set_deadline(next_time_);
+    get_loop().run();
+  }
+
+ private:
+  struct CacheState {
+    uint64_t id = 0;
+    uint64_t change_log_id = 0;
+    uint64_t cursor = 0;
+  };
+  using Cache = std::vector<CacheState>;  // By group.
+  struct Worker {
+    std::shared_ptr<Cache> cache;
+    std::vector<Duration> send_times;  // By request id, from 1.
+  };
+
+  void send_due_lookups() {
+    const Duration now = get_loop().get_time();
+    if (now >= measurement_time_ + std::chrono::seconds(options_.seconds)) return get_loop().stop();
+    const Duration interval(static_cast<int64_t>(1e9 * options_.thread_count / options_.lookup_rate));
+    for (size_t count = 0; next_time_ <= now && count < workers_.size(); next_time_ += interval, ++count)
+      send_lookup(connections_[get_loop().generate_random() % connections_.size()], now);
+    timer_->set_deadline(next_time_);
+  }
+
+  void send_lookup(ConnectionId connection, Duration now) {
+    Worker& worker = workers_[connection];
+    worker.send_times.push_back(now);
+    batch_.first_request_id = worker.send_times.size();
+    const Lookup& lookup = lookups_[get_loop().generate_random() % lookups_.size()];
+    for (batch_.group = 0; batch_.group < lookup.size(); ++batch_.group) {
+      const CacheState& cache = (*worker.cache)[batch_.group];
+      request_ = lookup[batch_.group];
+      request_.cache_id = cache.id;
+      request_.change_log_id = cache.change_log_id;
+      request_.cache_cursor = cache.cursor;
+      batch_.requests = {encode_plan_request(request_, encoded_request_)};
+      send_message(get_network(), connection, batch_);
+    }
+    if (now >= measurement_time_) totals_.sent_count += lookup.size();
+  }
+
+  void on_frame(ConnectionId connection, Role /*peer_role*/, Bytes frame) override {
+    if (!decode_message(frame, reply_)) return;
+    const Worker& worker = workers_[connection];
+    if (reply_.change_log_id != 0 && options_.cached_row_count != 0) {
+      CacheState& cache = worker.cache->at(reply_.group);
+      cache = {cache.id, reply_.change_log_id, std::max(cache.cursor, reply_.cache_cursor)};
+    }
+    const Duration now = get_loop().get_time();
+    for (const EncodedPlan& plan : reply_.plans) {
+      const Duration send_time = worker.send_times.at(plan.request_id - 1);
+      if (now < measurement_time_) continue;
+      totals_.planned_count += plan.code == ReplyCode::kOk ? 1 : 0;
+      totals_.busy_count += plan.code == ReplyCode::kOk ? 0 : 1;
+      totals_.latency.add_sample(now - send_time);
+    }
+  }
+
+  const Options& options_;
+  std::span<const Lookup> lookups_;
+  Totals& totals_;
+  std::vector<ConnectionId> connections_;
+  std::map<ConnectionId, Worker> workers_;
+  Duration next_time_ = get_loop().get_time() + kWarmupDuration / 2;  // After the handshakes.
+  Duration measurement_time_ = get_loop().get_time() + kWarmupDuration;
+  std::unique_ptr<Timer> timer_ = get_loop().create_timer([this] { send_due_lookups(); });
+  // Kept only for their capacity.
+  PlanRequest request_;
+  Buffer encoded_request_;
+  PlanRequestBatch batch_;
   PlanBatch reply_;
 };
 
 int run_benchmark(int argc, char** argv) {
   Options options;
-  CLI::App app("Measures the plan requests per second of one leader");
+  CLI::App app("Sends the plan requests of many workers to a cluster's gateways");
   app.option_defaults()->always_capture_default();
   app.add_option("--cluster", options.cluster_file)->required();
-  app.add_option("--coordinator", options.coordinator, "Index of a leader in the cluster file");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
-  app.add_option("--connections", options.connection_count);
-  app.add_option("--items", options.item_count, "Rows per request");
-  app.add_option("--cached-items", options.cached_item_count, "Cache hits per request");
-  app.add_option("--batch", options.batch_size, "Requests per message, as from a gateway")
-      ->check(CLI::Range(size_t{1}, kMaxPlanBatchRequests));
+  app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
+  app.add_option("--workers-per-host", options.workers_per_host)->check(CLI::PositiveNumber);
+  app.add_option("--batch", options.batch_size, "Ids per lookup")
+      ->check(CLI::Range(size_t{1}, kMaxBudgetedPlanItems));
+  app.add_option("--rate", options.lookup_rate, "Lookups per second")->check(CLI::Range(1.0, 1e8));
+  app.add_option("--zipf", options.zipf_exponent)->check(CLI::NonNegativeNumber);
+  app.add_option("--cached-rows", options.cached_row_count, "This many of the hottest rows are cache hits");
+  app.add_option("--seed", options.seed, "Selects the hot rows, as in `batchstore bench`");
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   const ClusterConfig config = get_value_or_exit(load_cluster_config(options.cluster_file));
+  if (config.gateways.empty()) return app.exit(CLI::ValidationError("--cluster", "it has no gateway"));
+  const std::vector<Lookup> lookups = prepare_lookups(options, config);
   Totals totals;
   std::vector<std::jthread> threads(options.thread_count);
   for (std::jthread& thread : threads)
-    thread = std::jthread([&] { PlanLoad(options, config, totals).run_load(); });
-  std::this_thread::sleep_for(std::chrono::seconds(1));
-  totals.planned_count = totals.refused_count = 0;
-  std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
-  fmt::print("{} plans/s of {} rows, {} refusals/s\n", totals.planned_count / options.seconds,
-             options.item_count, totals.refused_count / options.seconds);
+    thread = std::jthread([&] { PlanLoad(options, config, lookups, totals).run_load(); });
+  threads.clear();
+  fmt::print("requests/s={} plans/s={} refusals/s={} p50_ms={:.2f} p99_ms={:.2f}\n",
+             totals.sent_count / options.seconds, totals.planned_count / options.seconds,
+             totals.busy_count / options.seconds, totals.latency.get_quantile_ms(0.5),
+             totals.latency.get_quantile_ms(0.99));
   return 0;
 }
 
