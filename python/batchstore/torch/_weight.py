@@ -157,7 +157,8 @@ class TableWeight(torch.nn.Parameter):
         return UnsupportedOperationError(
             f"{operation} needs the elements of a weight whose rows are in table {self.table.name!r}. "
             "Read and write them through weight.table, train them with an optimizer of batchstore.torch, "
-            "and give other code batchstore.torch.list_dense_parameters(model)."
+            "and give other code batchstore.torch.list_dense_parameters(model). "
+            "For FSDP's fully_shard, pass ignored_params={weight}."
         )
 
     @classmethod
