@@ -93,3 +93,30 @@ and all 49 servers share 8 cores of an AMD EPYC VM, so the servers' CPU time add
 
 The losses differ from those of local tables by at most 1e-5 over 100 steps, and 8e-4 over 200, as training amplifies rounding.
 torch's own sparse and dense Adagrad differ by 1.3e-3 over 200 steps.
+
+## The DLRM step at fc7857b
+
+The same command on an idle VM, built without LTO. The targets are still missed.
+
+| Tables | ms per step: median (range) of 3 runs | With prefetch and `asynchronous` |
+|---|---|---|
+| Local | 50 (48 to 52) | |
+| Valkey | 120 (111 to 127) | |
+| `replica3` | 163 (155 to 173) | 197 (186 to 245) |
+| `simplex7,simplex7` | 337 (332 to 398) | 397 (389 to 449) |
+
+In a profile of bffcc56 with `replica3` and one torch thread, on a busy machine, the servers had 71% of the samples, the trainer 21% and the client's I/O thread 4%.
+Per step, all processes made 11,100 write calls, 6,800 read calls and 26 MB of disk writes. Half of the servers' time was in the kernel, and the
+optimizer's arithmetic was not among the 50 largest functions. 1.5x leaves 25 ms on 8 cores, or 10 µs of CPU time for each of the 20,000 deltas, lookups included.
+
+## Why the losses differ from torch's
+
+One Adagrad step on random gradients shows three differences in rounding, with torch 2.14:
+
+| Operation | torch | batchstore | Elements that differ |
+|---|---|---|---|
+| Sum of a repeated id's gradients | `coalesce` | `to_dense` | 3% |
+| w - lr d | Fused multiply-add | Two roundings | 28% |
+| Square root of uniform values | Not correctly rounded | Correctly rounded | 20% |
+
+Over 200 steps of the full model, the losses differ from torch's by 0.0013, and by 0 from local tables that round like batchstore.
