@@ -95,3 +95,24 @@ It took 152 µs of CPU time per row at 150,000. None of this has been repeated a
 
 A first run on 232 VMs gave no latencies: the workers' reports were too large to collect. In the second, the bare UDP pattern started late and is void,
 and the coordinators that lost power were the standbys.
+
+## Client starts, overload and a lone client
+
+These ran on a 32-core VM without other work, just before or at fc7857b, without LTO.
+
+`benchmarks/client_start.py` starts 300 encrypted clients on 480 servers. In three runs, the last first lookup ended after 501, 571 and 785 ms, within the target of 1 s.
+The running client's slowest lookup took 252, 391 and 507 ms, which misses 100 ms. It shares the cores with the new clients, which is the likely cause; separate machines were not tried.
+With 100 clients and 225 servers on 8 cores it took 934 ms, and no server was evicted.
+
+15 servers on one core completed 97% of their capacity at twice that load. At 70% load, they had drained the backlog of a 2 s spike 6 s after its end.
+A backup raised the lookups' p99 from 4.1 to 4.4 ms. One run each, at the same time on separate cores.
+
+A lone client with one lookup in flight, 49 servers without a read budget and rows of 512 B, in three alternating runs of 1 s. Only 0.4.0 had LTO, so the comparison favors it.
+
+| ids | 0.4.0, thousand rows/s | fc7857b |
+|---|---|---|
+| 64 | 59, 52, 54 | 43, 46, 52 |
+| 4,096 | 835, 634, 771 | 750, 647, 674 |
+| 65,536 | 1,075, 1,350, 1,112 | 852, 842, 1,196 |
+
+The medians are 13 to 23% lower. The cause has not been found.

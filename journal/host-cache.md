@@ -95,3 +95,42 @@ ratio misses less, but trials with a million rows never left that start-up overl
 
 Random seeds found six of the seven planted bugs of the cache and of unconfirmed plans, after 2 to 296 seeds. Delivering unconfirmed
 rows passed 400 seeds, and is found by a scenario.
+
+## Why the scale model misses 1.2 million rows/s
+
+**Tokens.** One host's requests (32,000 rows/s at Zipf 1.1 over 200,000 rows, no updates) were replayed against a cache of 24 MiB. Misses per requested row:
+
+| policy | 0 to 1 s | 1 to 2 s | 2 to 10 s | 10 to 30 s |
+|---|---|---|---|---|
+| `RowStore` | 0.259 | 0.218 | 0.189 | 0.181 |
+| ... with an index of 1/128 | 0.258 | 0.216 | 0.186 | 0.178 |
+| ... or a small ring of 1/32 | 0.259 | 0.218 | 0.187 | 0.178 |
+| ... or both, and half the change table | 0.258 | 0.216 | 0.184 | 0.174 |
+| ... or frequencies up to 15 | 0.259 | 0.218 | 0.189 | 0.180 |
+| ... or ghosts that last 0.3 times as long | 0.259 | 0.222 | 0.194 | 0.179 |
+| ... or 3 times | 0.259 | 0.218 | 0.191 | 0.186 |
+| Exact LFU without any metadata | 0.257 | 0.212 | 0.179 | 0.166 |
+| The 6,144 hottest rows, known in advance | 0.261 | 0.201 | 0.168 | 0.162 |
+
+The cluster has 240,000 tokens/s. Folds take about 8,000, and reads of updated rows an estimated 6,000. So the roofline is 870,000 rows/s in the first second
+for every policy, 1.2 million up to 10 s, and 1.25 million afterwards. No cache of this size meets the latency bound at 1.2 million from a cold start.
+None of the variants was kept: they gain at most 4%, and the smaller index would hold too few small rows.
+
+**Waiting for a CPU.** Real runs stop below that roofline. On a 32-core VM with 0 to 4 cores of steal time, 1 million offered rows/s gave 570,000 to 910,000, and once 333,000.
+The workers took 10 to 11 cores, all processes 22, and each leader half of one. A plan's median queueing delay was 25 ms, and its slowest read arrived 75 ms after its
+round, so the windows were held by their delay target. Without the backlog target the rate was 774,000, against 721,000 with it. Without updates it was 809,000 to 1,000,000.
+About 600 threads were runnable although the cores were idle a quarter of the time.
+
+**Wrong guess:** that hits are expensive. In a profile of the workers on a busy machine, copies, hashes and the check of every row took under 4% together, and the index 2%.
+`sendmsg`, which wakes a server for each miss, took 24%, `epoll_wait` 12% and page faults 8%.
+
+**Fewer wake-ups.** A lookup that awaited another's read polled after 50 µs and then at intervals that grew by a quarter, about 20 times in 10 ms. Now it polls when a batch
+ends, and otherwise at intervals derived from the hedge delay. Single runs on that VM, in which the first of each series had the most steal time, so the gain is not established:
+
+| | 800,000 offered: completed; p50, ms | 1 million offered | workers' cores at 1 million |
+|---|---|---|---|
+| Before | 723,000 and 725,000; 1,245 and 590 | 756,000; 1,704 | 11.3 |
+| Fewer polls | 869,000; 473 | 882,000; 893 | 10.4 |
+| ... and the client sleeps for a round while it awaits several reads and no plan | 872,000; 194 | 908,000; 831 | 10.5 |
+
+The sleep was not kept: it saved no CPU time, and would delay the client's other calls.
