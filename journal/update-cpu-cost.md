@@ -81,3 +81,18 @@ An earlier run of the old code on the nearly idle machine took 222 and 248, so t
 
 This disk has 4 KiB physical sectors, so a PREPARE takes 8 KiB again, and ext4 without a journal adds the inode's block. That is 786 KB for 64 holders
 before any fold, against the target of about 550. Only shared syncs go below it.
+
+## Links without TLS
+
+Servers opened TLS connections to their rows' holders in advance, although single-row PREPAREs are datagrams. They now open datagram sessions, and a
+stream on first use. One run each of `scale_model.py --seconds 8 tenfold_updates` on tmpfs, on a 32-core VM, with 2 s of profiling:
+
+| | idle cores | rows/s of 150,000 | lookup p99 | write p99 | failed lookups | steal time, of the busy time | samples in TLS handshakes |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| bffcc56 | 2.0 | 69,000 | 5.1 s | 5.0 s | 3,914 | 17% | 6% |
+| Sessions, and the other commits since | 1.3 | 73,000 | 5.1 s | 3.4 s | 1,780 | 4% | 9% |
+
+Both are bound by CPU time and miss the target, and their steal times differ too much to show a gain. The handshakes' share rose, probably because late
+PREPAREs, fetches and coded reads open streams during the overload. The kernel's `post_alloc_hook`, which prepares new pages, had 10% in both.
+
+On disk, with 32 holders on a busy machine, the storage threads took 36% of the nodes' samples, and writing the log's inode 10%.

@@ -8,7 +8,7 @@
 
 namespace batchstore {
 
-// Names the links of a LinkPool by their positions in the view.
+// Names the links of a LinkPool by their positions in the view. A link opens its stream on first use.
 class PeerLinks {
  public:
   // `handlers` receive positions.
@@ -89,7 +89,8 @@ class PeerLinks {
       {context_.environment.runtime, context_.environment.network},
       context_.environment.config.servers,
       {[this](ServerId server, Bytes frame) { return handlers_.on_frame(peers_.at(server).position, frame); },
-       [this](ServerId server) { handle_failure(server); }}};
+       [this](ServerId server) { handle_failure(server); }},
+      PeerLink::Kind::kLazy};
   std::optional<Position> holders_position_;  // The argument of list_holders that gave holders_.
   std::vector<Position> holders_;
   size_t next_holder_index_ = 0;
