@@ -92,7 +92,8 @@ class Experiment {
           -std::log((static_cast<double>(index) + 0.5) / static_cast<double>(servers.size()));
       const double share = options_.has_even_pauses ? options_.pause_share
                                                     : std::min(weight * options_.pause_share, kMaxPauseShare);
-      starvation_.start_pauses(servers[index], share, to_duration(options_.max_pause_ms / 1000));
+      starvation_.start_pauses(cluster_.servers[servers[index]], share,
+                               to_duration(options_.max_pause_ms / 1000));
     }
     for (const ServerId server : select_servers(1, options_.limited_count)) {
       starvation_.limit_frame_rate(server, options_.limited_rate);

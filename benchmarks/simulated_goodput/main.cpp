@@ -62,6 +62,7 @@ struct Arguments {
   bool is_cold = false;
   bool counts_cpu_time = false;
   double takeover_round = 0;
+  PauseOptions pauses;
 };
 
 LoadOptions make_load(const Arguments& arguments, const ClusterConfig& config) {
@@ -76,7 +77,8 @@ LoadOptions make_load(const Arguments& arguments, const ClusterConfig& config) {
       .burst_row_count = workload.burst_row_count,
       .hot_shift_seconds = workload.hot_shift_rounds / budget,
       .finds_goodput = arguments.load == 0 && workload.burst_row_count == 0};
-  load.seconds = std::max(arguments.round_count / budget, ServerSamples::get_min_seconds(config, load));
+  load.seconds = arguments.round_count / budget;
+  if (load.finds_goodput) load.seconds = std::max(load.seconds, ServerSamples::get_min_seconds(config, load));
   return load;
 }
 
@@ -101,6 +103,7 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
   if (arguments.counts_cpu_time) bench.add_processors();
   bench.kill_servers(static_cast<size_t>(down_count));
   if (cluster.monitor.get_violation()) return {};
+  bench.start_pauses(arguments.pauses);
   LoadOptions load = make_load(arguments, cluster.config);
   const double roofline = (server_count - down_count) / estimate_distinct_fraction(arguments.bench, load);
   const auto run_trial = [&](double fraction) {
@@ -140,6 +143,16 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_flag("--count-cpu", arguments.counts_cpu_time, "Give each coordinator and gateway one core");
   app.add_flag("--cold", arguments.is_cold, "Include the warm-up in the measurement");
   app.add_option("--seed", arguments.bench.seed, "Selects the hot rows, the killed servers and all delays");
+  for (CLI::Option* option :
+       {app.add_option("--server-pauses", arguments.pauses.server_share,
+                       "Fraction of time that each server is paused"),
+        app.add_option("--planner-pauses", arguments.pauses.planner_share,
+                       "The same for coordinators and gateways"),
+        app.add_option("--client-pauses", arguments.pauses.client_share, "The same for clients")}) {
+    option->check(CLI::Range(0.0, 0.95));
+  }
+  app.add_option("--max-pause-ms", arguments.pauses.max_pause_ms, "Pauses are log-uniform from 1 ms to this")
+      ->check(CLI::Range(1.0, 10000.0));
   for (CLI::Option* option :
        {app.add_option("--servers", arguments.cluster.layout_server_count, "Server count, spares included"),
         app.add_option("--read-budget", arguments.cluster.read_budget, "Symbols per second and server"),

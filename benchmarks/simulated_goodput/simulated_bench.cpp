@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kTimeout = std::chrono::seconds(30);
 // A trial is aborted once this fraction of its lookups is late.
 constexpr double kMaxLateFraction = 0.01;
-constexpr int kLateRoundsOutsideSearch = 1000;
+constexpr int kLateRoundsOutsideSearch = 10'000;
 
 // Work is charged by the bytes of the messages. See journal/gateways.md for the measurements.
 constexpr Processor::Costs kLeaderCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(7000)};
@@ -53,6 +53,18 @@ void SimulatedBench::add_processors() {
     links.get_host(node.get_name()).processor = std::make_shared<Processor>(kLeaderCosts);
   for (const Node& node : cluster_.gateways)
     links.get_host(node.get_name()).processor = std::make_shared<Processor>(kGatewayCosts);
+}
+
+void SimulatedBench::start_pauses(const PauseOptions& options) {
+  const auto pause_nodes = [&](auto& nodes, double share) {
+    if (share == 0) return;
+    for (Node& node : nodes)
+      starvation_.start_pauses(node, share, convert_to_duration(options.max_pause_ms / 1000));
+  };
+  pause_nodes(cluster_.servers, options.server_share);
+  pause_nodes(cluster_.coordinators, options.planner_share);
+  pause_nodes(cluster_.gateways, options.planner_share);
+  pause_nodes(cluster_.clients, options.client_share);
 }
 
 void SimulatedBench::kill_servers(size_t count) {

@@ -4,11 +4,19 @@
 #include "bench/histogram.h"
 #include "bench/verifier.h"
 #include "bench/workload.h"
-#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/cpu_starvation.h"
 
 namespace batchstore::simulation {
 
 inline constexpr int kLatencyBoundRounds = 50;
+
+// The fraction of time for which each process is paused, as on a host that is short of CPU time.
+struct PauseOptions {
+  double server_share = 0;
+  double planner_share = 0;  // Coordinators and gateways.
+  double client_share = 0;
+  double max_pause_ms = 50;
+};
 
 struct TrialOptions {
   bool is_cold = false;  // The measurement includes the first third of the trial.
@@ -50,6 +58,7 @@ class SimulatedBench {
 
   // Makes coordinators and gateways pay for their packets and their work.
   void add_processors();
+  void start_pauses(const PauseOptions& options);
   void kill_servers(size_t count);
   TrialReport run_trial(const LoadOptions& load, const TrialOptions& options);
 
@@ -80,6 +89,7 @@ class SimulatedBench {
   const BenchOptions& options_;
   const Verifier verifier_{{.row_count = options_.row_count, .is_sparse = true}};
   RandomSource tags_{options_.seed};
+  CpuStarvation starvation_{cluster_, mix_bits(options_.seed)};
   TableSpec table_;
   uint32_t trial_count_ = 0;
   size_t pending_count_ = 0;  // Of scheduled requests and open calls.

@@ -7,15 +7,15 @@ CpuStarvation::CpuStarvation(SimulatedCluster& cluster, uint64_t seed) : cluster
       [this](const Host& source, const Host& destination) { return queue_frame(source, destination); });
 }
 
-void CpuStarvation::start_pauses(ServerId server, double share, Duration max_pause) {
+void CpuStarvation::start_pauses(Node& node, double share, Duration max_pause) {
   EventQueue& events = cluster_.world.events;
   const auto draw_pause = [&] { return random_.draw_log_duration(std::chrono::milliseconds(1), max_pause); };
   const Duration pause = draw_pause();
   const auto run_time = std::chrono::duration_cast<Duration>(draw_pause() * (1 - share) / share);
-  cluster_.servers[server].pause();
-  events.schedule_after(pause, [this, server] { cluster_.servers[server].resume(); });
-  events.schedule_after(pause + run_time, [=, this, restore_count = restore_count_] {
-    if (restore_count == restore_count_) start_pauses(server, share, max_pause);
+  node.pause();
+  events.schedule_after(pause, [&node] { node.resume(); });
+  events.schedule_after(pause + run_time, [=, this, &node, restore_count = restore_count_] {
+    if (restore_count == restore_count_) start_pauses(node, share, max_pause);
   });
 }
 

@@ -16,8 +16,8 @@ class CpuStarvation {
   CpuStarvation& operator=(const CpuStarvation&) = delete;
   ~CpuStarvation() { cluster_.world.links.set_delay_hook(nullptr); }
 
-  // Pauses `server` at random for `share` of the time. Pauses are log-uniform from 1 ms to `max_pause`.
-  void start_pauses(ServerId server, double share, Duration max_pause);
+  // Pauses `node` at random for `share` of the time. Pauses are log-uniform from 1 ms to `max_pause`.
+  void start_pauses(Node& node, double share, Duration max_pause);
   // Queues the frames from clients outside `server`, as a socket buffer does. Frames from nodes bypass them.
   void limit_frame_rate(ServerId server, double frames_per_second);
   // Ends all pauses and limits.

@@ -64,7 +64,7 @@ TEST_P(PausedServer, KeepsAShortQueueWhilePausedMostOfTheTime) {
   start_group(GetParam());
   const ServerId server = get_plain_server(kRow);
   // No member is slower than the others, so heartbeat round trips do not show which one is overloaded.
-  for (ServerId id = 0; id < cluster_->servers.size(); ++id) starvation_->start_pauses(id, 0.8, 30ms);
+  for (ServerNode& server : cluster_->servers) starvation_->start_pauses(server, 0.8, 30ms);
   offer_load(1s);
   for (int count = 0; count < 10; ++count) {
     offer_load(100ms);
