@@ -29,7 +29,7 @@ CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
 Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
     : store_(store),
       min_log_bytes_(min_log_bytes),
-      stagger_factor_(draw_stagger_factor()),
+      stagger_factor_(draw_stagger_factor(store.runtime)),
       last_size_(last_size),
       stored_pending_bytes_(last_size.pending_bytes),
       last_start_time_(store.runtime.get_time()),
@@ -57,12 +57,6 @@ void Checkpointer::request_compaction() {
   if (is_running_ || estimate_compaction_gain() < get_min_compaction_gain()) return;
   needs_compaction_ = true;
   schedule_if_due();
-}
-
-// All servers start or finish an import together, and their logs grow at one rate. If they share a disk,
-// their simultaneous checkpoints would delay its syncs by seconds.
-double Checkpointer::draw_stagger_factor() const {
-  return 0.5 + static_cast<double>(store_.runtime.generate_random() % 1024) / 1024;
 }
 
 bool Checkpointer::is_due() const {
@@ -99,7 +93,7 @@ void Checkpointer::compact_if_idle() {
 void Checkpointer::start_checkpoint() {
   BATCHSTORE_PROBE("storage.checkpoint");
   is_running_ = true;
-  stagger_factor_ = waiters_.empty() && !needs_compaction_ ? 1 : draw_stagger_factor();
+  stagger_factor_ = waiters_.empty() && !needs_compaction_ ? 1 : draw_stagger_factor(store_.runtime);
   last_start_time_ = store_.runtime.get_time();
   CapturedState state = capture_state(store_.observer, store_.index);
   const bool has_imports = std::exchange(imported_bytes_, 0) != 0;

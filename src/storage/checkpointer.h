@@ -44,7 +44,6 @@ class Checkpointer {
   uint64_t get_min_compaction_gain() const;
 
  private:
-  double draw_stagger_factor() const;
   bool is_due() const;
   void schedule_if_due();
   uint64_t estimate_compaction_gain() const;

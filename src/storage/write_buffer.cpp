@@ -33,7 +33,9 @@ void WriteBuffer::add_logged_slot(std::shared_ptr<const SlotRun> run) {
   const InstanceKey key = run->get_key();
   logged_runs_[key] = std::move(run);
   if (unflushed_bytes_ >= flush_bytes_) return flush_logged_slots();
-  if (!flush_timer_->is_set()) flush_timer_->set_deadline(runtime_.get_time() + kIdleWriteDelay);
+  if (flush_timer_->is_set()) return;
+  flush_timer_->set_deadline(runtime_.get_time() + std::chrono::duration_cast<Duration>(
+                                                       kIdleWriteDelay * draw_stagger_factor(runtime_)));
 }
 
 void WriteBuffer::add_moved_page(std::shared_ptr<const MovedPage> moved) {

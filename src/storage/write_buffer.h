@@ -10,7 +10,7 @@ namespace batchstore::storage {
 
 class WriteBuffer {
  public:
-  // Logged slots are flushed once they take `flush_bytes`, or after kIdleWriteDelay.
+  // Logged slots are flushed once they take `flush_bytes`, or after a staggered kIdleWriteDelay.
   WriteBuffer(FileSystem& files, Runtime& runtime, SymbolFiles& symbol_files, WriteAheadLog& log,
               uint64_t flush_bytes, FailureHandler on_failure);
 
