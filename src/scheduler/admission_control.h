@@ -12,6 +12,9 @@ inline constexpr uint32_t kHorizonRounds = 42;
 inline constexpr uint32_t kExtendedHorizonRounds = 47;
 // Each refusal of a job adds a round to both of its horizons, up to this many.
 inline constexpr uint32_t kMaxAgingRounds = 16;
+// The highest offset of any job but an oversized one. Loads reach it too, since an overloaded row needs them
+// most.
+inline constexpr uint32_t kMaxLookupOffset = kExtendedHorizonRounds + kMaxAgingRounds;
 // The horizon of background jobs that have used up their share. Direct reads alone build backlogs of 8 rounds
 // while other servers idle, so a horizon that low would leave those tokens unused.
 inline constexpr uint32_t kBackgroundHorizonRounds = 16;

@@ -11,8 +11,6 @@ constexpr uint32_t kMinRetryRounds = 4;
 // In a round with many jobs, an outdated least price would send every request through the search of all its
 // sets.
 constexpr uint64_t kJobsPerMinPrice = 8;
-// As far ahead as any lookup, since an overloaded row needs its loads most.
-constexpr uint32_t kMaxLoadOffset = kExtendedHorizonRounds + kMaxAgingRounds;
 // A new copy is ready later than its source is free. If the earlier one always won, each version of an often
 // written row would fill its sources' rounds first, and their backlog would grow.
 constexpr uint32_t kWrittenRowCopyBiasRounds = 3;
@@ -66,7 +64,7 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   }
   // Loads get only the rounds that the guaranteed requests have left, so they delay no later batch either.
   for (const PlanJob* job : jobs) list_delayed_rows(*job);
-  plan_loads(calendar, std::min(deadline, kMaxLoadOffset));
+  plan_loads(calendar, std::min(deadline, kMaxLookupOffset));
 }
 
 uint32_t BudgetedPlanner::plan_by_price(Calendar& calendar, std::span<PlanJob* const> jobs,
@@ -76,7 +74,7 @@ uint32_t BudgetedPlanner::plan_by_price(Calendar& calendar, std::span<PlanJob* c
     last_offset = std::max(last_offset, plan_job(calendar, *job));
     if (!plans_loads) return;
     list_delayed_rows(*job);
-    plan_loads(calendar, std::min(job->queue_capacity - 1, kMaxLoadOffset));
+    plan_loads(calendar, std::min(job->queue_capacity - 1, kMaxLookupOffset));
   };
   // The first job is the likeliest to be admitted, so the order starts at a pseudorandom index.
   const auto visit_jobs = [&, start = mix_bits(calendar.get_round()) % jobs.size()](auto visitor) {

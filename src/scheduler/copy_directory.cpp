@@ -13,9 +13,6 @@ namespace {
 constexpr size_t kMaxHotRows = 8192;
 constexpr uint32_t kMinTrackedCount = kCountPerCopy / 2;
 constexpr uint32_t kMaxUnansweredLoads = 16;
-// A load takes a round trip, and requests arrive in bursts of about that length. So copies are trimmed only
-// once in this many round trips, by their row's peak count in that time.
-constexpr uint32_t kRoundTripsPerTrim = 16;
 
 }  // namespace
 
@@ -55,9 +52,10 @@ void CopyDirectory::decay_counts(uint32_t half_lives) {
   decay_round_ = round_;
   request_count_ = 0;
   sketch_.shift_counts(half_lives);
-  const bool is_trim_due = round_ >= next_trim_round_;
-  if (is_trim_due)
-    next_trim_round_ = round_ + std::min(kRoundTripsPerTrim * round_trip_rounds_, Calendar::kMaxOffset);
+  // Requests arrive in bursts, so copies are trimmed once per calendar length, by their peak count in that
+  // time.
+  const bool should_trim = round_ >= next_trim_round_;
+  if (should_trim) next_trim_round_ = round_ + Calendar::kMaxOffset;
   for (auto& [key, row] : rows_) {
     row.count = sketch_.get_count(RequestSketch::hash_row(key));
     row.commit_count = std::ldexp(row.commit_count, -static_cast<int>(half_lives));
@@ -68,8 +66,8 @@ void CopyDirectory::decay_counts(uint32_t half_lives) {
     // Twice what the count before this halving called for, so that its noise causes no reloads.
     const ptrdiff_t excess_count =
         std::ssize(row.copies) - static_cast<ptrdiff_t>(4 * row.peak_count / kCountPerCopy);
-    if (is_trim_due) row.peak_count = 0;
-    if (is_trim_due && excess_count > 0)
+    if (should_trim) row.peak_count = 0;
+    if (should_trim && excess_count > 0)
       row.copies.erase(row.copies.begin(), row.copies.begin() + excess_count);
   }
   absl::erase_if(rows_, [](const auto& entry) {

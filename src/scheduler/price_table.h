@@ -41,13 +41,11 @@ class PriceTable {
 
   using PriceCurve = std::array<float, kMaxPricedBacklog + 1>;  // By backlog.
 
-  PriceCurve sustained_curve_{};
-  PriceCurve burst_curve_{};
+  PriceCurve busy_curve_{};
   PriceCurve idle_curve_{};
   PriceCurve PriceTable::*curve_ = &PriceTable::idle_curve_;
   double utilization_ = 0;  // Recent requests per token.
   Round round_ = 0;
-  Round burst_end_ = 0;
   std::vector<float> prices_;
   std::vector<uint8_t> penalties_;  // In rounds.
   float min_price_ = 0;

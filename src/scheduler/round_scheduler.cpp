@@ -93,7 +93,7 @@ void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t cou
   const uint64_t phase = mix_bits(mix_bits(start) + position) % interval;
   for (uint64_t i = 0; i < count; ++i) {
     const Round reserved = calendar_.find_free_round(position, start + (i * interval + phase) / count);
-    if (reserved > start + interval + kExtendedHorizonRounds + kMaxAgingRounds) break;
+    if (reserved > start + interval + kMaxLookupOffset) break;
     calendar_.try_take_round(position, reserved);
     rounds.push_back(reserved);
   }
@@ -122,8 +122,7 @@ void RoundScheduler::withhold_rounds(Position position, Round round, const LagEs
   }
 
   // Lookups take rounds up to a horizon ahead, so the share must be withheld before they can.
-  const Round end =
-      start + std::min(interval + kExtendedHorizonRounds + kMaxAgingRounds, kMaxReservationInterval);
+  const Round end = start + std::min(interval + kMaxLookupOffset, kMaxReservationInterval);
   for (next = std::max(next, withheld.share_end); next < end; ++next) {
     withheld.share_remainder += estimate.withheld_share;
     if (withheld.share_remainder < 1) continue;

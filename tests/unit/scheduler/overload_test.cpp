@@ -67,6 +67,20 @@ TEST(OverloadTest, BurstOnHotRowsEndsTogetherWithinTheHorizon) {
   EXPECT_TRUE(std::ranges::all_of(jobs, is_admitted));
 }
 
+TEST(OverloadTest, BacklogOfANewLeaderGetsDirectReads) {
+  CheckedScheduler scheduler(kDefaultSpec);
+  std::vector<PlanJob> jobs(250);
+  for (PlanJob& job : jobs) job = scheduler.draw_job(32);
+  scheduler.plan_round(1000, jobs);
+  size_t token_count = 0;
+  size_t request_count = 0;
+  for (const PlanJob& job : jobs) {
+    token_count += job.grants.size();
+    request_count += job.set_sizes.size();
+  }
+  EXPECT_LT(token_count, request_count * 105 / 100);
+}
+
 TEST(OverloadTest, SmallJobsDoNotStarveALargeOne) {
   CheckedScheduler scheduler(kDefaultSpec);
   EXPECT_GE(run_overload(scheduler, 32, scheduler.draw_job(256)).extra_admissions, 5);
