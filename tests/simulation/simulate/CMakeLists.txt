@@ -4,11 +4,12 @@ add_executable(simulate ${sources})
 target_link_libraries(simulate PRIVATE batchstore_simulated_cluster CLI11::CLI11)
 target_compile_definitions(simulate PRIVATE BATCHSTORE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
 
+# These are the longest tests, so they start first.
 function(add_simulation name)
   add_test(NAME simulate.${name} COMMAND simulate ${ARGN})
+  set_tests_properties(simulate.${name} PROPERTIES COST 100)
 endfunction()
 
-# The longest test, so it starts first and runs several seeds at a time.
 function(add_small_simulation)
   set(job_count 8)
   add_simulation(small --jobs ${job_count} ${ARGN})
