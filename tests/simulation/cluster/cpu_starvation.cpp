@@ -2,11 +2,6 @@
 
 namespace batchstore::simulation {
 
-CpuStarvation::CpuStarvation(SimulatedCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {
-  cluster.world.links.set_delay_hook(
-      [this](const Host& source, const Host& destination) { return queue_frame(source, destination); });
-}
-
 void CpuStarvation::start_pauses(Node& node, double share, Duration max_pause) {
   EventQueue& events = cluster_.world.events;
   const auto draw_pause = [&] { return random_.draw_log_duration(std::chrono::milliseconds(1), max_pause); };
@@ -20,23 +15,18 @@ void CpuStarvation::start_pauses(Node& node, double share, Duration max_pause) {
 }
 
 void CpuStarvation::limit_frame_rate(ServerId server, double frames_per_second) {
-  const Host& host = cluster_.world.links.get_host(cluster_.servers[server].get_name());
-  queues_[host.index].service_time =
+  const auto cost =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(1 / frames_per_second));
+  get_host(server).processor = std::make_shared<Processor>(Processor::Costs{.client_frame = cost});
 }
 
 void CpuStarvation::restore_servers() {
   ++restore_count_;
-  queues_.clear();
+  for (ServerId server = 0; server < cluster_.servers.size(); ++server) get_host(server).processor.reset();
 }
 
-Duration CpuStarvation::queue_frame(const Host& source, const Host& destination) {
-  const auto entry = queues_.find(destination.index);
-  if (entry == queues_.end() || !source.name.starts_with("client")) return {};
-  SocketQueue& queue = entry->second;
-  const Duration now = cluster_.world.events.get_time();
-  queue.end_time = std::max(queue.end_time, now) + queue.service_time;
-  return queue.end_time - now;
+Host& CpuStarvation::get_host(ServerId server) {
+  return cluster_.world.links.get_host(cluster_.servers[server].get_name());
 }
 
 }  // namespace batchstore::simulation

@@ -63,7 +63,8 @@ Duration Links::charge_frame(const Host& source, const Host& destination, size_t
   const Duration now = events_.get_time();
   if (source.processor) source.processor->send_frame(now, byte_count, starts_packet);
   return destination.processor
-             ? destination.processor->receive_frame(now, byte_count, starts_packet, is_prioritized)
+             ? destination.processor->receive_frame(now, byte_count, starts_packet, is_prioritized,
+                                                    source.name.starts_with("client"))
              : Duration{};
 }
 

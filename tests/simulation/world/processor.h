@@ -16,6 +16,7 @@ class Processor {
     Duration packet{};  // To send or receive one.
     Duration frame{};
     Duration kibibyte{};
+    Duration client_frame{};  // Added for each frame that is received from a client.
   };
 
   explicit Processor(const Costs& costs) : costs_(costs) {}
@@ -32,7 +33,9 @@ class Processor {
                       costs_.kibibyte * static_cast<int64_t>(byte_count) / 1024);
   }
   // Returns how long the frame waits.
-  Duration receive_frame(Duration now, size_t byte_count, bool starts_packet, bool is_prioritized) {
+  Duration receive_frame(Duration now, size_t byte_count, bool starts_packet, bool is_prioritized,
+                         bool is_from_client) {
+    if (is_from_client) add_work(now, costs_.client_frame);
     send_frame(now, byte_count, starts_packet);
     return is_prioritized ? std::min(end_time_ - now, kTurnDuration) : end_time_ - now;
   }
