@@ -94,3 +94,18 @@ Running only the two main-file checks in clang-tidy's second pass saved 0.6 of 3
 
 A large layout's one seed has no stable cost: `parity3,parity5,simplex31` took 41 s and, 20 commits later, over 200 s.
 A profile of the second run showed mostly scrubbing, whose period the seed draws from 0.5 to 10 s.
+
+## Concurrent test stages
+
+`./run test` took 1,552 s on 32 cores, with most test stages in sequence. Each figure is from one run on a shared machine.
+
+| Change | Effect |
+|---|---|
+| A large layout's scrub period grows with its position count | The `parity3,parity5,simplex31` seed: 69 CPU-seconds instead of 349, both under a profiler and the latter with a trace. New faults changed its schedule too |
+| `simulate` links mimalloc, because glibc's allocator then took 45% of that seed | 25 CPU-seconds instead of 54. 24 small seeds: 8.9 instead of 9.6 |
+| The three pytest runs are separate stages, four stages run at a time, and the simulations start first | Without mimalloc, 849 s in all: 464 for the builds, and 361 for the tests, which is the time of `test_python` |
+
+That run had ctest under `nice`, and both large ctest stages at once. Two tests with real timeouts failed in it:
+`OpensTheStreamWithItsFirstFrameAndEndsWithIt` under ASan, probably on the first hello's timeout of 50 ms, and
+`test_a_member_without_its_data_rejoins`, where `cluster status` reported etcd as down. So only the simulations run under `nice`,
+three stages run at a time on 32 cores, and the sanitizers start last. Up to 12 cores, the stages run in sequence.

@@ -159,3 +159,15 @@ An earlier seed, 602173, failed a call on a table whose group the client had not
 ## 100,000 seeds at fd8a14c
 
 Seeds 4000000 to 4099999. In 4088014 a server stopped on a full disk; see [full disks](full-disks.md#an-exhausted-reserve).
+
+## Probes that few seeds reached
+
+`simulate.small` failed after about 3 of 10 harmless changes, because its 500 seeds missed a required probe.
+
+| Probe | Change | Seeds of 1,000, before and after |
+|---|---|---|
+| `recovery.lost_delta_abandoned` | A staged fault resets a primary's PREPAREs, restarts the leader, and crashes the primary after its report | 6, 127 |
+| `server.import_lacks_symbols` | Only part 0 of an import reaches one server | 4, 160 |
+| `copy.loaded_in_other_group` | Seeds with several groups have a reader of hot rows more often | 14, 22 |
+
+Five optional probes that at least 20 seeds reached became required. At that rate, 500 seeds miss a probe once in 24,000 runs.

@@ -3,10 +3,15 @@ list_sources(sources)
 add_executable(simulate ${sources})
 target_link_libraries(simulate PRIVATE batchstore_simulated_cluster CLI11::CLI11)
 target_compile_definitions(simulate PRIVATE BATCHSTORE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
+# Halves the time of a large layout's seed (journal/build-time.md).
+find_library(MIMALLOC_LIBRARY mimalloc)
+if(MIMALLOC_LIBRARY AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")
+  target_link_libraries(simulate PRIVATE ${MIMALLOC_LIBRARY})
+endif()
 
-# These are the longest tests, so they start first.
+# These are the longest tests, so they start first. They yield to the tests that have real timeouts.
 function(add_simulation name)
-  add_test(NAME simulate.${name} COMMAND simulate ${ARGN})
+  add_test(NAME simulate.${name} COMMAND nice $<TARGET_FILE:simulate> ${ARGN})
   set_tests_properties(simulate.${name} PROPERTIES COST 100)
 endfunction()
 
