@@ -85,7 +85,8 @@ before any fold, against the target of about 550. Only shared syncs go below it.
 ## Links without TLS
 
 Servers opened TLS connections to their rows' holders in advance, although single-row PREPAREs are datagrams. They now open datagram sessions, and a
-stream on first use. One run each of `scale_model.py --seconds 8 tenfold_updates` on tmpfs, on a 32-core VM, with 2 s of profiling:
+stream on first use. Layouts with w = 0 send no datagram PREPAREs, and keep their streams.
+One run each of `scale_model.py --seconds 8 tenfold_updates` on tmpfs, on a 32-core VM, with 2 s of profiling:
 
 | | idle cores | rows/s of 150,000 | lookup p99 | write p99 | failed lookups | steal time, of the busy time | samples in TLS handshakes |
 |---|---:|---:|---:|---:|---:|---:|---:|

@@ -8,7 +8,7 @@
 
 namespace batchstore {
 
-// Names the links of a LinkPool by their positions in the view. A link opens its stream on first use.
+// Names the links of a LinkPool by their positions in the view.
 class PeerLinks {
  public:
   // `handlers` receive positions.
@@ -61,6 +61,14 @@ class PeerLinks {
 
   ServerId get_server(Position position) const { return context_.state.get_view().members[position].server; }
 
+  // If a commit may skip no holder, every PREPARE uses the stream, so open_next_links must open that.
+  PeerLink::Kind choose_link_kind() const {
+    const ServerEnvironment& environment = context_.environment;
+    const uint32_t max_skip_limit = environment.layout->get_parameters().fault_limit *
+                                    environment.config.limits.skipped_holder_percent / 100;
+    return max_skip_limit == 0 ? PeerLink::Kind::kStream : PeerLink::Kind::kLazy;
+  }
+
   void handle_failure(ServerId server) {
     if (const auto peer = peers_.find(server); peer != peers_.end())
       handlers_.on_failure(peer->second.position);
@@ -90,7 +98,7 @@ class PeerLinks {
       context_.environment.config.servers,
       {[this](ServerId server, Bytes frame) { return handlers_.on_frame(peers_.at(server).position, frame); },
        [this](ServerId server) { handle_failure(server); }},
-      PeerLink::Kind::kLazy};
+      choose_link_kind()};
   std::optional<Position> holders_position_;  // The argument of list_holders that gave holders_.
   std::vector<Position> holders_;
   size_t next_holder_index_ = 0;
