@@ -41,21 +41,39 @@ void ChangeService::validate_cached_items(PlanRequest& request, std::vector<Chan
   index_new_changes();
   const std::optional<uint64_t> cursor = find_cursor(request);
   if (cursor == last_indexed_cursor_) return;
-  const bool knows_changes = cursor && *cursor >= log_.get_first_cursor() && *cursor < last_indexed_cursor_;
+  if (cursor && *cursor >= log_.get_first_cursor() && *cursor < last_indexed_cursor_) {
+    list_changed_items(request, *cursor, changed_items);
+  } else {
+    for (uint32_t index = 0; index < request.cached_items.size(); ++index)
+      changed_items.push_back({.item = index});
+  }
+  for (const ChangedItem& changed : changed_items) {
+    BATCHSTORE_PROBE("leader.cached_item_changed");
+    if (!changed.is_shared) request.items.push_back(request.cached_items[changed.item]);
+  }
+}
+
+// Each pass prefetches for the next, so that the cache misses of a request overlap.
+void ChangeService::list_changed_items(const PlanRequest& request, uint64_t cursor,
+                                       std::vector<ChangedItem>& changed_items) {
+  hashes_.resize(std::max(hashes_.size(), request.cached_items.size()));
   for (uint32_t index = 0; index < request.cached_items.size(); ++index) {
     const PlanItem& item = request.cached_items[index];
-    ChangedItem changed{.item = index};
-    if (knows_changes) {
-      const uint64_t row_hash = hash_row_key({item.stripe, request.table, item.slot});
-      if (coarse_changes_[row_hash % coarse_changes_.size()] <= *cursor) continue;
-      changed.cursor = last_changes_[row_hash % kChangeSlotCount];
-      if (changed.cursor <= *cursor) continue;
-      const uint64_t read_hash = mix_bits(mix_bits(row_hash + changed.cursor) + request.cache_id);
-      changed.is_shared = std::exchange(planned_reads_[read_hash % kChangeSlotCount], read_hash) == read_hash;
-    }
-    BATCHSTORE_PROBE("leader.cached_item_changed");
-    changed_items.push_back(changed);
-    if (!changed.is_shared) request.items.push_back(item);
+    const uint64_t hash = hashes_[index] = hash_row_key({item.stripe, request.table, item.slot});
+    if (coarse_changes_[hash % coarse_changes_.size()] <= cursor) continue;
+    __builtin_prefetch(&last_changes_[hash % kChangeSlotCount]);
+    changed_items.emplace_back().item = index;
+  }
+  for (ChangedItem& changed : changed_items) {
+    uint64_t& hash = hashes_[changed.item];
+    changed.cursor = last_changes_[hash % kChangeSlotCount];
+    hash = mix_bits(mix_bits(hash + changed.cursor) + request.cache_id);
+    __builtin_prefetch(&planned_reads_[hash % kChangeSlotCount]);
+  }
+  std::erase_if(changed_items, [&](const ChangedItem& changed) { return changed.cursor <= cursor; });
+  for (ChangedItem& changed : changed_items) {
+    const uint64_t read_hash = hashes_[changed.item];
+    changed.is_shared = std::exchange(planned_reads_[read_hash % kChangeSlotCount], read_hash) == read_hash;
   }
 }
 

@@ -22,11 +22,14 @@ class ChangeService {
 
  private:
   void index_new_changes();
+  void list_changed_items(const PlanRequest& request, uint64_t cursor,
+                          std::vector<ChangedItem>& changed_items);
 
   const CommitLog& commits_;
   const ChangeLog& log_ = commits_.get_changes();
   uint64_t last_indexed_cursor_ = 0;
   std::vector<RowKey> new_changes_;
+  std::vector<uint64_t> hashes_;  // By cached item. Kept only for its capacity.
   // Like last_changes_, but small enough for the L1 cache. It rules out most rows if the cursor is recent.
   std::array<uint64_t, 1024> coarse_changes_{};
   // Both are direct-mapped. A collision costs a read.
