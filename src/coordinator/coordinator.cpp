@@ -12,8 +12,6 @@
 namespace batchstore {
 namespace {
 
-constexpr int kHandoverHeartbeats = 10;
-
 // Routes messages, and switches between standby and leader.
 class CoordinatorProcess final : public Coordinator, private NetworkHandler {
  public:
@@ -30,8 +28,8 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (stop_timer_) return;
     stop_timer_ = environment_.runtime.create_timer(std::move(on_stopped));
     if (!leader_) return stop_timer_->set_deadline({});
-    leader_->begin_handover(context_.get_time() +
-                            kHandoverHeartbeats * context_.get_timing().heartbeat_interval);
+    // A longer handover would be slower than the expiry of the lease.
+    leader_->begin_handover(context_.get_time() + context_.get_timing().lease_duration);
   }
 
   CoordinatorStatus get_status() const override {

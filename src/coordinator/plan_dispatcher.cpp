@@ -13,7 +13,6 @@ constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 constexpr Duration kMaxGatewayProbeInterval = std::chrono::milliseconds(1);
 // A gateway that sends nothing for this long has no more requests, as opposed to a delayed packet.
 constexpr int kTicksUntilIdle = 3;
-constexpr Duration kMaxGatewayTick = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -51,8 +50,7 @@ void PlanDispatcher::release_request(std::unique_ptr<Request> request) {
 
 bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   if (!decode_message(frame, input_) || input_.group != context_.get_group() || input_.requests.empty() ||
-      input_.requests.size() > kMaxPlanBatchRequests || input_.tick < Duration{} ||
-      input_.tick > kMaxGatewayTick) {
+      input_.requests.size() > kMaxPlanBatchRequests || input_.tick < Duration{} || input_.tick > kMaxTick) {
     return false;
   }
   const Duration now = context_.get_time();

@@ -4,10 +4,9 @@
 #include <algorithm>
 
 #include "config/cluster_config.h"
+#include "protocol/plan_messages.h"
 
 namespace batchstore::gateway {
-
-inline constexpr Duration kMaxTick = std::chrono::milliseconds(10);
 
 // A wait of five rounds costs no tokens. With many gateways the tick grows, so that a leader gets at most
 // 8,000 messages per second from up to 32 of them. See journal/gateways.md.

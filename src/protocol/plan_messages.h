@@ -11,6 +11,7 @@ namespace batchstore {
 // A batch takes no further request or plan once it has this many bytes. No request is larger.
 inline constexpr size_t kMaxPlanBatchBytes = size_t{1} << 20U;
 inline constexpr size_t kMaxPlanBatchRequests = 1024;
+inline constexpr Duration kMaxTick = std::chrono::milliseconds(10);
 inline constexpr uint64_t kNoCursor = UINT64_MAX;
 
 struct EncodedPlanRequest {
