@@ -63,6 +63,7 @@ struct Arguments {
   bool counts_cpu_time = false;
   double takeover_round = 0;
   PauseOptions pauses;
+  double fault_round = 0;
 };
 
 LoadOptions make_load(const Arguments& arguments, const ClusterConfig& config) {
@@ -95,6 +96,21 @@ void print_trial(double load_fraction, const TrialReport& trial) {
              trial.term_probe_rate, trial.leader_utilization, trial.gateway_utilization);
 }
 
+void print_evictions(SimulatedCluster& cluster) {
+  Links& links = cluster.world.links;
+  for (GroupId group = 0; group < cluster.config.group_count; ++group) {
+    const GroupView view = cluster.get_view(group);
+    const auto is_healthy_but_evicted = [&](const Member& member) {
+      return member.state != MemberState::kInSync &&
+             links.can_reach(links.get_host(kMetadataHost),
+                             links.get_host(cluster.servers[member.server].get_name()));
+    };
+    fmt::print(stderr, "group={} term={} in_sync={} healthy_out_of_sync={}\n", group, view.term,
+               view.get_positions(MemberState::kInSync).size(),
+               std::ranges::count_if(view.members, is_healthy_but_evicted));
+  }
+}
+
 // Returns the result as text.
 std::string measure_workload(const Arguments& arguments, SimulatedCluster& cluster) {
   SimulatedBench bench(cluster, arguments.bench);
@@ -109,9 +125,10 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
   const auto run_trial = [&](double fraction) {
     load.rate = fraction * roofline * cluster.config.read_budget;
     const TrialReport trial = bench.run_trial(
-        load,
-        {arguments.is_cold, convert_to_duration(arguments.takeover_round / cluster.config.read_budget)});
+        load, {arguments.is_cold, convert_to_duration(arguments.takeover_round / cluster.config.read_budget),
+               convert_to_duration(arguments.fault_round / cluster.config.read_budget)});
     print_trial(fraction, trial);
+    if (arguments.fault_round != 0) print_evictions(cluster);
     return trial;
   };
   if (load.burst_seconds != 0) {
@@ -163,6 +180,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
         app.add_option("--round-trip-ms", arguments.round_trip_ms, "Mean network round trip"),
         app.add_option("--takeover-round", arguments.takeover_round,
                        "Pause a leader in this round of a trial"),
+        app.add_option("--fault-round", arguments.fault_round,
+                       "Fail 10% of the servers, a gateway and a leader, this many rounds apart"),
         app.add_option("--load", arguments.load, "Run one trial at this fraction of the roofline"),
         app.add_option("--initial-load", arguments.initial_load, "Start the search at this fraction"),
         app.add_option("--precision", arguments.precision, "Relative precision of the search")}) {

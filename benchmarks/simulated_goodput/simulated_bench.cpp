@@ -1,5 +1,8 @@
 #include "simulated_bench.h"
 
+#include <fmt/core.h>
+
+#include <climits>
 #include <numeric>
 
 #include "bench/row_content.h"
@@ -12,6 +15,9 @@ constexpr Duration kTimeout = std::chrono::seconds(30);
 // A trial is aborted once this fraction of its lookups is late.
 constexpr double kMaxLateFraction = 0.01;
 constexpr int kLateRoundsOutsideSearch = 10'000;
+
+constexpr Duration kEtcdElectionDuration = std::chrono::milliseconds(500);
+constexpr Duration kEtcdHedgeInterval = std::chrono::milliseconds(50);
 
 // Work is charged by the bytes of the messages. See journal/gateways.md for the measurements.
 constexpr Processor::Costs kLeaderCosts{.packet = std::chrono::microseconds(10), .kibibyte = Duration(7000)};
@@ -73,6 +79,27 @@ void SimulatedBench::kill_servers(size_t count) {
   if (count != 0) events_.run_for(cluster_.config.timing.eviction_timeout * 5 / 4);
 }
 
+// 5% of the servers lose power, and 5% are cut off. After each further `delay`, a gateway and then a leader
+// lose power. etcd then holds an election, for the longest time that its timeout allows.
+void SimulatedBench::schedule_faults(Duration delay) {
+  events_.schedule_after(delay, [this] {
+    const RowPermutation servers(cluster_.servers.size(), options_.seed);
+    for (size_t index = 0; index < cluster_.servers.size() / 10; ++index) {
+      ServerNode& server = cluster_.servers[servers.get_id(index)];
+      index % 2 == 0 ? server.lose_power() : cluster_.world.links.isolate_host(server.get_name());
+    }
+  });
+  events_.schedule_after(2 * delay, [this] {
+    if (!cluster_.gateways.empty()) cluster_.gateways[0].lose_power();
+  });
+  events_.schedule_after(3 * delay, [this] {
+    if (CoordinatorNode* const leader = cluster_.find_leader(0)) leader->lose_power();
+    cluster_.world.metadata.is_available = false;
+    cluster_.world.metadata.request_timeout = kEtcdHedgeInterval;
+    events_.schedule_after(kEtcdElectionDuration, [this] { cluster_.world.metadata.is_available = true; });
+  });
+}
+
 TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOptions& options) {
   const Phase phase{load, trial_count_++};
   const Duration now = events_.get_time();
@@ -80,6 +107,10 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
   CoordinatorNode* const leader = options.takeover_time == Duration{} ? nullptr : cluster_.find_leader(0);
   if (leader != nullptr) events_.schedule_after(options.takeover_time, [leader] { leader->pause(); });
   trial_.late_rounds = load.finds_goodput ? kLatencyBoundRounds : kLateRoundsOutsideSearch;
+  if (options.fault_time != Duration{}) {
+    trial_.late_rounds = INT_MAX;
+    schedule_faults(options.fault_time);
+  }
   for (uint32_t worker = 0; worker < options_.worker_count; ++worker) {
     for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite, RequestKind::kBurst}) {
       schedule_request(make_request_source(options_, phase, worker, kind), cluster_.clients[worker], kind);
@@ -156,6 +187,7 @@ void SimulatedBench::start_call(ClientNode& client, RequestKind kind, std::vecto
     --pending_count_;
     if (!status.ok()) {
       trial_.has_failed = true;
+      fmt::print(stderr, "a call failed: {}\n", status.message);
       return;
     }
     const CallRecord record{call->ids, call->minimum_versions, call->versions};

@@ -22,6 +22,7 @@ struct TrialOptions {
   bool is_cold = false;  // The measurement includes the first third of the trial.
   // If not 0, the leader of group 0 is paused this long after the start, and until the end of the trial.
   Duration takeover_time{};
+  Duration fault_time{};  // If not 0, the time from the start until schedule_faults begins.
 };
 
 // Covers the last two thirds of a trial, or all of a cold one. Rates are per round, and latencies in rounds.
@@ -77,6 +78,7 @@ class SimulatedBench {
     bool has_failed = false;  // No further call starts.
   };
 
+  void schedule_faults(Duration delay);
   void schedule_request(RequestSource source, ClientNode& client, RequestKind kind);
   void start_call(ClientNode& client, RequestKind kind, std::vector<int64_t> ids);
   void record_lookup(RequestKind kind, Duration start_time, size_t row_count);
