@@ -84,6 +84,38 @@ With host caches (`--items 6 --cached-items 26 --batch 50`, encrypted), one lead
 82 profile samples per 1,000 requests/s, against 79 without. Validating the hits was the largest part of its own code, at 13 of those samples, because the table
 of last changes takes 512 KiB. A table of 8 KiB in front of it left 2.6, in one run on a busier machine that reached only 57,000 requests/s.
 
+With 2,400 rounds and 128 workers, 3,840 servers pass at 90.3% of the roofline with a p99 of 23 rounds, so the short run had measured the cold start.
+7,680 servers (budget 2,500, 32 gateways, 96 workers, 2,700 rounds) still fail, with a p99 of 1,505, 29 BUSY replies per round and leaders at a mean of 65%.
+
+## A whole cluster's plan requests
+
+The figures above came from an earlier, closed-loop `plan_rate_benchmark` with uniform rows. `benchmarks/plan_cost.py` sends the requests of 300 workers
+with caches through 8 gateways, with 2,000 updates/s. All 480 servers shared one 32-core VM. Cores are of the busiest process; one run each.
+
+| lookups/s offered | planned | leader's cores | gateway's cores | p50 of a plan, ms |
+|---:|---:|---:|---:|---:|
+| 100 | 100 | 0.45 | 0.13 | 1.7 |
+| 23,000 | 23,000 | 0.73 | 0.37 | 4.1 |
+| 140,000 | 117,000 | 0.90 | 0.44 | 403 |
+| 310,000 | 107,000 | 0.92 | 0.61 | 1,171 |
+
+So a leader needs almost half a core before it has any lookups. When it saturates, requests queue instead of getting BUSY; this load has no
+client window to limit them. Validation is then its largest function, at 13%, probably because a later request has more changed rows.
+
+| change | result |
+|---|---|
+| Read input only at the end of each round | 0.73 cores at 23,000 lookups/s, as before. Not kept. |
+| Validate in passes, with prefetches | 112,000, 115,000 and 116,000 lookups/s, against 91,000, 98,000 and 110,000 in alternating runs. The slower build also had the first change, and the table's older build reached 117,000 once, so the gain is not established. |
+
+## A takeover among other faults
+
+`simulated_goodput updates --read-budget 5000 --gateways 8 --load 0.503 --rounds 15000 --round-trip-ms 12.5 --fault-round 2500 --cold --count-cpu`
+is 1.5 M rows/s. 24 servers lose power and 24 are cut off, then a gateway loses power, and then a leader, while etcd is unavailable for 500 ms. With seeds 1 to 3,
+no call failed, no healthy member was out of sync at the end, and the slowest lookups took 1.01, 0.99 and 1.03 s.
+
+A local cluster of 480 servers had the same faults by signals, without etcd's, at 150,000 rows/s and 200 updates/s. No call failed. The slowest lookup took
+0.92 s with the gateway and the leader paused, and 0.42 s with both killed; one run each.
+
 ## Failures on the way
 
 - The timeout for a gateway first followed the latency of plans. After a takeover of 0.75 s, clients then took 0.98 s to leave a paused gateway.
