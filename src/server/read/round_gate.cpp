@@ -7,7 +7,6 @@
 namespace batchstore {
 namespace {
 
-constexpr Duration kMaxInputDelay = std::chrono::milliseconds(4);
 constexpr size_t kClockSampleCount = 16;
 constexpr Round kMaxRoundsAhead = 65536;
 constexpr size_t kRoundWordCount = 2 * kMaxRoundsAhead / 64;
@@ -232,11 +231,6 @@ void RoundGate::wake_at(Duration time) {
   if (timer_->is_set() && timer_deadline_ <= time) return;
   timer_deadline_ = time;
   timer_->set_deadline(time);
-  // New grants are for later rounds than the queued one, so they lose nothing by waiting for it.
-  if (!queue_.empty() &&
-      time - environment_.runtime.get_time() <= std::min(round_duration_, kMaxInputDelay)) {
-    environment_.runtime.defer_input_until(time);
-  }
 }
 
 }  // namespace batchstore
