@@ -332,3 +332,15 @@ the cipher was left alone.
 
 **A measurement error.** `scale_model.py` read `/proc/stat`, which the kernel samples on its own tick. With polling ticks it reported 6,093 ms/s for a machine whose
 servers alone used 7,058. It now sums the processes' CPU clocks. The tables above use each thread's `schedstat`.
+
+**Result.** The gate's own input deferral was then deleted; that was not measured alone. Alternating runs on a third idle VM, without LTO and with all other changes since bffcc56:
+
+| | bffcc56 | now |
+|---|---|---|
+| `scale_model.py reference --seconds 8`, µs per row | 127, 126, 122 | 91, 94, 81 |
+| ... p50 and p99, ms | 10; 19 to 23 | 20 to 21; 32 to 35 |
+| The idle cluster with its coordinators and etcd, ms/s per server | 2.3, 2.4, 2.3 | 2.4, 2.3, 2.1 |
+| Encrypted lookups of 64 ids without a budget, µs per row | 55.6 | 55.9, 55.0 |
+
+Valkey with TLS took 84.5 µs, so the ratio stays at 1.5. **The gain without a budget did not repeat.** Either the single runs above were noise, or the change from
+latency to queue delay lost it: in a closed loop that saturates the machine, the base latency may already include the queue. All three targets are missed.
