@@ -70,3 +70,7 @@ drop does, with no new field, and the client reads the catalog and repeats the l
 | During a budget change | 1,484 | 17 |
 
 No lookup failed and no row was wrong.
+
+At the [scale model's size](../docs/performance.md#online-changes), every change meets its bounds on tmpfs. On one shared disk, the budget change and the expansion miss the p99 of 100 ms,
+and a snapshot delays a write by more than 250 ms. The likely cause is that every server syncs each new view, on the same device; that was not profiled. A first
+run on the disk, with 9% of the CPU time stolen, had a p99 of 216 ms for the table changes, 157 ms for the snapshot, which took 1.03 s, and 520 ms for the budget change.

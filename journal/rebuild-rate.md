@@ -13,5 +13,16 @@ rounds are used. In the simulator, with 225 servers at a budget of 500, 24 erase
 | 16 of 8 | 448 to 506 | 97 to 98% | 33 to 40 | 3.8 h |
 | 64 of 4 | 451 to 505 | 97 to 98% | 33 to 41 | 3.8 h |
 
-The tokens are then the bound. The simulator has no CPU time here, and a real cluster had scaled to 8.9 h with batches of 64. That difference was not examined, and the
-real run was not repeated.
+The tokens are then the bound. The simulator has no CPU time here, and a real cluster had scaled to 8.9 h with batches of 64.
+
+## On a real cluster
+
+`benchmarks/online_changes.sh DIRECTORY rebuild` on a 32-core VM, with 12,500 symbols per server. Lookups took 63% of the remaining tokens, and none failed.
+
+| storage | from the start command until status shows all in sync | scaled | lookup p99, ms |
+|---|---|---|---|
+| One disk | 28.0 s | 4.05 h | 51 |
+| tmpfs | 27.9 s | 4.02 h | 51 |
+
+That scales the start and the polling too. In the second run's logs, three sampled servers were catching up for 25.2 to 27.0 s, or 3.6 to 3.9 h, as in the simulator.
+With 65% of the tokens of all 225 servers in use, too few would be idle for the target.
