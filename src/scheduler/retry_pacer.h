@@ -12,7 +12,6 @@ class RetryPacer {
  public:
   // Slightly above the token rate, so that retries alone keep every server busy.
   static constexpr double kRequestsPerToken = 1.25;
-  static constexpr double kMaxJobsPerRound = 10;
   static constexpr uint32_t kMaxDelayRounds = 1024;
 
   explicit RetryPacer(uint32_t position_count) : requests_per_round_(kRequestsPerToken * position_count) {}
@@ -24,8 +23,7 @@ class RetryPacer {
     const auto delay = static_cast<uint32_t>(queued_rounds_);
     if (delay >= job.remaining_rounds) return delay;  // It times out first.
     const double job_rounds = static_cast<double>(job.requests.size()) / requests_per_round_;
-    queued_rounds_ =
-        std::min<double>(queued_rounds_ + std::max(job_rounds, 1 / kMaxJobsPerRound), kMaxDelayRounds);
+    queued_rounds_ = std::min<double>(queued_rounds_ + job_rounds, kMaxDelayRounds);
     return delay;
   }
 

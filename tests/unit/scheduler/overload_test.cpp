@@ -139,6 +139,17 @@ TEST(OverloadTest, RetriesAreSpacedBySlightlyLessThanTheirTokens) {
   for (size_t index = 20; index < jobs.size(); ++index) EXPECT_EQ(jobs[index].retry_after_rounds, 4 * index);
 }
 
+// With 32 groups, a lookup of 64 ids has about two rows in each.
+TEST(OverloadTest, RetriesOfSmallJobsAlsoFillTheServers) {
+  constexpr uint32_t kPositionCount = 225;
+  constexpr uint32_t kRoundCount = 10;
+  RetryPacer pacer(kPositionCount);
+  PlanJob job;
+  job.requests.resize(2);
+  for (uint32_t index = 0; index < kRoundCount * kPositionCount / 2; ++index)
+    ASSERT_LT(pacer.assign_delay(0, job), kRoundCount);
+}
+
 TEST(OverloadTest, OneJobAtATimeOverflowsShortServerQueues) {
   CheckedScheduler scheduler(kDefaultSpec);
   std::vector<PlanJob> jobs(20);
