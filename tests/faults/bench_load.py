@@ -122,12 +122,14 @@ def run_load(
     seconds: float = SCALE.load_seconds,
     rows_per_second: float = SCALE.rows_per_second,
     timeout_seconds: float = 120,
+    worker_count: int = SCALE.worker_count,
+    batch_size: int = 64,
 ) -> Iterator[BenchLoad]:
     """Runs the scale's load around the block, and asserts that no row was wrong or stale."""
     arguments = (
         *(EXECUTABLE, *get_bench_arguments(cluster), "--zipf", 1.1, "--rate", rows_per_second, "--seed", 1),
-        *("--workers", SCALE.worker_count, "--update-rate", SCALE.updates_per_second, "--seconds", seconds),
-        *("--timeout", timeout_seconds, "--timeline", "--json"),
+        *("--workers", worker_count, "--update-rate", SCALE.updates_per_second, "--seconds", seconds),
+        *("--batch", batch_size, "--timeout", timeout_seconds, "--timeline", "--json"),
     )
     load = BenchLoad()
     with subprocess.Popen(list(map(str, arguments)), stdout=subprocess.PIPE, text=True) as process:

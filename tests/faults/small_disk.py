@@ -1,7 +1,10 @@
 """A tmpfs that stands in for a server's disk."""
 
+import errno
 import subprocess
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -30,3 +33,29 @@ def fill_disk(directory: Path) -> Path:
     with pytest.raises(OSError, match="No space left"):
         filler_file.write_bytes(bytes(DISK_BYTES))
     return filler_file
+
+
+@contextmanager
+def keep_disks_full(filler_files: list[Path]) -> Iterator[None]:
+    """Extends the files by any space that becomes free, and deletes them after the block."""
+    stop_event = threading.Event()
+
+    def extend_file(filler_file: Path) -> None:
+        block = bytes(1 << 20)
+        with filler_file.open("ab", buffering=0) as file:
+            while not stop_event.wait(0.005):
+                try:
+                    file.write(block)
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+        filler_file.unlink()
+
+    with ThreadPoolExecutor(len(filler_files)) as executor:
+        futures = [executor.submit(extend_file, filler_file) for filler_file in filler_files]
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import batchstore
@@ -168,6 +169,25 @@ def add_to_all_rows(cluster_file: Path, pipe: Connection) -> None:
         table.add(range(len(table)), np.ones(WRITTEN_SHAPE))
 
 
+@contextlib.contextmanager
+def run_writer(cluster: FaultCluster) -> Iterator[tuple[BaseProcess, Connection]]:
+    """Yields a connected process that runs add_to_all_rows. It resumes after the block, unless killed."""
+    pipe, child_pipe = multiprocessing.Pipe()
+    context = multiprocessing.get_context("spawn")
+    writer = context.Process(target=add_to_all_rows, args=(cluster.cluster_file, child_pipe))
+    writer.start()
+    child_pipe.close()
+    try:
+        pipe.recv()
+        yield writer, pipe
+        if writer.is_alive():
+            os.kill(writer.pid, signal.SIGCONT)
+        writer.join(COMMAND_TIMEOUT_SECONDS)
+        assert writer.exitcode in (0, -signal.SIGKILL)
+    finally:
+        writer.kill()
+
+
 def test_no_write_that_precedes_a_restore_applies_after_it(run: FaultRun) -> None:
     """A paused server delays a part of the call. Its client is killed, paused or left running."""
     cluster, ids = run.cluster, range(WRITTEN_SHAPE[0])
@@ -176,13 +196,7 @@ def test_no_write_that_precedes_a_restore_applies_after_it(run: FaultRun) -> Non
     )
     table.create_snapshot("zeros")
     for index, signal_number in enumerate((*CLIENT_SIGNALS, signal.SIGCONT)):
-        pipe, child_pipe = multiprocessing.Pipe()
-        context = multiprocessing.get_context("spawn")
-        writer = context.Process(target=add_to_all_rows, args=(cluster.cluster_file, child_pipe))
-        writer.start()
-        child_pipe.close()
-        try:
-            pipe.recv()
+        with run_writer(cluster) as (writer, pipe):
             cluster.pause_nodes([cluster.list_members()[index]])
             pipe.send("write")
             wait_until(lambda: table.get(ids[:16]).any(), "a part of the call is applied")
@@ -193,12 +207,63 @@ def test_no_write_that_precedes_a_restore_applies_after_it(run: FaultRun) -> Non
             table.restore_snapshot("zeros")
             assert not table.get(ids).any()
             timer.join()
-            if writer.is_alive():
-                os.kill(writer.pid, signal.SIGCONT)
-            writer.join(COMMAND_TIMEOUT_SECONDS)
-            assert writer.exitcode in (0, -signal.SIGKILL)
-        finally:
-            writer.kill()
         run.wait_for_recovery()
         assert_array_equal(table.get(ids), np.zeros(WRITTEN_SHAPE))
     run.check_promises()
+
+
+def test_a_paused_client_repeats_no_unanswered_write_after_a_restore(run: FaultRun) -> None:
+    """The servers are killed with the requests in their sockets, so the call has no row's result."""
+    cluster = run.cluster
+    client = batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0)
+    table = client.create_table("items", *WRITTEN_SHAPE)
+    table.create_snapshot("zeros")
+    servers = cluster.list_nodes(role="server")
+    with run_writer(cluster) as (writer, pipe):
+        cluster.pause_nodes(servers)
+        pipe.send("write")
+        time.sleep(0.3)  # The writer sends its requests.
+        os.kill(writer.pid, signal.SIGSTOP)
+        cluster.kill_nodes(servers)
+        cluster.start_nodes(servers)
+        run.wait_for_recovery()
+        table.restore_snapshot("zeros")
+    assert_array_equal(table.get(range(len(table))), np.zeros(WRITTEN_SHAPE))
+    run.check_promises()
+
+
+def test_a_write_that_starts_after_a_restore_succeeds(new_run: FaultRun) -> None:
+    """The writers' handles precede the restore. One is idle, and one writes just before the restore."""
+    new_run.start_cluster(code=SCALE.two_group_code)
+    new_run.start_recorder()
+    cluster, generator, ids = new_run.cluster, random.Random(11), range(WRITTEN_SHAPE[0])
+    clients = [batchstore.connect(cluster.cluster_file, timeout=120) for _ in range(3)]
+    table = clients[0].create_table("items", *WRITTEN_SHAPE)
+    table.create_snapshot("zeros")
+    handles = [client.open_table("items") for client in reversed(clients)]
+    for has_faults in (False, True, False, True):
+        handles[0].add(ids, np.ones(WRITTEN_SHAPE))
+        with cluster.inject_faults(generator) if has_faults else contextlib.nullcontext():
+            table.restore_snapshot("zeros")
+            for handle in handles:
+                handle.add(ids, np.ones(WRITTEN_SHAPE))
+        assert_array_equal(table.get(ids), np.full(WRITTEN_SHAPE, len(handles)))
+    new_run.check_promises()
+
+
+def test_status_names_the_tables_of_an_unfinished_restore(new_run: FaultRun) -> None:
+    new_run.start_cluster(code=SCALE.two_group_code)
+    new_run.start_recorder()
+    cluster = new_run.cluster
+    table = batchstore.connect(cluster.cluster_file, timeout=120).create_table("items", *WRITTEN_SHAPE)
+    table.create_snapshot("zeros")
+    coordinators = cluster.list_nodes(role="coordinator", group=1)
+    cluster.kill_nodes(coordinators)
+    with interrupt_command(cluster, "restore", {table: "zeros"}, signal.SIGKILL, view_count=1):
+        names = wait_until(lambda: cluster.get_status()["groups"][0]["paused_tables"], "a table is paused")
+        assert names == ["items"]
+        assert not cluster.get_status()["groups"][0]["accepts_writes"]
+    cluster.start_nodes(coordinators)
+    new_run.wait_for_recovery()
+    assert [group["paused_tables"] for group in cluster.get_status()["groups"]] == [[], []]
+    new_run.check_promises()

@@ -1,9 +1,11 @@
 """Clusters that run out of disk space or of file descriptors. They have seven servers at either scale."""
 
+import os
 import resource
 import shutil
 import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -12,7 +14,7 @@ import numpy as np
 import pytest
 from fault_run import FaultRun
 from recorder import RECORDED_TABLE_NAMES
-from small_disk import fill_disk, mount_small_disk
+from small_disk import fill_disk, keep_disks_full, mount_small_disk
 from support.local_cluster import Json, wait_until
 from training_load import check_recovery_sets
 
@@ -50,6 +52,60 @@ def test_full_disks_refuse_writes_without_effect_and_serve_reads(small_run: Faul
         recorder.wait_for_progress(includes_writes=False)
         for filler_file in filler_files:
             filler_file.unlink()
+        small_run.check_promises()
+
+
+def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: FaultRun) -> None:
+    """The disks fill during a large write. The servers are paused meanwhile, so they get no warning."""
+    cluster, ids, dimension = small_run.cluster, np.arange(960), 4096
+    with (
+        use_small_disks(small_run) as initial_servers,
+        batchstore.connect(cluster.cluster_file, timeout=120, cache_bytes=0) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        servers = cluster.refresh_nodes(initial_servers)
+        directories = [Path(server["data_dir"]) for server in servers]
+        log_files = [cluster.directory / f"logs/{server['name']}.log" for server in servers]
+        table = client.create_table("items", len(ids), dimension)
+        acknowledged_counts = np.zeros((len(ids), 1))
+
+        def add_until_disks_are_full() -> int:
+            """Returns how many unacknowledged adds a row may have."""
+            try:
+                while True:
+                    table.add(ids, np.ones((len(ids), dimension), np.float32))
+                    acknowledged_counts[:] += 1
+            except (batchstore.DiskFullError, batchstore.OutcomeUnknownError) as error:
+                assert "is full" in str(error)
+                acknowledged_counts[error.versions != 0] += 1
+                return int(isinstance(error, batchstore.OutcomeUnknownError))
+
+        writer = executor.submit(add_until_disks_are_full)
+        wait_until(lambda: table.get([0])[0, 0] >= 2, "the second add has begun")
+        cluster.pause_nodes(servers)
+        for directory in directories:
+            os.truncate(directory / "reserve", 0)
+        with keep_disks_full([fill_disk(directory) for directory in directories]):
+            cluster.resume_nodes()
+            wait_until(
+                lambda: any("writes wait for disk space" in file.read_text() for file in log_files),
+                "a store has exhausted its reserve",
+            )
+            small_run.recorder.wait_for_progress(includes_writes=False)
+            assert (acknowledged_counts.copy() <= table.get(ids)).all()
+            assert [node["pid"] for node in cluster.refresh_nodes(servers)] == [
+                node["pid"] for node in servers
+            ]
+        unknown_count = writer.result()
+        small_run.wait_for_recovery()
+        rows = table.get(ids)
+        assert ((acknowledged_counts <= rows) & (rows <= acknowledged_counts + unknown_count)).all()
+
+        nodes = servers + cluster.list_nodes(state="leader")
+        cluster.kill_nodes(nodes)
+        cluster.start_nodes(nodes)
+        small_run.wait_for_recovery()
+        check_recovery_sets(cluster, {"items": rows})
         small_run.check_promises()
 
 

@@ -4,10 +4,10 @@ import random
 import time
 
 import pytest
-from bench_load import check_all_bench_rows, list_hot_row_holders, run_lookups
+from bench_load import check_all_bench_rows, list_hot_row_holders, run_load, run_lookups
 from fault_cluster import FaultCluster
 from fault_run import FaultRun, print_figures
-from fault_scale import SCALE
+from fault_scale import READ_BUDGET, SCALE
 from support.local_cluster import Json, wait_until
 
 FAULT_INTERVAL_SECONDS = 0.15  # Less than the default eviction_timeout.
@@ -31,6 +31,31 @@ def test_no_call_fails_with_f_servers_down(run: FaultRun, fault: str) -> None:
             run.recorder.wait_for_progress()
         cluster.restore_nodes(fault, servers)
         run.wait_for_recovery()
+    run.check_promises()
+
+
+def test_servers_that_poll_on_ticks_keep_their_budget_during_faults(run: FaultRun) -> None:
+    """Each server gets reads from over 32 clients. A resumed one finds many rounds' reads in one poll."""
+    cluster = run.cluster
+    rows_per_second = max(SCALE.rows_per_second, cluster.parameters["n"] * READ_BUDGET * 2 // 3)
+    with run_load(
+        cluster,
+        3 * SCALE.load_seconds,
+        rows_per_second,
+        worker_count=max(SCALE.worker_count, 128),
+        batch_size=cluster.parameters["t"],
+    ) as load:
+        for fault in ("pause", "kill"):
+            nodes = list_hot_row_holders(cluster)[: cluster.parameters["f"]] + cluster.list_nodes(
+                state="leader"
+            )
+            load.mark_event(fault)
+            cluster.fail_nodes(fault, nodes)
+            run.recorder.wait_for_progress()
+            cluster.restore_nodes(fault, nodes)
+            run.wait_for_recovery()
+    print_figures("polling ticks", load.summarize_periods())
+    assert load.report["failed_batches"] == load.report["failed_writes"] == 0, load.report["first_error"]
     run.check_promises()
 
 
