@@ -588,3 +588,29 @@ the budget caused no eviction, no takeover and no failed call of the running loa
 | Planted bugs `expire_renewed_lease` and `continue_change_log_per_gateway` deleted | The first went with its code. `keep_outdated_cache_at_takeover` plants a bug in the second's condition. |
 | Exports after import faults got `--no-snapshot` | **Restored**, except while servers are unreachable. |
 | Catalog and snapshot rules, leases, loans, storage, handshakes, the failed export | As strict, or stricter. |
+
+## The second check of version 0.5.0
+
+| new promise | new test |
+|---|---|
+| A server whose disk fills at once keeps serving reads, loses nothing and resumes | `test_servers_with_exhausted_reserves_serve_reads_and_resume`. It truncates the reserves during a large write, and requires that a store logs its wait |
+| No write sent before a restore applies after it, also from a paused client (finding 30) | `test_a_paused_client_repeats_no_unanswered_write_after_a_restore` |
+| A write that starts after a restore has returned succeeds | `test_a_write_that_starts_after_a_restore_succeeds` |
+| `cluster status` names paused tables | `test_status_names_the_tables_of_an_unfinished_restore`. It checks the JSON field, not the error message |
+| Polling on ticks keeps P2 and P3 | `test_servers_that_poll_on_ticks_keep_their_budget_during_faults`. Its load is calculated to enable the ticks; it observes neither them nor their alignment |
+
+No planted bug was run against these tests. Only the simulator covers a server whose start waits for disk space.
+
+### Runs
+
+Other jobs shared the machine, and the load average reached 250, so the runs say nothing about latency.
+
+| scale | product code | result |
+|---|---|---|
+| Quick, with two gateways | bd0ef7d | All 69 passed, in 146 s. |
+| Quick, with two gateways | 17fad2f | All 69 passed. |
+| Full | bd0ef7d | 15 passed, once each, with 672,957 recorded row operations. They include killed gateways, killed and paused leaders, 24 killed and paused servers, snapshots, restores, expansion, a full disk and polling ticks. The next was interrupted to check 17fad2f, and the others did not run. |
+
+Of 57 scripts that reproduce earlier defects, 50 passed at bd0ef7d. The other seven gave no result. Four lacked QEMU, TensorFlow, Accelerate or
+Lightning, and two inspect the wheel but got a development build. One could not pause a snapshot's creator before the publication, which no longer
+waits for the creator; `test_client_faults.py` covers that defect. The seven overload scripts did not run.
