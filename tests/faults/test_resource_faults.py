@@ -76,7 +76,8 @@ def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: Fault
                     table.add(ids, np.ones((len(ids), dimension), np.float32))
                     acknowledged_counts[:] += 1
             except (batchstore.DiskFullError, batchstore.OutcomeUnknownError) as error:
-                assert "is full" in str(error)
+                if "is full" not in str(error):
+                    raise
                 acknowledged_counts[error.versions != 0] += 1
                 return int(isinstance(error, batchstore.OutcomeUnknownError))
 
