@@ -82,6 +82,10 @@ TEST_P(LazyConnectionTest, HoldsNoMoreThanOneDatagramsCapacity) {
 TEST_P(LazyConnectionTest, OpensTheStreamWithItsFirstFrameAndEndsWithIt) {
   start_node({.accepts_datagrams = true});
   const ConnectionId connection = connect_lazily();
+  // A datagram that is still held at the hello's timeout of 50 ms would open the stream. After that timeout,
+  // only a session has a capacity.
+  run_for(milliseconds(100));
+  ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(connection) != 0; }));
   const ConnectionId session = deliver_datagram(connection);
   const ConnectionId stream = introduce_connection(connection);
   EXPECT_NE(stream, session);
