@@ -192,6 +192,34 @@ TEST_F(Operations, AWriteThatStartsAfterARestoreSucceedsWithoutKnowingOfIt) {
   EXPECT_EQ(read_values(), ones_);
 }
 
+// The restore's caller has crashed, and client 0 has a view from just before the restore.
+class InterruptedRestore : public Operations {
+ protected:
+  void SetUp() override {
+    Operations::SetUp();
+    run_for(2s);  // The next write requests a new view.
+    ASSERT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+    start_restore(1);
+    wait_until([&] { return is_restore_pending(); });
+    get_client(1).crash();
+    wait_until([&] { return !is_restore_pending(); });
+    get_client(1).start();
+  }
+};
+
+TEST_F(InterruptedRestore, CancelsOnlyTheFirstWriteOfAClientWithAnOlderView) {
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kCancelled);
+  EXPECT_EQ(read_values(), zeros_);
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  EXPECT_EQ(read_values(), ones_);
+}
+
+TEST_F(InterruptedRestore, CancelsNoWriteAfterOneSecond) {
+  run_for(1s);
+  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
+  EXPECT_EQ(read_values(), ones_);
+}
+
 TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
   ASSERT_TRUE(run_command(RenameTable{values_, "staging"}).ok());
   TableSpec staging = values_;
