@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import os
+import re
 import shutil
 import ssl
 from pathlib import Path
@@ -113,10 +114,14 @@ def test_a_member_without_its_data_rejoins(cluster):
     replaced, other, _ = cluster.list_nodes(role="etcd")
     cluster.run_command("stop-node", replaced["name"])
     shutil.rmtree(replaced["data_dir"])
-    wait_until(
-        lambda: f"https://{replaced['address']} is down" in cluster.run_command("status").stdout,
-        "the coordinators report the member",
-    )
+
+    def is_only_replaced_member_down():
+        # If that member was etcd's leader, `status` fails until the others have elected a new one.
+        result = cluster.run_command("status", check=False)
+        failed_addresses = re.findall(r"etcd endpoint https://(\S+) is down", result.stdout)
+        return result.returncode == 0 and failed_addresses == [replaced["address"]]
+
+    wait_until(is_only_replaced_member_down, "`status` succeeds and reports only the stopped member")
     cluster.run_command("start-node", "--wait", replaced["name"])
     cluster.signal_node(other["name"])  # The quorum now needs the replaced member.
     assert_new_table_is_empty(cluster)
