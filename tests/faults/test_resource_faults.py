@@ -127,17 +127,19 @@ def test_snapshots_that_fill_the_disks_lose_no_row_and_can_be_restored(small_run
         min_values = 1 + (error.value.versions != 0)[:, None]
         max_values = min_values if error.type is batchstore.DiskFullError else 2
 
-        def check_rows() -> None:
+        def read_checked_rows(lower_bounds: np.ndarray) -> np.ndarray:
             rows = table.get(ids)
-            assert ((min_values <= rows) & (rows <= max_values)).all()
+            assert ((lower_bounds <= rows) & (rows <= max_values)).all()
+            assert (rows == rows[:, :1]).all(), "a row mixes two versions"
+            return rows
 
-        check_rows()
+        rows_before_restart = read_checked_rows(min_values)
         nodes = cluster.refresh_nodes(servers) + cluster.list_nodes(state="leader")
         assert all(node["pid"] for node in nodes), "a full disk has stopped a server"
         cluster.kill_nodes(nodes)
         cluster.start_nodes(nodes)
         small_run.recorder.wait_for_progress(includes_writes=False)
-        check_rows()
+        read_checked_rows(rows_before_restart)  # An add with an unknown outcome may still commit.
         assert all((snapshot.get(ids) == 1).all() for snapshot in (snapshots[0], snapshots[-1]))
 
         table.restore_snapshot(snapshots[-1].name)
