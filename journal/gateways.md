@@ -125,3 +125,20 @@ A local cluster of 480 servers had the same faults by signals, without etcd's, a
 - The first port of the freshness check to Spin had 30 million states, took 87 s, and missed two of ten rule removals for lack of a third message
   and a second reconnection. Three instances, of 0.1 to 0.5 million states, find all ten.
 - A test of the view's age passed with its rule removed. It compared with the writer's commit index, which may precede the write.
+
+## Retries at 7,680 servers
+
+`RetryPacer` allowed at most 10 retries per round, to protect the leader from their packets. With 32 groups a request has two rows, so that is 20 rows per round
+for 240 servers, and the refusals of a cold start queue for the maximum of 1,024 rounds. The clients' windows and the gateways now bound the packets, so
+retries are paced by their rows only.
+
+`simulated_goodput zipf1.1 --servers 7680 --read-budget 2500 --gateways 32 --load 0.91 --count-cpu --rounds 2700 --workers 96`, one run each. Other scheduler
+changes lie between the two, so this change was not measured by itself.
+
+| retries | p99, rounds | BUSY per round | leaders' mean CPU |
+|---|---:|---:|---:|
+| At most 10 per round | 1,505 | 29 | 65% |
+| By rows only | 860 | 42 | 78% |
+
+**Wrong guess:** that this was the whole cause. The second run completes 86% of the roofline, with a p50 of 186 rounds. Untested: whether the hottest row's leader is
+bound by CPU time, or its group by loans.

@@ -247,3 +247,29 @@ opened 75 ms after it began to lead, with 212 undecided rows. No lookup complete
 71 to 76% of the reads used datagrams, against none in 0.3.0. With caches, 600,000 rows/s gave 16 / 54, and 3 s with the servers' memory reduced gave 14 / 32.
 A rehearsal just after hedging was added gave 19 / 48 (floor 9 / 23), and 18 / 43 at 400,000 rows/s with caches. At 75,000 rows/s it gave 13 / 27,
 `replica3` 10 / 21, 0.3.0 11 / 36 and the floor 8 / 32.
+
+## Gateways on 232 and 500 VMs
+
+The runs of 17fad2f are in [docs/performance.md](../docs/performance.md#on-separate-machines). Notes on them:
+
+- The hosts withheld 7 to 13% of the median server VM's CPU time, and up to 60% of some. The slow worker VMs change between runs, so leaving out 12 did not remove them.
+  The calibration that chose them ran the bare pattern on all 112 while 0.4.0 started, and took 65 / 4,265 ms.
+- The first three bare runs also overlapped a cluster's start, and the fourth followed a run with updates. I do not know why the fourth was slow.
+- At 2.6 and 9 M rows/s one worker VM missed the start time, so 99% of the load was offered.
+- The clocks differed by up to 100 ms before they were set. That fits the versions that an earlier run saw 58 ms out of order.
+- On 1,920 servers, the first run's p99 is from its first 1.5 s. In the later two, the median worker VM had a p99 of 107 and 101 ms, like that on 480 servers.
+
+An earlier set of VMs, at bffcc56 with no VM left out, had 14 to 17% withheld. One run each, from a cold start:
+
+| offered rows/s | p50 / p99, ms | median worker VM's p99 | failed calls |
+|---|---|---:|---:|
+| 1.5 M, the bare pattern | 83 / 1,388 | | 968 |
+| 1.5 M | 70 / 4,653 | 151 | 1,777 |
+| 1.5 M with faults | 62 / timeout | 420 | 16,509 |
+| 2.6 M | 113 / timeout | 225 | 17,821 |
+| 9 M with empty caches | 367 / timeout | 1,159 | 62,055 |
+
+The leader's thread was 64%, 74% and 75% busy at 1.5, 2.6 and 9 M rows/s, so most of its cost is fixed. Each group wrote up to 12 views per second, for servers that lagged.
+
+I first blamed the client's window for the failures, since it takes a pause of its own host for queueing. But the worst VMs got under 45% of their CPU time, and their tunnel's
+thread needs about 45% of a core, so they were probably at their capacity. The bare pattern failed on one of them too. No experiment has separated the two causes.
