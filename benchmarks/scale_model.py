@@ -46,7 +46,7 @@ REPORT_FIELDS = {
 def read_process_cpu_seconds() -> dict[str, float]:
     """/proc/stat is sampled on the kernel's tick, and misses work that is periodic too."""
     seconds = {}
-    for process_id in filter(str.isdigit, os.listdir("/proc")):
+    for process_id in filter(str.isdigit, (path.name for path in Path("/proc").iterdir())):
         clock_id = (~int(process_id) << 3) | 2  # As clock_getcpuclockid, which Python lacks.
         with contextlib.suppress(OSError):
             seconds[process_id] = time.clock_gettime(clock_id)
