@@ -105,7 +105,7 @@ bool FlowController::advance_call(Entry& call, bool is_overtaking) {
     if (!has_more_steps) return true;
   }
   BATCHSTORE_PROBE("client.lookup_held");
-  call.has_waited = true;
+  if (!call.has_started) call.has_waited = true;
   for (const ReadPart& part : call.parts) {
     if (part.admitted_count < part.targets.size()) readers_[part.group]->require_route();
   }

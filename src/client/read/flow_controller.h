@@ -23,7 +23,7 @@ class FlowController {
     std::span<ReadPart> parts;  // By group.
     size_t class_index = 0;
     bool has_started = false;
-    bool has_waited = false;  // For earlier calls, a window or a route.
+    bool has_waited = false;  // For earlier calls, a window or a route, before its first step.
     bool is_overdue = false;  // Over half of its timeout passed before its first step.
   };
 
