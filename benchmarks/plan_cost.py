@@ -8,7 +8,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reporting.processes import get_cpu_seconds, run_command, run_json_command
+from reporting.processes import get_cpu_seconds, run_cluster, run_command, run_json_command
 
 
 def measure_plans(options: argparse.Namespace, directory: str) -> None:
@@ -45,13 +45,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=2, help="per rate")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = [options.executable, "cluster"]
         layout = ["--servers", 480, "--gateways", options.gateways, "--encrypt"]
-        run_command([*cluster, "up", "--dir", directory, *layout])
-        try:
+        with run_cluster(options.executable, directory, layout):
             measure_plans(options, directory)
-        finally:
-            run_command([*cluster, "down", "--dir", directory])
 
 
 if __name__ == "__main__":

@@ -15,6 +15,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from reporting.processes import BenchmarkError, get_cpu_seconds
+
 SERVER_COUNT = 480
 START_DELAY_SECONDS = 5
 LEGACY_START_DELAY_SECONDS = 20  # Before 0.5.0, each worker opens a TCP connection to each server.
@@ -47,9 +49,8 @@ def read_process_cpu_seconds() -> dict[str, float]:
     """/proc/stat is sampled on the kernel's tick, and misses work that is periodic too."""
     seconds = {}
     for process_id in filter(str.isdigit, (path.name for path in Path("/proc").iterdir())):
-        clock_id = (~int(process_id) << 3) | 2  # As clock_getcpuclockid, which Python lacks.
-        with contextlib.suppress(OSError):
-            seconds[process_id] = time.clock_gettime(clock_id)
+        with contextlib.suppress(BenchmarkError):
+            seconds[process_id] = get_cpu_seconds([int(process_id)])
     return seconds
 
 

@@ -11,7 +11,7 @@ import re
 import tempfile
 from pathlib import Path
 
-from reporting.processes import Result, get_cpu_seconds, run_command, run_json_command
+from reporting.processes import Result, get_cpu_seconds, run_cluster, run_command, run_json_command
 
 REPORTED_FIELDS = (
     "tokens_per_row",
@@ -78,13 +78,9 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, help="parent of the temporary data directory")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.dir) as directory:
-        cluster = [options.executable, "cluster"]
         layout = ["--servers", options.servers, "--code", options.code, "--read-budget", 500]
-        run_command([*cluster, "up", "--dir", directory, *layout])
-        try:
+        with run_cluster(options.executable, directory, layout):
             measure_updates(options, directory)
-        finally:
-            run_command([*cluster, "down", "--dir", directory])
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Runs benchmark programs, and measures the CPU time of other processes meanwhile."""
 
 import bisect
+import contextlib
 import json
 import subprocess
 import tempfile
@@ -38,6 +39,15 @@ def run_command(arguments: Sequence[object]) -> str:
 def run_json_command(arguments: Sequence[object]) -> Result:
     result: Result = json.loads(run_command(arguments))
     return result
+
+
+@contextlib.contextmanager
+def run_cluster(executable: str, directory: str, options: Sequence[object]) -> Generator[None, None, None]:
+    run_command([executable, "cluster", "up", "--dir", directory, *options])
+    try:
+        yield
+    finally:
+        run_command([executable, "cluster", "down", "--dir", directory])
 
 
 def get_cpu_seconds(process_ids: Sequence[int]) -> float:
