@@ -7,6 +7,7 @@ TMPDIR selects the disk.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import subprocess
@@ -61,6 +62,24 @@ def measure_busy_cores(seconds: float) -> float:
     return sum(value - initial.get(key, 0) for key, value in read_process_cpu_seconds().items()) / seconds
 
 
+def pin_processes(process_ids: list[int]) -> None:
+    """Binds each process to one core, and leaves a tenth of the cores to the coordinators and gateways."""
+    cores = sorted(os.sched_getaffinity(0))
+    for process_id, core in zip(process_ids, itertools.cycle(cores[len(cores) // 10 :]), strict=False):
+        for thread in Path(f"/proc/{process_id}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):  # The thread has ended.
+                os.sched_setaffinity(int(thread.name), [core])
+
+
+def list_child_processes(parent_id: int) -> list[int]:
+    process_ids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"\nPPid:\t{parent_id}\n" in (path / "status").read_text():
+                process_ids.append(int(path.name))
+    return process_ids
+
+
 class ScaleModel:
     def __init__(self, executable: Path, directory: Path) -> None:
         self.executable = executable
@@ -81,12 +100,19 @@ class ScaleModel:
         status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
         return sum(group["evictions"] for group in status["groups"])
 
-    def run_case(self, options: str, seconds: int) -> dict[str, Any]:
+    def list_server_processes(self) -> list[int]:
+        status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
+        return [node["pid"] for node in status["nodes"] if node["role"] == "server"]
+
+    def run_case(self, options: str, seconds: int, pins_workers: bool) -> dict[str, Any]:
         start_time = time.time() + self.start_delay_seconds
         timing = ("--seconds", seconds, "--timeout", 5, "--start-at", start_time)
         process = self.start_command(
             *self.bench, *options.split(), *timing, "--workers", 300, "--seed", 1, "--timeline", "--json"
         )
+        if pins_workers:
+            time.sleep(start_time - 1 - time.time())
+            pin_processes(list_child_processes(process.pid))
         time.sleep(start_time + 2 - time.time())
         busy_cores = measure_busy_cores(seconds - 2.5)  # Ends before the workers exit.
         report = json.loads(process.communicate()[0])
@@ -107,6 +133,11 @@ def main() -> None:
     parser.add_argument("--executable", type=Path, default=Path("build/release/batchstore"))
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
+    # Near saturation, this uses CPU time that the kernel leaves idle. It is off because
+    # the published figures were measured without it. See journal/host-cache.md.
+    parser.add_argument(
+        "--pin-processes", action="store_true", help="bind each server and worker to one core"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         model = ScaleModel(arguments.executable, Path(name))
@@ -115,9 +146,11 @@ def main() -> None:
         try:
             model.run_command(*model.bench, "--load-only")
             os.sync()
+            if arguments.pin_processes:
+                pin_processes(model.list_server_processes())
             print(f"idle cpu_ms/s={1000 * measure_busy_cores(3):.0f}")
             for case in arguments.cases:
-                result = model.run_case(CASES[case], arguments.seconds)
+                result = model.run_case(CASES[case], arguments.seconds, arguments.pin_processes)
                 print(case, *(f"{field}={value:.0f}" for field, value in result.items()), flush=True)
             print(f"evictions={model.count_evictions()}")
         finally:

@@ -134,3 +134,7 @@ ends, and otherwise at intervals derived from the hedge delay. Single runs on th
 | ... and the client sleeps for a round while it awaits several reads and no plan | 872,000; 194 | 908,000; 831 | 10.5 |
 
 The sleep was not kept: it saved no CPU time, and would delay the client's other calls.
+
+**Pinning.** A scratch script bound each server and worker to one of 29 cores, which then had no idle time. In two alternating pairs at 1 million offered rows/s, that completed
+935,000 and 1,028,000 against 779,000 and 531,000, but the unpinned runs had more steal time: 2.2 and 7.7 cores against 1. In one pair at 290,000 without a cache, the p99 was
+121 ms against 987. `scale_model.py --pin-processes` does the same.
