@@ -116,3 +116,15 @@ A lone client with one lookup in flight, 49 servers without a read budget and ro
 | 65,536 | 1,075, 1,350, 1,112 | 852, 842, 1,196 |
 
 The medians are 13 to 23% lower. The cause has not been found.
+
+## Jitter on a long path
+
+With one-way delays of 25 to 75 ms, the jitter of a plan and its slowest read exceeded the target of 100 ms, so the windows shrank without any queue. The target now includes
+a multiple of the base latency. `server_stalls --round-trip-ms 100 --rate 150000 --read-budget 500 --update-rate 200 --warmup 2 --seconds 2`, seed 1:
+
+| multiple | rows/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 0 | 119,000 | 729 | 2,769 |
+| 1 | 147,000 | 264 | 1,884 |
+| **2** | 152,000 | 248 | 315 |
+| 100 | 152,000 | 248 | 315 |

@@ -27,9 +27,11 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   round_duration_ = plan.round_duration;
   if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
+  // Jitter grows with the length of the path, and must not count as a queue.
+  const Duration target_delay =
+      std::max({kTargetQueueDelay, kLatencyBoundRounds * round_duration_, 2 * base_latency});
   return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
-          .target_delay =
-              std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * round_duration_), plan.timeout / 4),
+          .target_delay = std::min(target_delay, plan.timeout / 4),
           .max_window_factor = compute_window_factor(
               plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * round_duration_,
               base_latency),
