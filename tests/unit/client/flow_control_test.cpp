@@ -24,6 +24,12 @@ class FlowControl : public ScriptedCluster {
     return row_count;
   }
 
+  // Returns the rows of the last round trip.
+  size_t serve_windows(int round_trip_count, Duration latency) {
+    for (int index = 1; index < round_trip_count; ++index) serve_window(latency);
+    return serve_window(latency);
+  }
+
   // Leaves the smallest window, filled by a lookup that is retried after `retry_after_rounds`.
   void fill_window(uint32_t retry_after_rounds) {
     start_lookup(make_id_range(64));
@@ -42,14 +48,23 @@ TEST_F(FlowControl, CountsALookupUntilItsRowsArrive) {
   EXPECT_EQ(network_.take_messages<PlanRequest>().size(), 1);
 }
 
+// The target queueing delay is twice the path's latency here, and kTargetQueueDelay in the next test.
 TEST_F(FlowControl, WindowGrowsOnASlowPathAndShrinksWhenQueuesForm) {
   start_lookup(make_id_range(50'000), 100s);
-  size_t row_count = 0;
-  for (int round_trip = 0; round_trip < 6; ++round_trip) row_count = serve_window(120ms);
-  EXPECT_GT(row_count, 1000);
-  for (int round_trip = 0; round_trip < 10; ++round_trip)
-    row_count = serve_window(120ms + 4 * kTargetQueueDelay);
-  EXPECT_LE(row_count, 64);
+  EXPECT_GT(serve_windows(6, 120ms), 1000);
+  EXPECT_LE(serve_windows(10, 120ms + 4 * 240ms), 64);
+}
+
+TEST_F(FlowControl, WindowGrowsOnAFastPathAndShrinksWhenQueuesForm) {
+  start_lookup(make_id_range(50'000), 100s);
+  EXPECT_GT(serve_windows(6, 50ms), 1000);
+  EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), 64);
+}
+
+TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
+  start_lookup(make_id_range(50'000), 100s);
+  const size_t row_count = serve_windows(6, 120ms);
+  EXPECT_GE(serve_windows(3, 120ms + 200ms), row_count);
 }
 
 TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {
