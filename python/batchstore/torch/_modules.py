@@ -76,6 +76,10 @@ class TableModule(torch.nn.Module):
     def extra_repr(self) -> str:
         return f"{self.table!r}, padding_idx={self.padding_idx}, freeze={self.freeze}"
 
+    def reset_parameters(self) -> None:
+        """Raises, because code that resets every module would silently skip one without this method."""
+        raise self.weight.make_error("reset_parameters")
+
     def prefetch(self, input: Any) -> PrefetchedInput:
         """Starts the lookup for a later forward call, which sees this module's optimizer steps in between."""
         return PrefetchedInput([self.weight], [input])

@@ -187,6 +187,19 @@ class Adagrad(_StatefulOptimizer):
             model, defaults | {"initial_accumulator_value": initial_accumulator_value}, **options
         )
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        self.defaults["initial_accumulator_value"] = self.param_groups[0]["initial_accumulator_value"]
+
+    def _validate_group(self, group: Group) -> None:
+        """torch ignores a group's initial value, whereas each step here adds it to the stored sums."""
+        super()._validate_group(group)
+        value, expected = (options["initial_accumulator_value"] for options in (group, self.defaults))
+        if value != expected:
+            raise UnsupportedOperationError(
+                f"a group has initial_accumulator_value={value}; expected the optimizer's {expected}"
+            )
+
     def _get_step_options(self, group: Group, step_number: int) -> Group:
         return {
             "learning_rate": float(group["lr"]) / (1 + (step_number - 1) * group["lr_decay"]),

@@ -168,8 +168,6 @@ class TableOptimizer(torch.optim.Optimizer):
         state = self.state[weight]
         state["step"] = int(state.get("step", 0)) + 1
         options = self._get_step_options(group, state["step"])
-        if group["maximize"]:
-            options["learning_rate"] *= -1
         return OptimizerStep(self.kind, stochastic_rounding=group["stochastic_rounding"], **options)
 
     def _send_writes(self, client: Any, writes: list[Gradient], is_queued: bool) -> None:
@@ -198,6 +196,8 @@ class TableOptimizer(torch.optim.Optimizer):
                 if process_group := process_groups.get(weight):
                     share = slice(process_group.rank(), None, process_group.size())
                     ids, values = ids[share], values[share]
+                if group["maximize"]:
+                    values = -values
                 write = Gradient(
                     weight.table, ids, values, self._count_step(group, weight), self._open_state(weight)
                 )

@@ -1,5 +1,6 @@
 """Tensors that alias a table, as the entries of a state dict alias local parameters."""
 
+import itertools
 import math
 from typing import Any
 
@@ -140,17 +141,22 @@ class TableView(torch.Tensor):
         whole = torch.empty(math.prod(self._matrix.shape), dtype=self.dtype, device="meta")
         return whole.as_strided(self.shape, self.stride(), self.storage_offset())
 
-    def _get_first_id(self) -> int:
-        return int(self.storage_offset()) // self._matrix.shape[1]
+    def _get_id_range(self) -> range:
+        """Returns the ids from that of the first element to that of the last."""
+        extent = sum((size - 1) * stride for size, stride in zip(self.shape, self.stride(), strict=True))
+        first_id, last_id = ((self.storage_offset() + each) // self._matrix.shape[1] for each in (0, extent))
+        return range(first_id, last_id + 1 if self.numel() else first_id)
+
+    def _shares_rows_with(self, other: "TableView") -> bool:
+        ids, other_ids = self._get_id_range(), other._get_id_range()
+        is_overlapping = max(ids.start, other_ids.start) < min(ids.stop, other_ids.stop)
+        return is_overlapping and self._matrix.get_identity() == other._matrix.get_identity()
 
     def _read_rows(self) -> torch.Tensor:
-        """Returns the rows from that of the first element to that of the last."""
         if self.requires_grad:
             raise self._matrix.weight.make_error("a differentiable operation")
-        extent = sum((size - 1) * stride for size, stride in zip(self.shape, self.stride(), strict=True))
-        last_id = (self.storage_offset() + extent) // self._matrix.shape[1]
-        first_id = self._get_first_id()
-        return self._matrix.read_rows(first_id, last_id + 1 - first_id if self.numel() else 0)
+        ids = self._get_id_range()
+        return self._matrix.read_rows(ids.start, len(ids))
 
     def _select_elements(self, rows: torch.Tensor) -> torch.Tensor:
         return rows.as_strided(self.shape, self.stride(), self.storage_offset() % self._matrix.shape[1])
@@ -193,6 +199,12 @@ class TableView(torch.Tensor):
         for view in written_views:
             if not view._matrix.is_writable or torch.Tag.inplace_view in func.tags:
                 raise view._matrix.weight.make_error(str(func))
+        for view, other in itertools.combinations(written_views, 2):
+            if view._shares_rows_with(other):  # Each is computed on its own copy of the rows.
+                raise UnsupportedOperationError(
+                    f"{func} writes two tensors that share rows of table {view._matrix.weight.table.name!r}; "
+                    "write them in separate calls"
+                )
         if written_views and name not in ("copy_", "fill_", "zero_") and count_ranks() > 1:
             table = written_views[0]._matrix.weight.table
             raise UnsupportedOperationError(
@@ -223,6 +235,6 @@ class TableView(torch.Tensor):
         for key, old_view_rows in old_rows.items():
             new_rows = rows[key].cpu()
             indices = find_changed_rows(old_view_rows, new_rows).nonzero()[:, 0]
-            views[key]._matrix.write_rows(indices + views[key]._get_first_id(), new_rows[indices])
+            views[key]._matrix.write_rows(indices + views[key]._get_id_range().start, new_rows[indices])
         originals = {id(copies[key]): views[key] for key in old_rows}
         return tree_map(lambda value: originals.get(id(value), value), result)

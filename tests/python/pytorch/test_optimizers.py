@@ -42,7 +42,12 @@ def test_200_scheduled_steps_match_torch(table, name, options):
 
 @pytest.mark.parametrize(
     ("name", "options"),
-    [("SparseSGD", {}), ("Adagrad", {"initial_accumulator_value": 0.5}), ("SparseAdam", {})],
+    [
+        ("SparseSGD", {}),
+        ("Adagrad", {"initial_accumulator_value": 0.5}),
+        ("SparseAdam", {}),
+        ("SparseAdam", {"maximize": True}),
+    ],
 )
 def test_state_dicts_move_between_torch_and_a_table(table, name, options):
     models = [make_local_model(table), Model(Embedding(table, freeze=False))]
