@@ -220,14 +220,22 @@ CatalogReply check_changed_entries(const Catalog& previous, const Catalog& catal
   return {};
 }
 
+void record_abandoned_snapshots(const Catalog& previous, Catalog& catalog) {
+  for (const TableSpec& table : previous.tables) {
+    if (!table.is_snapshot() || is_published(table.state) || catalog.find_table(table.id) != nullptr)
+      continue;
+    const auto change = std::ranges::find(catalog.recent_changes, table.creation_id, &CatalogChange::id);
+    if (change != catalog.recent_changes.end()) change->code = ReplyCode::kVersionMismatch;
+  }
+}
+
 }  // namespace
 
 CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& request, uint32_t group_count) {
   std::vector<CatalogChange>& changes = catalog.recent_changes;
-  if (const auto change = std::ranges::find(changes, request.change_id, &CatalogChange::id);
-      change != changes.end()) {
+  if (const std::optional<ReplyCode> code = catalog.find_change_code(request.change_id)) {
     BATCHSTORE_PROBE("catalog.duplicate_request");
-    return {.code = change->code};
+    return {.code = *code};
   }
   const bool has_base = !is_idempotent(request.command);
   if (has_base && (!catalog.descends_from(request.base_version) ||
@@ -244,6 +252,7 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
   if (catalog.tables == previous.tables && catalog.group_count == previous.group_count &&
       !(request.is_retry && has_base))
     return reply;
+  record_abandoned_snapshots(previous, catalog);
   ++catalog.generation;
   if (changes.size() >= kMaxRecentChangeCount) changes.erase(changes.begin());
   changes.push_back({request.change_id, reply.code});

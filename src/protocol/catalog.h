@@ -20,8 +20,8 @@ struct CatalogVersion {
 
 // The request that produced one generation.
 struct CatalogChange {
-  uint64_t id = 0;  // Random.
-  ReplyCode code = ReplyCode::kOk;
+  uint64_t id = 0;                  // Random.
+  ReplyCode code = ReplyCode::kOk;  // Becomes kVersionMismatch if the request's snapshots are abandoned.
   BATCHSTORE_FIELDS(id, code)
 };
 
@@ -40,6 +40,11 @@ struct Catalog {
   const TableSpec* find_table(TableId id) const {
     const auto table = std::ranges::lower_bound(tables, id, {}, &TableSpec::id);
     return table != tables.end() && table->id == id ? &*table : nullptr;
+  }
+
+  std::optional<ReplyCode> find_change_code(uint64_t change_id) const {
+    const auto change = std::ranges::find(recent_changes, change_id, &CatalogChange::id);
+    return change == recent_changes.end() ? std::nullopt : std::optional(change->code);
   }
 
   CatalogVersion get_version() const {

@@ -86,7 +86,8 @@ struct NamedSnapshot {
 };
 BATCHSTORE_DECLARE_PROTOBUF(NamedSnapshot);
 
-// The cluster publishes all of the snapshots, or abandons all.
+// The cluster publishes all of the snapshots, or abandons all. The first one's creation_id is the request's
+// change_id, so that Catalog::recent_changes tells an abandoned snapshot from one that was dropped later.
 struct CreateSnapshots {
   std::vector<NamedSnapshot> snapshots;
   uint32_t lease_milliseconds = 0;  // See TableSpec.

@@ -73,6 +73,7 @@ void CatalogCall::prepare_new_request() {
   if (auto* creation = std::get_if<CreateSnapshots>(&request_.command)) {
     for (NamedSnapshot& snapshot : creation->snapshots)
       snapshot.creation_id = context_.runtime.generate_random() | 1U;
+    if (!creation->snapshots.empty()) request_.change_id = creation->snapshots.front().creation_id;
   }
 }
 
@@ -155,6 +156,10 @@ void CatalogCall::handle_completion(Catalog catalog) {
   }
   if (is_any_of<SealImport>(request_.command))
     return finish({ErrorCode::kNotFound, "the import was dropped or replaced before it finished"});
+  const std::optional<ReplyCode> code = catalog.find_change_code(request_.change_id);
+  if (!code) return abort({ErrorCode::kNotFound, "the snapshot was abandoned or dropped"});
+  if (*code == ReplyCode::kOk)
+    return finish({ErrorCode::kNotFound, "the snapshot was created, but dropped before the call returned"});
   if (++abandonment_count_ == kMaxSnapshotAttempts) {
     return finish({ErrorCode::kUnavailable,
                    fmt::format("the snapshot was abandoned {} times, because a group changed its leader or "

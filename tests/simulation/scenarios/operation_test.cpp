@@ -82,6 +82,25 @@ TEST_F(Operations, ADelayedRestoreDoesNotUndoTheWritesAfterItsRepetition) {
   EXPECT_EQ(read_values(), ones_);
 }
 
+TEST_F(Operations, ASnapshotThatIsDroppedBeforeItsCallReturnsStaysDropped) {
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    CatalogRequest request;
+    const bool is_poll = info.source == get_client(0).get_name() && decode_message(info.frame, request) &&
+                         is_any_of<AwaitChange>(request.command);
+    return is_poll ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  auto creation = std::make_shared<std::optional<Status>>();
+  get_client(0).start_snapshot(values_, "dropped", kCallTimeout, [creation](const Result<TableSpec>& result) {
+    *creation = result.get_status();
+  });
+  const auto get_newest_table = [&] { return cluster_->get_catalog().tables.back(); };
+  wait_until([&] { return get_newest_table().name == "dropped" && is_published(get_newest_table().state); });
+  ASSERT_TRUE(run_command(DropTable{get_newest_table()}, 1).ok());
+  release_frames();
+  EXPECT_EQ(wait_for_call(creation), ErrorCode::kNotFound);
+  EXPECT_EQ(get_newest_table().name, "zeros");
+}
+
 TEST_F(Operations, ARestoreOutlivesItsClientAndItsLeader) {
   EXPECT_EQ(wait_for_call(start_increment(1)), ErrorCode::kOk);
   start_restore(0);
