@@ -33,6 +33,13 @@ def install_package(requirement, directory, **variables):
 
 
 def check_installation(environment, search_path):
+    (package,) = environment.glob("lib/*/site-packages/batchstore")
+    listing = run_command("ldd", *package.glob("bin/*"), *package.glob("*.so"))
+    libraries = re.findall(r"(\S+)\.so\S* => (\S+)", listing)
+    assert {name for name, path in libraries if not path.startswith(str(environment))} <= SYSTEM_LIBRARIES
+    # TensorFlow exports the first two, and conda's libstdc++ may lack the third.
+    symbols = run_command("nm", "--dynamic", *package.glob("*.so"), *package.parent.glob("batchstore.libs/*"))
+    assert not re.findall(r" (?:_ZN6google8protobuf|SSL_)\S*|\S*GLIBCXX_3\.4\.[3-9]\d", symbols)
     options = {"cwd": environment, "env": {"PATH": search_path}}
     assert run_command(environment / "bin/python", "-c", FIRST_EXAMPLE, **options) == "[2. 1. 0. 2.]\n"
     assert '"n":7' in run_command(
@@ -54,14 +61,9 @@ def test_wheel_needs_no_system_package(tmp_path):
     wheels = list(REPOSITORY.glob("build/wheel/*.whl"))
     assert wheels, "expected the wheel that `./run test build_release` builds"
     environment = install_package(wheels[0], tmp_path)
-    (package,) = environment.glob("lib/*/site-packages/batchstore")
-    listing = run_command("ldd", *package.glob("bin/*"), *package.glob("*.so"))
-    libraries = re.findall(r"(\S+)\.so\S* => (\S+)", listing)
-    assert {name for name, path in libraries if not path.startswith(str(environment))} <= SYSTEM_LIBRARIES
-    notice_lines = (package / "THIRD_PARTY_NOTICES.txt").read_text().splitlines()
+    (notices,) = environment.glob("lib/*/site-packages/batchstore/THIRD_PARTY_NOTICES.txt")
+    notice_lines = notices.read_text().splitlines()
     assert {"etcd-server", "libssl3", "libcurl4", "nanobind", "golang-go.uber-zap-dev"} <= set(notice_lines)
-    symbols = run_command("nm", "--dynamic", *package.glob("*.so"), *package.parent.glob("batchstore.libs/*"))
-    assert not re.findall(r" (?:_ZN6google8protobuf|SSL_)\S*|\S*GLIBCXX_3\.4\.[3-9]\d", symbols)
     check_installation(environment, search_path="")
 
 

@@ -1,12 +1,10 @@
-"""Makes a wheel self-contained: adds etcd, the shared libraries and their notices. `./run wheel` calls it."""
+"""Makes a wheel self-contained: adds the shared libraries, and for distribution etcd and the notices."""
 
-import argparse
 import importlib.metadata
 import re
 import shutil
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -31,9 +29,11 @@ def unpack_wheel(wheel: Path, directory: Path) -> Path:
     return root
 
 
-def pack_wheel(root: Path, output_directory: Path) -> None:
-    output_directory.mkdir(parents=True, exist_ok=True)
-    run_command(sys.executable, "-m", "wheel", "pack", "--dest-dir", output_directory, root)
+def pack_wheel(root: Path, directory: Path) -> Path:
+    directory.mkdir()
+    run_command(sys.executable, "-m", "wheel", "pack", "--dest-dir", directory, root)
+    (wheel,) = directory.iterdir()
+    return wheel
 
 
 def find_debian_packages(libraries: Iterable[Path]) -> set[str]:
@@ -70,13 +70,13 @@ def rename_bundled_symbols(libraries: list[Path], binaries: list[Path], map_file
     run_command("patchelf", "--rename-dynamic-symbols", map_file, *binaries)
 
 
-def accept_libstdcxx_11(binary: Path) -> None:
+def list_libstdcxx_12_symbols(binary: Path) -> list[str]:
+    """Returns the symbols that the libstdc++ of GCC 11 lacks."""
+    return re.findall(r"(\S+)@GLIBCXX_3\.4\.[3-9]\d", run_command("nm", "--dynamic", binary))
+
+
+def rebind_wait_symbol(binary: Path) -> None:
     """Binds WAIT_SYMBOL to its older version. Many conda environments have the libstdc++ of GCC 11."""
-    symbols = re.findall(r"(\S+)@GLIBCXX_3\.4\.[3-9]\d", run_command("nm", "--dynamic", binary))
-    if not symbols:
-        return
-    if symbols != [WAIT_SYMBOL]:
-        sys.exit(f"{binary.name} uses {symbols}; expected only what the libstdc++ of GCC 11 has")
     content = binary.read_bytes()
     with binary.open("rb") as file:
         elf = ELFFile(file)
@@ -110,11 +110,12 @@ def format_notices(packages: Iterable[str]) -> str:
     return introduction + "".join(f"\n{'=' * 80}\n{title}\n\n{text}" for title, text in sections.items())
 
 
-def bundle_wheel(wheel: Path, output_directory: Path, scratch_directory: Path) -> None:
-    root = unpack_wheel(wheel, scratch_directory / "plain")
-    shutil.copy(ETCD, root / "batchstore/bin")
-    pack_wheel(root, scratch_directory / "with_etcd")
-    (wheel,) = (scratch_directory / "with_etcd").iterdir()
+def bundle_wheel(wheel: Path, output_directory: Path, scratch_directory: Path, is_distributed: bool) -> str:
+    """Returns the new wheel's file name. `is_distributed` needs Debian and packages/wheel.txt."""
+    if is_distributed:
+        root = unpack_wheel(wheel, scratch_directory / "plain")
+        shutil.copy(ETCD, root / "batchstore/bin")
+        wheel = pack_wheel(root, scratch_directory / "with_etcd")
     run_command(
         sys.executable, "-m", "auditwheel", "repair", "--wheel-dir", scratch_directory / "repaired", wheel
     )
@@ -124,20 +125,19 @@ def bundle_wheel(wheel: Path, output_directory: Path, scratch_directory: Path) -
     binaries = [*libraries, *root.glob("batchstore/*.so"), root / "batchstore/bin/batchstore"]
     rename_bundled_symbols(libraries, binaries, scratch_directory / "symbols.map")
     for binary in binaries:
-        accept_libstdcxx_11(binary)
-    packages = {"etcd-server", *HEADER_ONLY_PACKAGES, *find_go_packages(), *find_debian_packages(libraries)}
-    (root / "batchstore/THIRD_PARTY_NOTICES.txt").write_text(format_notices(packages), "utf-8")
-    pack_wheel(root, output_directory)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("wheel", type=Path, help="a wheel that links to this Debian system's libraries")
-    parser.add_argument("output_directory", type=Path)
-    arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch_directory:
-        bundle_wheel(arguments.wheel, arguments.output_directory, Path(scratch_directory))
-
-
-if __name__ == "__main__":
-    main()
+        symbols = list_libstdcxx_12_symbols(binary)
+        if symbols == [WAIT_SYMBOL]:
+            rebind_wait_symbol(binary)
+        elif symbols and is_distributed:
+            sys.exit(f"{binary.name} uses {symbols}; expected only what the libstdc++ of GCC 11 has")
+    if is_distributed:
+        packages = {
+            "etcd-server",
+            *HEADER_ONLY_PACKAGES,
+            *find_go_packages(),
+            *find_debian_packages(libraries),
+        }
+        (root / "batchstore/THIRD_PARTY_NOTICES.txt").write_text(format_notices(packages), "utf-8")
+    wheel = pack_wheel(root, scratch_directory / "packed")
+    shutil.copy(wheel, output_directory)
+    return wheel.name
