@@ -88,6 +88,11 @@ void CatalogService::enqueue_operation(Operation operation) {
   if (operations_.size() == 1) read_catalog();
 }
 
+void CatalogService::set_catalog(Catalog catalog) {
+  catalog_ = std::move(catalog);
+  on_change_();
+}
+
 void CatalogService::read_catalog() {
   // Lists that are already waiting share this read, so that 300 clients starting together cost a few reads.
   const auto is_list = [](const Operation& operation) {
@@ -118,7 +123,7 @@ void CatalogService::handle_stored_catalog(StoredCatalog stored) {
         fmt::format("the key {} in etcd lacks {} tables of the catalog; {}", kCatalogBaseKey,
                     stored.value.omitted_tables.size(), kRebuildAdvice)));
   }
-  if (catalog.generation > catalog_.generation) catalog_ = catalog;
+  if (catalog.generation > catalog_.generation) set_catalog(catalog);
   if (is_any_of<ListTables>(operations_.front().request.command)) return finish_operations(CatalogReply{});
   apply_operation(std::move(stored));
 }
@@ -145,7 +150,7 @@ void CatalogService::apply_operation(StoredCatalog stored) {
                        [this, edited, reply](const absl::StatusOr<int64_t>& revision) mutable {
                          if (absl::IsAborted(revision.status())) return retry_operations(revision.status());
                          if (!revision.ok()) return finish_operations(revision.status());
-                         catalog_ = std::move(edited);
+                         set_catalog(std::move(edited));
                          finish_operations(reply);
                        });
 }

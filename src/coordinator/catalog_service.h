@@ -14,8 +14,10 @@ class CatalogService {
  public:
   using ReplyCallback = absl::AnyInvocable<void(CatalogReply)>;
 
-  CatalogService(const CoordinatorEnvironment& environment, CoordinatorStatus& status)
-      : environment_(environment), status_(status) {}
+  // `on_change` follows each change of get_catalog().
+  CatalogService(const CoordinatorEnvironment& environment, CoordinatorStatus& status,
+                 absl::AnyInvocable<void()> on_change)
+      : environment_(environment), status_(status), on_change_(std::move(on_change)) {}
 
   // The newest catalog that has been read or written.
   const Catalog& get_catalog() const { return catalog_; }
@@ -49,6 +51,7 @@ class CatalogService {
 
   CatalogReply make_reply(bool is_list, const absl::StatusOr<CatalogReply>& result) const;
   void enqueue_operation(Operation operation);
+  void set_catalog(Catalog catalog);
   void read_catalog();
   void handle_stored_catalog(StoredCatalog stored);
   void restore_stored_catalog(const StoredCatalog& stored);
@@ -58,6 +61,7 @@ class CatalogService {
 
   const CoordinatorEnvironment& environment_;
   CoordinatorStatus& status_;
+  absl::AnyInvocable<void()> on_change_;
   Catalog catalog_;
   std::deque<Operation> operations_;
   size_t active_operation_count_ = 0;  // Those at the front of `operations_` that the current read serves.

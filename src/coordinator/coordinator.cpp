@@ -153,7 +153,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
   absl::Status last_refusal_;
   ServerLinks links_{environment_, *this};
   LeaderAnnouncer announcer_{environment_.network, links_.get_topology()};
-  CatalogService catalog_{environment_, status_};
+  CatalogService catalog_{environment_, status_, [this] {
+                            if (is_leader()) leader_->handle_catalog_change();
+                          }};
   CoordinatorContext context_{environment_, status_, links_, catalog_};
   Standby standby_{context_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};

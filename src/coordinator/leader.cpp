@@ -75,9 +75,7 @@ void Leader::run_tick() {
   plans_.observe_group();
   health_ = compute_health();
   if (health_ == LeaderHealth::kBlocked) full_disks_ = monitor_.find_full_members();
-  if (monitor_.hears_majority(context_.get_timing().lag_timeout) &&
-      writer_.get_phase() == ViewWriter::Phase::kIdle)
-    propose_view();
+  propose_view();
 
   for (const uint64_t creation_id : snapshot_reaper_.list_abandoned_snapshots(
            context_.catalog.get_catalog(), group_.view, context_.get_time())) {
@@ -105,11 +103,17 @@ void Leader::apply_events() {
         group_.joined.size(), group_.recovery.get_roll_forwards().size(),
         group_.recovery.get_uncovered_classes().size());
   }
-  accepts_writes_ = group_.accepts_writes();
+  // A successor would have to roll the writes in progress forward before it serves their rows.
+  accepts_writes_ = group_.accepts_writes() && !handover_deadline_;
   update_readable_positions();
   send_heartbeats(has_new_view ? group_.active | group_.unreachable : outdated_members);
   commits_.retry_deferred_units(group_);
   confirmer_.release_requests();
+  // Waiting for a tick would lengthen the write pause of a snapshot or restore.
+  const Catalog& catalog = context_.catalog.get_catalog();
+  if (catalog.generation != group_.tables.get_catalog().generation &&
+      list_paused_tables(catalog, group_.view) != group_.paused_tables)
+    propose_view();
 }
 
 LeaderHealth Leader::compute_health() const {
@@ -145,6 +149,9 @@ bool Leader::needs_new_epoch() const {
 }
 
 void Leader::propose_view() {
+  if (!monitor_.hears_majority(context_.get_timing().lag_timeout) ||
+      writer_.get_phase() != ViewWriter::Phase::kIdle)
+    return;
   GroupView view = policy_.choose_view(monitor_.make_membership_input());
   full_disks_ = monitor_.find_full_members() & view.get_active_positions();
   update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);

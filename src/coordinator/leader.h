@@ -25,8 +25,10 @@ class Leader {
   bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
   // Not a confirmation: a leader whose clock has stopped can be wrong.
   bool is_leading() const { return group_.is_leading(context_.get_time()); }
-  // Asks the standbys to take over, and serves until one has. Steps down at `deadline` at the latest.
+  // Admits no more writes, asks the standbys to take over, and serves lookups until one has. Steps down at
+  // `deadline` at the latest.
   void begin_handover(Duration deadline) { handover_deadline_ = deadline; }
+  void handle_catalog_change() { event_timer_->set_deadline({}); }
   // Returns nullopt until a majority of the servers has the current view.
   std::optional<ProgressReply> get_progress() const;
   void fill_status(CoordinatorStatus& status);
@@ -34,7 +36,7 @@ class Leader {
  private:
   void run_slice();
   void run_tick();
-  // Runs at the end of a turn of the event loop in which a view was stored or reports arrived.
+  // Runs at the end of a turn of the event loop in which a view was stored, or reports or a catalog arrived.
   void apply_events();
   void step_down();
   LeaderHealth compute_health() const;

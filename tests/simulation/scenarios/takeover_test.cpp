@@ -1,4 +1,5 @@
 // When a standby takes over, and what reads must wait for.
+#include "protocol/leader_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -28,6 +29,24 @@ TEST_F(Takeover, FromAStoppingLeaderWaitsForNoLease) {
   EXPECT_LT(measure_slowest_read(1s), 50ms);
   EXPECT_EQ(cluster_->get_view(0).term, epoch + 1);
   EXPECT_EQ(leader->get_process(), nullptr);
+}
+
+TEST_F(Takeover, FromAStoppingLeaderRollsNoWriteForward) {
+  start_cluster({});
+  cluster_->find_leader(0)->begin_shutdown();
+  bool has_closed_rows = false;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    Heartbeat heartbeat;
+    has_closed_rows |= decode_message(info.frame, heartbeat) && !heartbeat.writes.undecided_rows.empty();
+    return FrameAction::kDeliver;
+  });
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  std::vector<PendingCall> writes;
+  for (int64_t step = 0; step < 500; ++step, run_for(1ms))
+    writes.push_back(start_write(WriteKind::kPut, {step % 50}));
+  for (const PendingCall& write : writes) EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_GT(cluster_->get_view(0).term, epoch);
+  EXPECT_FALSE(has_closed_rows);
 }
 
 TEST_F(Takeover, IsNotAwaitedForeverByAStoppingLeader) {
