@@ -36,9 +36,9 @@ change_tables() {
   done
 }
 
-# Usage: start_cluster SERVER_COUNT
+# Usage: start_cluster SERVER_COUNT [READ_BUDGET]
 start_cluster() {
-  "$executable" cluster up --dir "$directory" --servers "$1" --read-budget 500 >&2
+  "$executable" cluster up --dir "$directory" --servers "$1" --read-budget "${2:-500}" >&2
   "$executable" bench "$cluster_option" --rows 200000 --load-only >&2
   sync
 }
@@ -57,11 +57,12 @@ measure_expansion() {
   measure_change "expansion" 75000 "$executable" cluster expand --dir "$directory" --servers 480
 }
 
+# The low budget makes tokens the limit, and not the machine.
 measure_goodput() {
-  start_cluster 240
-  run_bench "one group" --rows 200000 --zipf 0 --rate 90000 --seconds 3 --find-goodput
+  start_cluster 240 100
+  run_bench "one group" --rows 200000 --zipf 0 --rate 18000 --seconds 5 --find-goodput
   "$executable" cluster expand --dir "$directory" --servers 480 >&2
-  run_bench "two groups" --rows 200001 --zipf 0 --rate 180000 --seconds 3 --find-goodput
+  run_bench "two groups" --rows 200001 --zipf 0 --rate 36000 --seconds 5 --find-goodput
 }
 
 # Each of 24 servers rebuilds 12,500 symbols, while lookups take 65% of the other servers' tokens.

@@ -147,6 +147,10 @@ def test_deploy_names_the_hosts_that_failed(tmp_path, hosts, ssh_option, option,
     assert list(cluster.directory.glob("staging-*")) == []
 
 
+def test_deploy_refuses_a_local_cluster(shared_cluster):
+    assert "holds a local cluster" in shared_cluster.get_error("deploy", "--ssh", "false")
+
+
 def test_foreground_host_uses_an_existing_etcd_and_restarts_its_nodes(tmp_path, start_cluster):
     etcd_owner = start_cluster(3)
     etcd_rows = import_random_table(etcd_owner.cluster_file)

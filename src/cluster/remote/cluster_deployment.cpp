@@ -91,6 +91,12 @@ absl::Status start_deployed_nodes(ClusterSession& session, RemoteHosts& hosts, D
 
 absl::Status deploy_cluster(ClusterSession& session, const DeployOptions& options) {
   const ClusterConfig& config = session.get_config();
+  if (is_local_cluster(config) && session.get_supervisor().has_started(list_nodes(config).front())) {
+    return make_failed_precondition(
+        "{} holds a local cluster, which `cluster up` starts; `cluster deploy` needs a directory of `cluster "
+        "plan`",
+        session.get_directory().string());
+  }
   RemoteHosts hosts(options.ssh_command, session.get_directory());
   BATCHSTORE_RETURN_IF_ERROR(hosts.check_hosts(config, list_hosts(config)));
   const ClusterStatus status = session.query_status();
