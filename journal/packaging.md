@@ -35,3 +35,15 @@ Python. conda's compiler has a sysroot without Debian's headers, so it is ignore
 
 It exists before the first node does, and waits for `cluster up` as well, so a kill during the start leaves nothing. It polls
 an open `/proc/PID/stat`, which a reused pid cannot satisfy and which needs no `pidfd_open`.
+
+## Source installs
+
+A source install linked to the system's Protocol Buffers and OpenSSL, and crashed with SIGSEGV once TensorFlow 2.22 was loaded with `RTLD_GLOBAL`.
+
+| option | why not |
+|---|---|
+| Import the extension with `RTLD_DEEPBIND` | It would also bypass a preloaded allocator, which libstdc++ still uses (by reasoning) |
+| Symbol versions | An unversioned definition in the global scope still matches (by reasoning) |
+| A build backend that bundles and renames, as for the wheel | Chosen. `./run wheel` is now the same path, with etcd and the notices added |
+
+zlib stays the system's, as manylinux prescribes.

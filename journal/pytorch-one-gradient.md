@@ -88,3 +88,14 @@ One function, `condition_variable::wait`, needed GLIBCXX_3.4.30, also in Debian'
 | A gradient that the program had assigned and then scaled was applied unscaled | Reading `.grad` had replaced it by a coalesced copy. It is now converted in place. |
 | Accelerate refused `set_to_none` | It inspects the signature of `zero_grad`. |
 | After a restore, the step could not tell a new state from the dropped one | States have no creation id. It reads from the old handle instead. |
+
+A later trial of 160 hand-written idioms on PyTorch 2.14 found four silent differences:
+
+| Finding | Fix |
+|---|---|
+| With `maximize`, Adam's first moment had the opposite sign, so a checkpoint trained differently in torch | Negate the gradient, not the learning rate |
+| A `_foreach` operator on two column ranges of a view kept only the last | Raises |
+| A loop over the modules that have `reset_parameters` skipped the table | The method exists, and raises |
+| torch ignores a group's `initial_accumulator_value` | Raises |
+
+Two differences were left, because a local sparse weight is the one that misbehaves: it ignores `grad.data.mul_`, and its gradient changes with a reused id buffer.

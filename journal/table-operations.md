@@ -40,6 +40,12 @@ keeps a certain outcome by abandoning itself at the timeout and reading what tha
 | A restore names the previous restore | Fixes one command. A late `BeginImport` would still abandon its repetition |
 | **No request changes an entry that is newer than its base version** | Chosen. One comparison after the edit covers all commands. A live client reads the catalog again and sends a new request |
 
+## Abandoned or dropped
+
+A creator that found its snapshot missing created it again, also if it had been published and another client had dropped it. The catalog has no
+tombstones, and a leader's memory does not survive a takeover. But it keeps the code of its last 256 requests. A snapshot's creation id is now its
+request's change id, and an abandonment changes that code to "try again". No format changed.
+
 ## Writes across a restore
 
 Each write names the table's `restore_generation`. The primary checks it on arrival, and again when it applies the write, because a write whose
