@@ -99,3 +99,7 @@ A later trial of 160 hand-written idioms on PyTorch 2.14 found four silent diffe
 | torch ignores a group's `initial_accumulator_value` | Raises |
 
 Two differences were left, because a local sparse weight is the one that misbehaves: it ignores `grad.data.mul_`, and its gradient changes with a reused id buffer.
+
+Of 26 programs on two ranks, one stored wrong rows: a communication hook that sums, which never sees the table. Hooks other than torch's averaging
+ones now raise. One failed needlessly, because `checkpoint_wrapper` renames parameters. A rank that loads a state dict while another still evaluates changes that
+rank's outputs. Only a collective load could prevent that, and it would hang programs that load on rank 0 alone.

@@ -23,6 +23,10 @@ from batchstore.torch._version import (
 from batchstore.torch._weight import TableWeight, list_dense_parameters
 
 _NO_GRADIENT = -1
+_AVERAGING_HOOK_MODULES = {
+    f"torch.distributed.algorithms.ddp_comm_hooks.{name}"
+    for name in ("default_hooks", "powerSGD_hook", "quantization_hooks")
+}
 
 _prepared_models: weakref.WeakSet[DistributedDataParallel] = weakref.WeakSet()
 
@@ -53,6 +57,13 @@ def find_process_group(weight: TableWeight) -> Any:
     DistributedDataParallel, it is unknown whether each of them holds the whole gradient or a part.
     """
     if (model := _get_parallel_model(weight)) is not None:
+        for hook, _ in model._comm_hooks:
+            if getattr(hook, "__module__", None) not in _AVERAGING_HOOK_MODULES:
+                raise UnsupportedOperationError(
+                    f"the communication hook {hook!r} does not see the gradient of table "
+                    f"{weight.table.name!r}. Create its optimizer with process_group=model.process_group "
+                    "to apply the mean gradient of the ranks."
+                )
         return model.process_group
     if _count_collectives() not in (None, weight.collective_count) and weight.has_gradient_rows():
         raise UnsupportedOperationError(
@@ -183,8 +194,14 @@ def join_data_parallel() -> None:
     if not weights:
         return
     averaged_weights = list(dict.fromkeys(weights[name] for name in weights if name not in ignored_names))
-    # It derives the name of a parameter of the root module differently in one place.
-    ignored_names.update(weights, (f".{name}" for name in weights))
+    # Its reducer derives other names, if the root module holds a weight or overrides named_parameters.
+    reducer_names = [
+        f"{module_name}.{name}"
+        for module_name, submodule in module.named_modules(remove_duplicate=False)
+        for name, parameter in submodule.named_parameters(recurse=False)
+        if isinstance(parameter, TableWeight)
+    ]
+    ignored_names.update(weights, reducer_names)
     dense_parameters = [parameter for parameter in list_dense_parameters(module) if parameter.requires_grad]
     model.averages_table_gradients = False
     model.register_forward_hook(_record_forward_pass)

@@ -103,6 +103,21 @@ def step_in_the_backward_pass(model):
         optimizer.step()
 
 
+def train_under_a_wrapper_that_renames_parameters(model):
+    from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+    from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
+
+    parallel_model = DistributedDataParallel(checkpoint_wrapper(model))
+    parallel_model.register_comm_hook(None, allreduce_hook)
+    parallel_model(generate_ids(distributed.get_rank())).backward()
+    model.make_optimizer().step()
+
+
+def sum_bucket(state, bucket):
+    future = distributed.all_reduce(bucket.buffer(), async_op=True).get_future()
+    return future.then(lambda result: result.value()[0])
+
+
 def check_ranks_without_a_wrapper(table):
     from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard
@@ -130,9 +145,12 @@ def check_ranks_without_a_wrapper(table):
 
 def check_rank(rank, tables):
     programs = (accumulate_and_clip, train_without_dense_parameters, run_backward_within_forward)
-    for table, program in zip(
-        tables[4:], (*programs, reduce_gradients_manually, step_in_the_backward_pass), strict=True
-    ):
+    programs += (
+        reduce_gradients_manually,
+        step_in_the_backward_pass,
+        train_under_a_wrapper_that_renames_parameters,
+    )
+    for table, program in zip(tables[4:], programs, strict=True):
         compare_with_local_model(table, program, sparse=False)
     check_ranks_without_a_wrapper(tables[3])
 
@@ -140,6 +158,13 @@ def check_rank(rank, tables):
     with model.no_sync():
         model(IDS[rank]).backward()
     with pytest.raises(batchstore.UnsupportedOperationError, match="not averaged"):
+        SparseSGD(model).step()
+    model.zero_grad()
+
+    model = DistributedDataParallel(Model(Embedding(tables[2], freeze=False)))
+    model.register_comm_hook(None, sum_bucket)
+    model(IDS[rank]).backward()
+    with pytest.raises(batchstore.UnsupportedOperationError, match="communication hook"):
         SparseSGD(model).step()
     model.zero_grad()
 
@@ -156,6 +181,6 @@ def check_rank(rank, tables):
 
 def test_ranks_average_gradients_and_share_errors(create_table, tmp_path):
     tables = [create_table() for _ in range(4)]
-    tables += [create_table(unwritten_rows="random", initial_scale=1) for _ in range(5)]
+    tables += [create_table(unwritten_rows="random", initial_scale=1) for _ in range(6)]
     tables[2].put(1, [1e15] * 4)
     run_ranks(tmp_path, check_rank, tables)
