@@ -72,5 +72,30 @@ drop does, with no new field, and the client reads the catalog and repeats the l
 No lookup failed and no row was wrong.
 
 At the [scale model's size](../docs/performance.md#online-changes), every change meets its bounds on tmpfs. On one shared disk, the budget change and the expansion miss the p99 of 100 ms,
-and a snapshot delays a write by more than 250 ms. The likely cause is that every server syncs each new view, on the same device; that was not profiled. A first
+and a snapshot delays a write by more than 250 ms. The first guess was that every server syncs each new view, on the same device. A first
 run on the disk, with 9% of the CPU time stolen, had a p99 of 216 ms for the table changes, 157 ms for the snapshot, which took 1.03 s, and 520 ms for the budget change.
+
+### The causes on a disk
+
+Sampling the machine every 100 ms refuted that guess for lookups: a view adds a few hundred writes to the 35,000 per second of the updates. The
+logs showed the cause. A handover took 13 ms, but left 2 to 5 undecided rows. They were the hot ones, which nearly every lookup has, and each waited
+for a roll-forward's syncs. A stopping leader now admits no writes, and its successor had no undecided row. In return, writes wait for
+the handover, about 220 ms.
+
+A snapshot's pause included up to two waits for a leader's tick of 50 ms. A catalog change that pauses or resumes writes now gets its view at once.
+
+Each change affects only its own rows of this table. Alternating runs on one shared disk, in ms:
+
+| | before | after |
+|---|---|---|
+| Budget change, lookup p99 | 164, 54, 264 | 40, 32, 50, 129 †, 71 ‡ |
+| Budget change, longest write | 212, 203, 281 | 241, 229, 307, 725 †, 504 ‡ |
+| Expansion, lookup p99 | 113, 82, 307 | 36, 33, 41 |
+| Expansion, longest write | 161, 128, 415 | 253, 212, 253 |
+| Snapshot, longest write | 208, 182, 141 | 101, 120, 117, 203 †, 352 ‡ |
+
+† Another job ran by mistake. ‡ 5 to 14% of the CPU time was stolen. With no change, the longest write took 98 ms, and 146 ‡.
+The pause still spans the etcd writes of the seal and of a view, on the disk that 450 servers sync; their share was not measured.
+
+At a budget of 100, where tokens are the limit, the uniform goodput was 21,187 rows/s on 240 servers, and 42,652 on a new table after the
+expansion to 480: 2.01 times, in one search each.
