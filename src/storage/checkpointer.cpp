@@ -4,6 +4,7 @@
 #include "common/errors.h"
 #include "storage/checkpoint_file.h"
 #include "storage/file_names.h"
+#include "storage/write_timing.h"
 
 namespace batchstore::storage {
 namespace {

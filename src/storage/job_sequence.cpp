@@ -39,14 +39,14 @@ void JobSequence::finish_task(const absl::Status& status) {
   --started_count_;
   if (absl::IsResourceExhausted(status)) {
     BATCHSTORE_PROBE("storage.job_awaits_space");
-    if (std::exchange(shortage_end_time_, Duration::max()) != Duration::max())
+    if (!std::exchange(awaits_space_, true))
       spdlog::warn("writes wait for disk space: {}", std::string(status.message()));
     awaits_retry_ = true;
     if (started_count_ == 0) retry_timer_->set_deadline(runtime_.get_time() + kRetryInterval);
     return;
   }
   if (!status.ok()) return on_failure_(status);
-  if (shortage_end_time_ == Duration::max()) shortage_end_time_ = runtime_.get_time() + kRetryInterval;
+  if (std::exchange(awaits_space_, false)) shortage_end_time_ = runtime_.get_time() + kRetryInterval;
   Callback on_success = std::move(tasks_.front().on_success);
   tasks_.pop_front();
   on_success();

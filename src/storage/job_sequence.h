@@ -20,7 +20,7 @@ class JobSequence {
   void submit_job(Job job, Callback on_success);
   bool is_empty() const { return tasks_.empty(); }
   // Returns whether a job waits for space, or did so within the last retry interval.
-  bool lacks_space() const { return runtime_.get_time() < shortage_end_time_; }
+  bool lacks_space() const { return awaits_space_ || runtime_.get_time() < shortage_end_time_; }
 
  private:
   struct Task {
@@ -39,6 +39,7 @@ class JobSequence {
   std::deque<Task> tasks_;  // Until they succeed.
   size_t started_count_ = 0;
   bool awaits_retry_ = false;
+  bool awaits_space_ = false;  // No job has succeeded since one failed for lack of space.
   Duration shortage_end_time_ = Duration::min();
   std::unique_ptr<Timer> retry_timer_;
   absl::Status job_status_;  // Belongs to the jobs while started_count_ is not 0.

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/errors.h"
+#include "storage/write_timing.h"
 
 namespace batchstore::storage {
 namespace {

@@ -1,6 +1,7 @@
 #include "storage/write_buffer.h"
 
 #include "storage/bucket_summary.h"
+#include "storage/write_timing.h"
 
 namespace batchstore::storage {
 namespace {

@@ -23,6 +23,7 @@ struct DiskBehavior {
   // Writes that would allocate more fail with ResourceExhausted. Lowering it stands for another program's
   // files.
   uint64_t capacity_bytes = uint64_t{1} << 40U;
+  bool fails_syncs = false;           // As a full disk does that allocates space only at writeback.
   size_t sector_bytes = kBlockBytes;  // The alignment of durable writes.
   bool is_memory_backed = false;      // Makes the log write small batches without a job.
   bool ignores_sync = false;  // File syncs succeed without effect: a planted bug that tests must detect.

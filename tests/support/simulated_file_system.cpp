@@ -62,7 +62,7 @@ class SimulatedFile final : public File {
   absl::Status sync() override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_operation(0));
     ++disk_.sync_count;
-    if (disk_.random.draw_boolean(disk_.behavior.write_error_probability)) {
+    if (disk_.behavior.fails_syncs || disk_.random.draw_boolean(disk_.behavior.write_error_probability)) {
       inode_->fail_sync();
       return absl::UnavailableError("simulated I/O error in a sync");
     }

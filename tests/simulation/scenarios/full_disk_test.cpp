@@ -161,6 +161,34 @@ TEST_F(FullDisk, DelaysTheStartOfServersAndLosesNoAcknowledgedWrite) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
+// A failed sync may have discarded the data, so repeating it could acknowledge a write that is not durable.
+TEST_F(FullDisk, ThatFailsSyncsStopsServersWhichRestartWithEveryAcknowledgedWrite) {
+  const auto set_sync_failures = [&](bool fails_syncs) {
+    for (ServerNode& server : cluster_->servers) server.get_disk().get_behavior().fails_syncs = fails_syncs;
+  };
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  shrink_all_disks();
+  set_sync_failures(true);
+  EXPECT_NE(put_value(ids_, 2), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), cluster_->servers.size());
+  std::ranges::for_each(cluster_->servers, &Node::start);  // These starts fail in their first sync.
+  run_for(1s);
+
+  set_sync_failures(false);
+  for (ServerNode& server : cluster_->servers)
+    server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
+  std::ranges::for_each(cluster_->servers, &Node::start);
+  run_for(2s);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+  ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  const auto values = read_values(source_);
+  EXPECT_THAT(values, testing::Each(testing::AnyOf(1, 2)));
+  restart_cluster_after_power_loss();
+  EXPECT_EQ(read_values(source_), values);
+  EXPECT_EQ(get_probe_count("storage.damaged_store_kept"), 0);
+}
+
 TEST_F(FullDisk, OfOneServerFailsNoWrite) {
   ServerNode& server = cluster_->servers[get_plain_server(kRow)];
   server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/write_ahead_log.h"
+#include "storage/write_timing.h"
 #include "unit/storage/store_harness.h"
 
 namespace batchstore {
