@@ -97,3 +97,32 @@ Both are bound by CPU time and miss the target, and their steal times differ too
 PREPAREs, fetches and coded reads open streams during the overload. The kernel's `post_alloc_hook`, which prepares new pages, had 10% in both.
 
 On disk, with 32 holders on a busy machine, the storage threads took 36% of the nodes' samples, and writing the log's inode 10%.
+
+## The collapse at 2,000 updates/s
+
+A PREPARE that shares the lookups' tick costs two datagrams, 4 KiB of encryption and hashing, a share of a log write and half a fold: about 40 µs by
+calculation, or 2.6 ms for 64 holders. On another 32-core VM, where the lookups alone took 9.6 cores, f1f1fd6 did not collapse at 2,000 updates/s: new
+clusters had a lookup p99 of 56 ms, and 100 ms in their first 2 s, on 23.5 cores. It collapsed at 5,000. The runs differed in two ways.
+
+**The handshakes were the clients'.** A healthy run opened 1,300 to 1,700 connections per second. Each of 300 workers needed a TLS stream to each of 450
+primaries, so most updates paid for one. The guess that the servers opened them holds only during a collapse.
+
+**New memory is slow on these VMs.** The guest reports free pages to its host, which must fault them in again. The logs on a tmpfs take 0.8 to 1.3 GB per second
+until their first checkpoints, and the heaps 0.1 to 0.6. `post_alloc_hook` had under 0.2% of the samples in a run that had no trouble, and 8 to 22% in those that collapsed,
+with the same allocation rate. The leaders then starve first, since each needs 0.4 cores and gets one thread's share.
+
+One run each on a new cluster, on tmpfs:
+
+| build | busy cores | ms per update | lookup p99 | write p99 | connections/s | tmpfs growth, MB/s |
+|---|---:|---:|---:|---:|---:|---:|
+| f1f1fd6, 12 s | 23.5 | 6.9 | 56 | 91 | 1,295 | 846 |
+| Single-row requests as datagrams, 6 s | 18.9 | 4.7 | 36 | 35 | 2 | 1,318 |
+| Also 512-byte log batches on tmpfs, and allocations of a quarter of the log instead of all of it, 6 s | 17.8 | 4.1 | 35 | 35 | 2 | 775 |
+
+Two further runs with datagram requests did collapse, both with slow pages: one without [pacing](write-flow-control.md#pacing) and beside other
+programs, and one with a gentler pacing, which recovered after 3 s. A `checkpoint_log_bytes` of 2 MB did not prevent that.
+
+A refused attempt settles a write only if no copy of it can arrive later. The transport's replay window guarantees that, so it is now part of `Network`'s
+contract, and the simulator duplicates every datagram but these.
+
+Fewer folds were not built. By estimate, a retention of 4 s instead of 1 would save a fifth of them at Zipf 1.1, and needs four times the new memory.

@@ -22,3 +22,25 @@ The `WriteOverload` scenario offers three times the capacity of 15 servers that 
 | Calls take turns | 0 of 24 calls/s of 16 rows, although 313 rows/s committed. A call that got part of a window went behind all others. | The oldest call goes first: 21 of 24. It starts only if it fits whole: 23 of 24. |
 
 No server was evicted in any of these runs. Refused writes are no longer admitted strictly in order.
+
+## Pacing
+
+The clients' windows cannot protect lookups from single-row writes. 300 clients with two rows in flight per group already queue 1,200 writes, and
+the lookups' windows yield first. So each primary spaces its batches. Runs of 5 to 6 s in the scale model on tmpfs, at 150,000 rows/s and 6,000 updates/s, in the order given:
+
+| signal; interval per ms of delay | rows/s | lookup p99, ms | updates/s |
+|---|---:|---:|---:|
+| None | 89,000 | 4,620 | 4,150 |
+| Lateness of the primary's own timers above 8 ms; 16 ms | 88,000 | 5,046 | 3,500 |
+| The same above 4 ms; 32 ms | 78,000 | 5,046 | 3,400 |
+| Commit delay above 5 ms, the lower of two samples; 32 ms | 57,000 | 5,014 | 3,510 |
+| Its moving average above 2 ms; 64 ms | 150,000 | 96 | 3,700 |
+| The lower of commit delay above 2 ms and PREPARE delay above 16 ms; 64 ms, halving per commit | 97,000 | 2,146 | 4,020 |
+| The same, falling by a quarter per commit | 152,000 | 268 | 4,590 |
+| The same above 5 ms (**kept**) | 151,000 | 130 | 5,110 |
+
+The first row ran after the next two. Each cluster's first overload also paid for [new memory](update-cpu-cost.md#the-collapse-at-2000-updatess), as in rows 2, 4 and 6, so the table does not rank them fairly.
+
+- Timers were the wrong signal. The kernel runs a thread that mostly sleeps promptly, and starves the leader.
+- The moving average protects lookups best. But by calculation one pause of 100 ms slows a primary for seconds, and a leader that is busy with plans would slow writes on idle servers.
+- A client asked the leader for its view every 25 ms while a write was late. It now waits for half its recent peak latency. That was not measured by itself.

@@ -98,8 +98,8 @@ class Network {
   // Makes one attempt to send the queued frames, then closes. Unknown ids are ignored.
   virtual void close(ConnectionId connection) = 0;
 
-  // A connection may also carry datagrams, which cost less CPU time but can be lost, duplicated and
-  // reordered, and have no congestion control. Their frames arrive through on_frame while it is open.
+  // A connection may also carry datagrams, which cost less CPU time but can be lost and reordered, and have
+  // no congestion control. Their frames arrive at most once, through on_frame while it is open.
   //
   // Returns the bytes that one datagram holds, with kFrameOverheadBytes per frame, or 0 while datagrams are
   // not known to pass. On an outgoing connection, a call that returns 0 may start a test of the path.

@@ -75,6 +75,7 @@ class PosixFile final : public File {
 
   // Linux reports no alignment before version 6.1, or for a file system without direct I/O.
   size_t get_sector_bytes() override {
+    if (is_memory_backed_) return kMinSectorBytes;
     struct statx attributes {};
     ::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes);
     return choose_sector_bytes(

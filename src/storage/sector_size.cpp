@@ -5,7 +5,6 @@
 namespace batchstore::storage {
 
 size_t choose_sector_bytes(size_t direct_io_alignment, const std::filesystem::path& device_directory) {
-  constexpr size_t kMinSectorBytes = 512;
   std::error_code error;
   const bool is_partition = std::filesystem::exists(device_directory / "partition", error);
   size_t physical_bytes = 0;

@@ -17,8 +17,8 @@ constexpr uint64_t kMaxAllocationBytes = uint64_t{2} << 20U;
 constexpr uint64_t kLargeBatchBytes = uint64_t{32} << 10U;
 
 absl::Status allocate_space(LogFile& log, uint64_t required_bytes, SpaceReserve& reserve) {
-  uint64_t size = round_up(required_bytes + std::clamp(required_bytes, kMinGrowthBytes, kMaxAllocationBytes),
-                           kBlockBytes);
+  uint64_t size = round_up(
+      required_bytes + std::clamp(required_bytes / 4, kMinGrowthBytes, kMaxAllocationBytes), kBlockBytes);
   const auto allocate_size = [&] { return log.file->allocate(log.durable_bytes, size - log.durable_bytes); };
   absl::Status status = allocate_size();
   if (absl::IsResourceExhausted(status)) {  // The reserve pays only for the space that is required.

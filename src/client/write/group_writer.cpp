@@ -17,6 +17,14 @@ constexpr Duration kSilenceCheckInterval = milliseconds(25);
 // An older RowWrite::since could be past a primary's history, which makes a lost reply unknowable.
 constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
 constexpr size_t kMaxRequestBytes = size_t{256} << 10U;
+constexpr uint32_t kMaxDatagramAttempts = 2;
+
+WriteRequest make_request(const WriteSource& source, Duration now, std::vector<RowWrite> writes) {
+  return {.operation = source.get_operation(),
+          .remaining_time = source.get_call().get_deadline() - now,
+          .is_single_row_call = source.get_id_count() == 1,
+          .writes = std::move(writes)};
+}
 
 }  // namespace
 
@@ -140,13 +148,17 @@ void GroupWriter::process_due_writes() {
   absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
   for (WriteWindow* window : {&small_call_window_, &large_call_window_})
     window->start_rows(now, [this](WriteSource& source) { return start_next_row(source); });
+  bool has_late_reply = false;
   absl::btree_set<ServerId> silent_servers;
   std::vector<uint64_t> abandoned_ids;
   for (auto& [request_id, write] : writes_) {
     if (write.due_time > now) {
       set_due_time(write, write.due_time);
+    } else if (write.server && write.loss_time <= now) {
+      repeat_attempt(request_id, write, now);
     } else if (write.server) {
-      silent_servers.insert(*write.server);
+      has_late_reply = true;
+      if (write.loss_time == Duration::max()) silent_servers.insert(*write.server);
       set_due_time(write, now - now % kSilenceCheckInterval + kSilenceCheckInterval);  // One scan for all.
     } else if (write.doubt_count == 0 && write.source->has_failed()) {
       abandoned_ids.push_back(request_id);
@@ -155,7 +167,11 @@ void GroupWriter::process_due_writes() {
     }
   }
   send_all_attempts();
-  if (!silent_servers.empty()) leader_.refresh_view();
+  // Under overload all replies are late, and the views that all clients fetch would delay the leader further.
+  if (has_late_reply && now >= next_refresh_time_) {
+    next_refresh_time_ = now + peak_latency_ / 2;
+    leader_.refresh_view();
+  }
   for (const ServerId server : silent_servers) probe_silent_server(server);
   for (const uint64_t request_id : abandoned_ids) complete_write(writes_.find(request_id), {}, 0);
 }
@@ -174,12 +190,20 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   }
   if (unsent_source_ != write.source) send_all_attempts();
   unsent_source_ = write.source;
-  std::vector<RowWrite>& attempts = unsent_attempts_[*primary];
-  RowWrite& attempt = attempts.emplace_back(write.source->make_row_write(write.index));
+  RowWrite attempt = write.source->make_row_write(write.index);
   attempt.request_id = request_id;
   attempt.since = write.since;
-  if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
-    send_attempts(*primary, attempts);
+  write.duplicate_count = 0;
+  write.is_refused = false;
+  if (try_send_datagram(write, *primary, attempt)) {
+    write.loss_time = now + get_loss_timeout(write);
+  } else {
+    write.loss_time = Duration::max();
+    std::vector<RowWrite>& attempts = unsent_attempts_[*primary];
+    attempts.push_back(attempt);
+    if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
+      send_attempts(*primary, attempts);
+  }
   if (write.attempt_count++ != 0) ++context_.statistics.write_retries;
   if (std::exchange(write.is_suspended, false)) get_window(*write.source).resume_row(*write.source);
   write.send_time = now;
@@ -188,13 +212,42 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   set_due_time(write, now + kSilenceCheckInterval);
 }
 
+// Most single rows go to a primary that the client has no stream to, and a TLS handshake costs as much CPU
+// time as half an update. See journal/update-cpu-cost.md.
+bool GroupWriter::try_send_datagram(const Write& write, ServerId server, const RowWrite& attempt) {
+  if (write.source->get_id_count() != 1 || write.repeat_count >= kMaxDatagramAttempts ||
+      writes_.size() * write.source->get_row_cost() > kDatagramWindowBytes) {
+    return false;
+  }
+  Network& network = context_.links.network;
+  const ConnectionId connection = servers_.find_connection(server);
+  const Buffer encoded =
+      wire::encode(WriteRequest::kType, make_request(*write.source, context_.runtime.get_time(), {attempt}));
+  const SplitFrame frame{encoded};
+  // kImmediate would wait for a tick of the primary, and its PREPAREs then for the holders' next one.
+  return frame.size() + kFrameOverheadBytes <= network.get_datagram_capacity(connection) &&
+         network.try_send_datagram(connection, {&frame, 1}, Urgency::kDeferrable);
+}
+
+Duration GroupWriter::get_loss_timeout(const Write& write) const {
+  return (WriteWindow::kTargetDelay + 2 * peak_latency_) * (write.repeat_count == 0 ? 1 : 2);
+}
+
+// Under overload a datagram is late and not lost, so the first repetition opens no stream either.
+void GroupWriter::repeat_attempt(uint64_t request_id, Write& write, Duration now) {
+  BATCHSTORE_PROBE("client.write_datagram_repeated");
+  const ServerId server = *std::exchange(write.server, std::nullopt);
+  const uint32_t duplicate_count = write.is_refused ? 0 : write.duplicate_count + 1;
+  if (++write.repeat_count == kMaxDatagramAttempts)
+    context_.links.network.suspend_datagrams(servers_.find_connection(server), 1);
+  add_attempt(request_id, write, now);
+  if (write.server == server) write.duplicate_count = duplicate_count;
+}
+
 void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts) {
   if (attempts.empty()) return;
   servers_.get_server_link(server).send(
-      WriteRequest{.operation = unsent_source_->get_operation(),
-                   .remaining_time = unsent_source_->get_call().get_deadline() - context_.runtime.get_time(),
-                   .is_single_row_call = unsent_source_->get_id_count() == 1,
-                   .writes = std::exchange(attempts, {})});
+      make_request(*unsent_source_, context_.runtime.get_time(), std::exchange(attempts, {})));
   contact_epochs_[server] = leader_.get_view().epoch;
 }
 
@@ -231,6 +284,8 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
   if (entry == writes_.end()) return;
   Write& write = entry->second;
   if (result.code == ReplyCode::kOk) {
+    if (write.source->get_id_count() == 1)
+      peak_latency_ = std::max(now - write.send_time, peak_latency_ - peak_latency_ / 8);
     if (write.attempt_count == 1)
       get_window(*write.source).record_completion(*write.source, now, now - write.send_time);
     return complete_write(entry, {}, result.version);
@@ -241,6 +296,12 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
   // Versions never repeat, so a delayed attempt fails too.
   if (result.code == ReplyCode::kVersionMismatch) return complete_write(entry, std::move(status), 0);
   if (write.server != server) return;  // The answer to an earlier attempt.
+  if (write.duplicate_count > 0) {     // The other answers may remove the doubt.
+    --write.duplicate_count;
+    write.is_refused = true;
+    write.loss_time = now + get_loss_timeout(write);
+    return;
+  }
   if (result.code == ReplyCode::kBusy) return retry_after_busy(write, retry_time);
   if (status.ok() || (result.code == ReplyCode::kHistoryTooShort && write.doubt_count == 0)) {
     return schedule_retry(write, result.code);

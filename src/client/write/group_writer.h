@@ -34,11 +34,15 @@ class GroupWriter {
     uint32_t doubt_count = 0;  // Attempts that may have been applied.
     uint32_t retry_count = 0;
     uint32_t attempt_count = 0;
-    bool is_suspended = false;  // See WriteWindow::suspend_row.
+    bool is_suspended = false;     // See WriteWindow::suspend_row.
+    uint32_t repeat_count = 0;     // Attempts that followed an unanswered datagram.
+    uint32_t duplicate_count = 0;  // Attempts besides the last that `server` may still answer.
+    bool is_refused = false;       // By one of those.
     ReplyCode last_code = ReplyCode::kOk;
-    std::optional<ServerId> server;  // That has yet to answer the last attempt.
-    Duration send_time{};            // Of the last attempt.
-    Duration due_time{};             // Of the next attempt, or of the next check for a silent server.
+    std::optional<ServerId> server;        // That has yet to answer the last attempt.
+    Duration send_time{};                  // Of the last attempt.
+    Duration loss_time = Duration::max();  // When the last attempt is repeated, unless it is answered.
+    Duration due_time{};                   // Of the next attempt, or of the next check for a silent server.
   };
   using Writes = absl::btree_map<uint64_t, Write>;  // By request id.
 
@@ -53,6 +57,10 @@ class GroupWriter {
   void retry_after_busy(Write& write, Duration retry_time);
   void process_due_writes();
   void add_attempt(uint64_t request_id, Write& write, Duration now);
+  // Returns false if the attempt must use the stream.
+  bool try_send_datagram(const Write& write, ServerId server, const RowWrite& attempt);
+  Duration get_loss_timeout(const Write& write) const;
+  void repeat_attempt(uint64_t request_id, Write& write, Duration now);
   void send_attempts(ServerId server, std::vector<RowWrite>& attempts);
   void send_all_attempts();
   void probe_silent_server(ServerId server);
@@ -75,6 +83,8 @@ class GroupWriter {
   // By Write::retry_count. Writes that fail together are retried together.
   absl::btree_map<uint32_t, Duration> retry_times_;
   absl::btree_map<ServerId, Epoch> contact_epochs_;  // Of the last write or probe sent to each server.
+  Duration peak_latency_{};                          // Of single-row calls. It decays with each.
+  Duration next_refresh_time_ = Duration::min();
   Duration timer_deadline_ = Duration::max();
   std::unique_ptr<Timer> timer_;
 };

@@ -19,6 +19,8 @@ class WriteWindow {
  public:
   static constexpr size_t kLargeBatchBytes = size_t{2} << 20U;
   static constexpr size_t kMaxBytes = size_t{6} << 20U;
+  // Above that of lookups, because a sync may take that long whatever the load.
+  static constexpr Duration kTargetDelay = kTargetQueueDelay * 5 / 2;
 
   explicit WriteWindow(size_t initial_bytes) : window_(kMinBytes, initial_bytes) {}
 
@@ -42,8 +44,6 @@ class WriteWindow {
 
  private:
   static constexpr size_t kMinBytes = 4096;
-  // Above that of lookups, because a sync may take that long whatever the load.
-  static constexpr Duration kTargetDelay = kTargetQueueDelay * 5 / 2;
 
   struct Entry {
     WriteSource* source = nullptr;

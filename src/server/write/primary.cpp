@@ -135,12 +135,20 @@ void Primary::advance_rows() {
     if (Row* row = find_row(id, Phase::kMerging)) make_waiting(id, *row);
   }
   timer_deadline_ = Duration::max();
+  start_paced_rows(now);
   while (!waiting_rows_.empty() && has_capacity()) {
     const auto [turn, id] = waiting_rows_.top();
     waiting_rows_.pop();
     current_turn_ = turn;
-    if (Row* row = find_row(id, Phase::kWaiting); row != nullptr && prepare_row(id, *row))
+    Row* row = find_row(id, Phase::kWaiting);
+    if (row == nullptr) continue;
+    if (row->writes.front().request->is_single_row_call) {
+      set_phase(*row, Phase::kPaced);
+      paced_rows_.push_back(id);
+      start_paced_rows(now);
+    } else if (prepare_row(id, *row)) {
       make_loaded(id, *row);
+    }
   }
   if (loading_count_ == 0 || loaded_rows_deadline_ <= now) {
     for (const RowId& id : std::exchange(loaded_rows_, {})) {
@@ -149,8 +157,23 @@ void Primary::advance_rows() {
     }
   }
   if (!waiting_rows_.empty() && has_capacity()) schedule_progress({});
+  if (!paced_rows_.empty() && has_capacity()) schedule_progress(pacing_time_);
   if (!loaded_rows_.empty()) schedule_progress(loaded_rows_deadline_);
   if (!merging_rows_.empty()) schedule_progress(merging_rows_.begin()->first);
+}
+
+void Primary::start_paced_rows(Duration now) {
+  WritePacer& pacer = replicator_.get_pacer();
+  for (; !paced_rows_.empty() && has_capacity(); paced_rows_.pop_front()) {
+    const RowId id = paced_rows_.front();
+    Row* row = find_row(id, Phase::kPaced);
+    if (row == nullptr) continue;
+    pacing_time_ = pacer.get_start_time();
+    if (pacing_time_ > now) return BATCHSTORE_PROBE("primary.batch_paced");
+    if (prepare_row(id, *row)) make_loaded(id, *row);
+    const auto entry = rows_.find(id);
+    if (entry != rows_.end() && entry->second.phase >= Phase::kLoading) pacer.record_start(now);
+  }
 }
 
 void Primary::make_loaded(RowId id, Row& row) {

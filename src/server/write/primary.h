@@ -4,6 +4,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <queue>
 
 #include "server/write/history_query.h"
@@ -32,6 +33,7 @@ class Primary {
   // been erased or is in another phase.
   enum class Phase : uint8_t {
     kWaiting,  // For capacity.
+    kPaced,    // Has a single-row call first, and waits for the WritePacer.
     kBlocked,  // Not Replicator::can_write.
     kMerging,  // Until merge_deadline.
     // The remaining phases count in active_bytes_.
@@ -64,6 +66,7 @@ class Primary {
   void make_loaded(RowId id, Row& row);
   void schedule_progress(Duration time);
   void advance_rows();
+  void start_paced_rows(Duration now);
   bool has_capacity() const;
   // Requires that the row has no batch in flight.
   void drop_expired_writes(Row& row);
@@ -92,6 +95,8 @@ class Primary {
   absl::node_hash_map<RowId, Row> rows_;
   std::priority_queue<WaitingRow, std::vector<WaitingRow>, std::greater<>> waiting_rows_;
   uint64_t current_turn_ = 0;
+  std::deque<RowId> paced_rows_;
+  Duration pacing_time_{};  // When the first of them may start.
   std::vector<RowId> blocked_rows_;
   absl::btree_multimap<Duration, RowId> merging_rows_;
   std::vector<RowId> loaded_rows_;

@@ -51,7 +51,8 @@ void Replicator::replicate_deltas(std::span<const RowDelta> deltas, bool is_lone
     BATCHSTORE_CHECK(has_all_commits(delta.row) && delta.version == anchor.version);  // I3.
     delta.anchor_table = delta.row == anchor.row ? 0 : anchor.row.table;
   }
-  start_unit(anchor.row, std::move(unit), false, std::move(on_result)).may_use_datagrams = is_lone;
+  Unit& started = start_unit(anchor.row, std::move(unit), false, std::move(on_result));
+  started.is_lone = started.may_use_datagrams = is_lone;
 }
 
 void Replicator::confirm_epoch(const RowKey& row, ResultCallback on_result) {
@@ -204,6 +205,7 @@ void Replicator::request_commit_if_ready(Unit& unit) {
   }
   if (awaited_count != 0) BATCHSTORE_PROBE("primary.holders_skipped");
   unit.is_requested = true;
+  unit.request_time = context_.get_time();
   unsent_request_.units.push_back(unit.commit);
   send_timer_->set_deadline({});
 }
@@ -211,9 +213,14 @@ void Replicator::request_commit_if_ready(Unit& unit) {
 void Replicator::handle_commit_reply(const CommitReply& reply) {
   ProgressRecord progress;
   std::vector<ResultCallback> callbacks;
+  const Duration now = context_.get_time();
   for (auto [sequence, index] : reply.units) {
     auto unit = units_.extract(sequence);
     if (unit.empty()) continue;
+    if (const Unit& done = unit.mapped(); done.is_lone) {
+      pacer_.record_commit(now, static_cast<uint32_t>(done.holders.size()),
+                           done.request_time - done.start_time, now - done.request_time);
+    }
     unit_bytes_ -= unit.mapped().count_bytes();
     for (CommitEntry& entry : unit.mapped().commit.entries) {
       entry.index = index++;

@@ -7,6 +7,7 @@
 #include "server/peer_links.h"
 #include "server/state/replica.h"
 #include "server/write/delta_receiver.h"
+#include "server/write/write_pacer.h"
 
 namespace batchstore {
 
@@ -35,6 +36,7 @@ class Replicator {
   void handle_commit_reply(const CommitReply& reply);
   void handle_disconnect(Position holder);
   PositionSet get_stalled_holders() const;
+  WritePacer& get_pacer() { return pacer_; }
   bool has_units() const { return !units_.empty(); }
 
  private:
@@ -46,8 +48,10 @@ class Replicator {
     PositionSet holders;
     PositionSet recipients;           // They have been sent the unit, and have not refused it.
     PositionSet datagram_recipients;  // Those of them that got only a datagram.
-    bool may_use_datagrams = false;   // Until its first PREPAREs are sent.
+    bool is_lone = false;
+    bool may_use_datagrams = false;  // Until its first PREPAREs are sent.
     Duration start_time{};
+    Duration request_time{};
     bool is_requested = false;  // In the current epoch.
     ResultCallback on_result;
 
@@ -78,6 +82,7 @@ class Replicator {
   uint64_t next_sequence_ = 1;
   uint64_t first_unsent_sequence_ = 1;
   Duration datagram_latency_{};  // The decaying peak of the time until a datagram is answered.
+  WritePacer pacer_;
   CommitRequest unsent_request_;
   std::vector<Duration> resume_times_;               // By position: the holder gets nothing until then.
   std::vector<uint8_t> unanswered_datagram_counts_;  // By position, since it last answered one.

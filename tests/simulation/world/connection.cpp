@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "protocol/message.h"
 
 namespace batchstore::simulation {
 
@@ -237,12 +238,15 @@ void Connection::send_datagram(size_t side, const std::vector<Buffer>& frames) {
     queue_delay = links_->charge_frame(*endpoints_[side].host, *receiver.host, frame.size(),
                                        &frame == frames.data(), receiver.is_prioritized);
   }
+  // The transport discards duplicates, but only writes and their replies rely on that.
+  const MessageType type = get_message_type(frames.front());
+  const bool may_duplicate = type != MessageType::kWriteRequest && type != MessageType::kWriteReply;
   do {
     if (events.get_random().draw_boolean(options.datagram_loss_probability)) continue;
     events.schedule_after(
         links_->draw_delay(*endpoints_[side].host, *receiver.host) + queue_delay,
         [self = shared_from_this(), side, frames] { self->deliver_datagram(side, frames); });
-  } while (events.get_random().draw_boolean(options.datagram_duplicate_probability));
+  } while (may_duplicate && events.get_random().draw_boolean(options.datagram_duplicate_probability));
 }
 
 void Connection::deliver_datagram(size_t side, const std::vector<Buffer>& frames) {

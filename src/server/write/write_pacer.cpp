@@ -1,0 +1,27 @@
+#include "server/write/write_pacer.h"
+
+#include <algorithm>
+
+#include "io/network.h"
+
+namespace batchstore {
+namespace {
+
+constexpr Duration kToleratedCommitDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+void WritePacer::record_commit(Duration now, uint32_t holder_count, Duration quorum_time,
+                               Duration commit_time) {
+  base_quorum_time_.add_sample(now, quorum_time);
+  base_commit_time_.add_sample(now, commit_time);
+  const Duration excess_delay = std::min(quorum_time - base_quorum_time_.get_value() - kMaxBatchDeferral,
+                                         commit_time - base_commit_time_.get_value() - kToleratedCommitDelay);
+  // The limits on each change keep one pause of a process from slowing the writes after it.
+  interval_ =
+      std::min(std::clamp(excess_delay * holder_count, interval_ * 3 / 4, 4 * interval_ + kMaxBatchDeferral),
+               kMaxInterval);
+}
+
+}  // namespace batchstore

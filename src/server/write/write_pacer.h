@@ -1,0 +1,26 @@
+// Spaces a primary's single-row batches while the group lacks CPU time, so that overload delays writes and
+// not lookups. The writes that wait meanwhile merge. Pure. See journal/write-flow-control.md.
+#pragma once
+
+#include "client/flow/congestion_window.h"
+
+namespace batchstore {
+
+// It acts only if both the holders and the leader answer late. A slow disk delays only the former, and a peak
+// of lookups only the latter, and fewer writes would relieve neither.
+class WritePacer {
+ public:
+  // `quorum_time` is how long the batch's PREPAREs took, and `commit_time` how long its commit request did.
+  void record_commit(Duration now, uint32_t holder_count, Duration quorum_time, Duration commit_time);
+  void record_start(Duration now) { last_start_time_ = now; }
+  // Returns the earliest start of the next batch.
+  Duration get_start_time() const { return last_start_time_ + interval_; }
+
+ private:
+  client::BaseLatency base_quorum_time_;
+  client::BaseLatency base_commit_time_;
+  Duration interval_{};
+  Duration last_start_time_ = Duration::min();
+};
+
+}  // namespace batchstore
