@@ -5,8 +5,6 @@
 namespace batchstore {
 namespace {
 
-// Twice the duration of the last TCP handshake is added.
-constexpr Duration kHelloTimeout = std::chrono::milliseconds(50);
 // Once UDP is known to pass, a late welcome means loss or load, and a TLS handshake would add to the load.
 constexpr uint32_t kMaxHelloCount = 4;
 constexpr uint32_t kInitiatorIdlePeriodCount = 2;
@@ -144,7 +142,7 @@ void LazyConnections::start_handshake(Entry& entry, bool holds_datagrams) {
 
 void LazyConnections::send_first_hello(Entry& entry, const IpAddress& address) {
   Handshake& handshake = *entry.handshake;
-  const std::optional<NetworkPath> route = find_network_path(address);
+  const std::optional<NetworkPath> route = context_.resolver.find_path(address);
   if (!route) return fall_back_to_stream(entry);
   channels_.release_path(entry.path);
   entry.path = channels_.reserve_path(*route);
@@ -165,7 +163,7 @@ void LazyConnections::send_hello(Entry& entry) {
   if (!entry.path.socket->try_send_packet(entry.path.peer, handshake.hello->get_packet())) {
     return fall_back_to_stream(entry);
   }
-  const Duration timeout = kHelloTimeout + 2 * context_.shared.last_connect_duration.load();
+  const Duration timeout = context_.options.hello_timeout + 2 * context_.shared.last_connect_duration.load();
   handshake.timer->set_deadline(context_.loop.get_time() + timeout * (1U << handshake.hello_count++));
 }
 

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kCacheDuration = std::chrono::seconds(10);
 constexpr size_t kMaxThreadCount = 8;
 
+uint64_t hash_host(const IpAddress& address) {
+  return mix_bits(address.generic.sa_family == AF_INET ? address.ipv4.sin_addr.s_addr
+                                                       : address.ipv6.sin6_addr.s6_addr32[3]);
+}
+
 }  // namespace
 
 // Shared with detached threads, because getaddrinfo cannot be interrupted.
@@ -41,6 +46,17 @@ void Resolver::find_address(const std::string& host, ResultCallback on_result) {
   if (queue_->thread_count == kMaxThreadCount) return;
   ++queue_->thread_count;
   start_background_thread("resolver", [queue = queue_] { run_queries(queue); }).detach();
+}
+
+std::optional<NetworkPath> Resolver::find_path(const IpAddress& peer) {
+  Route& route = routes_[hash_host(peer) % routes_.size()];
+  if (const Duration now = loop_.get_time();
+      now >= route.expiry_time || !is_same_host(route.path.peer, peer)) {
+    const std::optional<NetworkPath> path = find_network_path(peer);
+    if (!path) return std::nullopt;
+    route = {*path, now + kCacheDuration};
+  }
+  return NetworkPath{route.path.local, peer, route.path.max_datagram_bytes};
 }
 
 void Resolver::run_queries(const std::shared_ptr<QueryQueue>& queue) {

@@ -46,7 +46,7 @@ void SessionAcceptor::on_handshake_packet(DatagramSocket& socket, const IpAddres
 }
 
 bool SessionAcceptor::try_accept_session(DatagramSocket& socket, const IpAddress& source, Bytes hello) {
-  const std::optional<NetworkPath> route = find_network_path(source);
+  const std::optional<NetworkPath> route = context_.resolver.find_path(source);
   if (!route) return false;
   const TcpOptions& options = context_.options;
   const std::optional<SessionWelcome> welcome =

@@ -44,6 +44,9 @@ struct TcpOptions {
   bool accepts_datagrams = false;
   // Sessions of Network::connect_lazily. Further initiators use their streams.
   size_t max_accepted_sessions = 32768;
+  // Until a session's first hello is repeated or the stream is used. Twice the duration of the last TCP
+  // handshake is added.
+  Duration hello_timeout = std::chrono::milliseconds(50);
   // An initiator ends a session that has received nothing for 1 to 2 of these, and an acceptor after 3 to 4.
   Duration session_idle_period = std::chrono::seconds(15);
   // Limits UDP payloads beyond what the path's MTU does. At least 512.

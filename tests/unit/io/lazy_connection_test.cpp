@@ -12,6 +12,14 @@ using testing::IsEmpty;
 
 class LazyConnectionTest : public NetworkTest {
  protected:
+  LazyConnectionTest() { client_ = create_lazy_client(client_identity_); }
+
+  // No hello times out, so the transport of a datagram does not depend on the machine's load.
+  std::unique_ptr<Network> create_lazy_client(NetworkIdentity identity, TcpOptions options = {}) {
+    options.hello_timeout = std::chrono::hours(1);
+    return create_client(std::move(identity), options);
+  }
+
   // No stream can open, so whatever arrives has needed none.
   static TcpOptions make_datagram_only_options() {
     return {.max_accepted_connections = 0, .accepts_datagrams = true};
@@ -82,10 +90,6 @@ TEST_P(LazyConnectionTest, HoldsNoMoreThanOneDatagramsCapacity) {
 TEST_P(LazyConnectionTest, OpensTheStreamWithItsFirstFrameAndEndsWithIt) {
   start_node({.accepts_datagrams = true});
   const ConnectionId connection = connect_lazily();
-  // A datagram that is still held at the hello's timeout of 50 ms would open the stream. After that timeout,
-  // only a session has a capacity.
-  run_for(milliseconds(100));
-  ASSERT_TRUE(run_until([&] { return client_->get_datagram_capacity(connection) != 0; }));
   const ConnectionId session = deliver_datagram(connection);
   const ConnectionId stream = introduce_connection(connection);
   EXPECT_NE(stream, session);
@@ -148,6 +152,7 @@ TEST_P(LazyConnectionTest, UsesTheStreamIfThePathRejectsOrDropsDatagrams) {
   for (const bool is_dropped : {false, true}) {
     std::vector<FileDescriptor> unread_sockets;
     if (is_dropped) {
+      client_ = create_client(client_identity_, {.hello_timeout = milliseconds(1)});
       unread_sockets =
           open_steered_datagram_sockets(resolve_host("127.0.0.1").value(), port_.get_port(), 1, 0).value();
     }
@@ -156,14 +161,14 @@ TEST_P(LazyConnectionTest, UsesTheStreamIfThePathRejectsOrDropsDatagrams) {
     EXPECT_EQ(client_->get_datagram_capacity(connection), 0);
     send_text(*node_, accepted, "reply");
     EXPECT_EQ(wait_for_reply().connection, connection);
+    // After a timeout, no later connection waits for another.
+    EXPECT_EQ(client_->get_datagram_capacity(connect_lazily()) == 0, is_dropped);
   }
-  // No later connection waits for the timeout.
-  EXPECT_EQ(client_->get_datagram_capacity(connect_lazily()), 0);
 }
 
 TEST_P(LazyConnectionTest, LearnsTheCauseOfARefusalFromTheStream) {
   start_node({.accepts_datagrams = true});
-  client_ = create_client(make_identity(derive_client_credential(generate_secret(), Role::kReader)));
+  client_ = create_lazy_client(make_identity(derive_client_credential(generate_secret(), Role::kReader)));
   const ConnectionId connection = connect_lazily();
   ASSERT_TRUE(try_send_texts(*client_, connection, {"request"}));
   EXPECT_THAT(wait_for_disconnect(client_handler_, connection),
@@ -186,7 +191,7 @@ TEST_P(LazyConnectionTest, ReplacesAnIdleSessionUnnoticed) {
   TcpOptions options = make_datagram_only_options();
   options.session_idle_period = milliseconds(50);
   start_node(options);
-  client_ = create_client(client_identity_, {.session_idle_period = options.session_idle_period});
+  client_ = create_lazy_client(client_identity_, {.session_idle_period = options.session_idle_period});
   const ConnectionId connection = connect_lazily();
   const ConnectionId accepted = deliver_datagram(connection);
   EXPECT_THAT(wait_for_disconnect(node_handler_, accepted), is_error(StatusCode::kUnavailable, "idle"));
@@ -200,11 +205,11 @@ INSTANTIATE_TEST_SUITE_P(Encrypted, SessionRotationTest,
 
 TEST_P(SessionRotationTest, EndsOnlyTheSessionsThatKeepTheOldSecret) {
   const ScratchDirectory directory;
-  const auto outdated_client = create_client(client_identity_);
+  const auto outdated_client = create_lazy_client(client_identity_);
   node_identity_.secret_file = directory / "node";
   client_identity_.secret_file = directory / "client";
   start_node({.accepts_datagrams = true});
-  client_ = create_client(client_identity_);
+  client_ = create_lazy_client(client_identity_);
   const ConnectionId connection = connect_lazily();
   const ConnectionId old_session = deliver_datagram(connection);
   RecordingHandler outdated_handler;
