@@ -22,7 +22,11 @@ ConnectionTable::ConnectionTable(EventLoop& loop, SharedNetworkState& shared, Ro
       key_ring_(shared.keys.get_key_ring()),
       rotation_timer_(loop.create_timer([this] { follow_key_rotation(); })),
       on_rotation_(std::move(on_rotation)) {
-  rotation_timer_->set_deadline(loop.get_time() + kSecretReloadInterval);
+  shared.keys.add_observer(this, [&loop, weak_timer = std::weak_ptr(rotation_timer_)] {
+    loop.post([weak_timer] {
+      if (const std::shared_ptr<Timer> timer = weak_timer.lock()) timer->set_deadline({});
+    });
+  });
 }
 
 Connection& ConnectionTable::add_connection(ConnectionId id, NetworkHandler& handler) {
@@ -79,13 +83,13 @@ void ConnectionTable::evict_anonymous_connection() {
 }
 
 void ConnectionTable::follow_key_rotation() {
-  rotation_timer_->set_deadline(context_.loop.get_time() + kSecretReloadInterval);
   if (auto key_ring = context_.shared.keys.get_key_ring(); key_ring != key_ring_) {
     key_ring_ = std::move(key_ring);
     remaining_rotation_checks_ = kRotationCheckCount;
   }
   if (remaining_rotation_checks_ == 0) return;
-  --remaining_rotation_checks_;
+  if (--remaining_rotation_checks_ != 0)
+    rotation_timer_->set_deadline(context_.loop.get_time() + kSecretReloadInterval);
   for (const auto& [id, connection] : connections_) {
     if (!connection->is_accepted()) {
       connection->renew_credential(*key_ring_);

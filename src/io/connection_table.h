@@ -13,6 +13,7 @@ class ConnectionTable {
   using RotationCallback = absl::AnyInvocable<void(const KeyRing&, bool is_last_check)>;
 
   ConnectionTable(EventLoop& loop, SharedNetworkState& shared, RotationCallback on_rotation = nullptr);
+  ~ConnectionTable() { context_.shared.keys.remove_observer(this); }
 
   // `id` must be new. `sent_bytes` may be null.
   void add_outgoing(ConnectionId id, NetworkHandler& handler, const std::string& address,
@@ -46,7 +47,7 @@ class ConnectionTable {
   size_t accepted_count_ = 0;
   std::shared_ptr<const KeyRing> key_ring_;  // As of the last rotation check.
   int remaining_rotation_checks_ = 0;        // Until the connections with a retired secret are closed.
-  std::unique_ptr<Timer> rotation_timer_;
+  std::shared_ptr<Timer> rotation_timer_;    // Posted callbacks may outlive it.
   RotationCallback on_rotation_;
 };
 

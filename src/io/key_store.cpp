@@ -41,6 +41,16 @@ std::shared_ptr<const KeyRing> KeyStore::get_key_ring() const {
   return key_ring_;
 }
 
+void KeyStore::add_observer(const void* owner, Callback on_change) {
+  const std::scoped_lock lock(mutex_);
+  observers_[owner] = std::move(on_change);
+}
+
+void KeyStore::remove_observer(const void* owner) {
+  const std::scoped_lock lock(mutex_);
+  observers_.erase(owner);
+}
+
 void KeyStore::store_ticket(CredentialId credential_id, Bytes ticket) {
   const std::scoped_lock lock(mutex_);
   ticket_ = {credential_id, Buffer(ticket.begin(), ticket.end())};
@@ -77,6 +87,7 @@ absl::Status KeyStore::reload_secret_file() {
   const std::scoped_lock lock(mutex_);
   key_ring_ = std::move(key_ring);
   ticket_ = {};
+  for (auto& [owner, on_change] : observers_) on_change();
   return absl::OkStatus();
 }
 

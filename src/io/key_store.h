@@ -1,12 +1,15 @@
 // The current keys of a network. They follow the secret file, so that secrets rotate without a restart.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <thread>
 
 #include "io/key_ring.h"
+#include "io/runtime.h"
 
 namespace batchstore {
 
@@ -34,6 +37,9 @@ class KeyStore {
 
   Role get_role() const { return identity_.get_role(); }
   std::shared_ptr<const KeyRing> get_key_ring() const;
+  // `on_change` runs on the store's thread after each change of the key ring, and must not call the store.
+  void add_observer(const void* owner, Callback on_change);
+  void remove_observer(const void* owner);
   // Keeps the newest ticket that a node has issued for the outgoing key of a credential.
   void store_ticket(CredentialId credential_id, Bytes ticket);
   // Returns an empty buffer if there is none.
@@ -46,9 +52,10 @@ class KeyStore {
   const NetworkIdentity identity_;
   mutable std::mutex mutex_;
   std::condition_variable stop_requested_;
-  bool is_stopping_ = false;                 // Guarded by mutex_.
-  std::shared_ptr<const KeyRing> key_ring_;  // Guarded by mutex_.
-  std::pair<CredentialId, Buffer> ticket_;   // Guarded by mutex_.
+  bool is_stopping_ = false;                              // Guarded by mutex_.
+  std::shared_ptr<const KeyRing> key_ring_;               // Guarded by mutex_.
+  std::pair<CredentialId, Buffer> ticket_;                // Guarded by mutex_.
+  absl::flat_hash_map<const void*, Callback> observers_;  // Guarded by mutex_.
   std::thread thread_;
 };
 
