@@ -9,21 +9,21 @@
 namespace batchstore {
 
 BatchSolver::BatchSolver(std::unique_ptr<BatchCode> code)
-    : code_(std::move(code)),
-      columns_(code_->list_columns()),
-      members_(columns_.size()),
-      small_sets_(columns_.size()) {
-  for (size_t position = 0; position < columns_.size(); ++position) {
+    : code_(std::move(code)), columns_(code_->list_columns()), small_sets_(columns_.size()) {}
+
+const std::vector<BatchSolver::SmallSet>& BatchSolver::get_small_sets(Position position) const {
+  SmallSets& entry = small_sets_[position];
+  std::call_once(entry.listing_flag, [&] {
     std::vector<PositionList> sets = code_->list_recovery_sets(position);
     std::ranges::stable_sort(sets, {}, &PositionList::size);
-    PositionList& members = members_[position];
-    for (const PositionList& set : sets) members.insert(members.end(), set.begin(), set.end());
-    const Position* first = members.data();
+    for (const PositionList& set : sets) entry.members.insert(entry.members.end(), set.begin(), set.end());
+    const Position* first = entry.members.data();
     for (const PositionList& set : sets) {
-      small_sets_[position].emplace_back(first, set.size());
+      entry.sets.emplace_back(first, set.size());
       first += set.size();
     }
-  }
+  });
+  return entry.sets;
 }
 
 bool BatchSolver::solve_batch(std::span<const SymbolRequest> requests, const PositionSet& down,
@@ -35,7 +35,7 @@ bool BatchSolver::solve_batch(std::span<const SymbolRequest> requests, const Pos
 }
 
 std::optional<PositionSet> BatchSolver::find_recovery_set(Position position, const PositionSet& down) const {
-  for (const SmallSet members : small_sets_[position]) {
+  for (const SmallSet members : get_small_sets(position)) {
     if (std::ranges::any_of(members, [&](Position member) { return down.contains(member); })) continue;
     PositionSet set;
     for (const Position member : members) set.insert(member);
@@ -66,7 +66,7 @@ bool BatchSolver::solve_greedily(std::span<const SymbolRequest> requests, const 
   std::array<uint16_t, kMaxPositions> cursors{};  // A set that is blocked once stays blocked.
   for (const Owner index : std::span(deferred.data(), deferred_count)) {
     const Position position = requests[index].position;
-    const std::vector<SmallSet>& candidates = small_sets_[position];
+    const std::vector<SmallSet>& candidates = get_small_sets(position);
     const auto free =
         std::find_if(candidates.begin() + cursors[position] + 1, candidates.end(), [&](SmallSet set) {
           bool is_blocked = false;

@@ -1,7 +1,8 @@
-// Finds recovery sets of a batch code. Immutable and thread-safe.
+// Finds recovery sets of a batch code. Thread-safe.
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,12 +19,19 @@ class BatchSolver {
 
   explicit BatchSolver(std::unique_ptr<BatchCode> code);
 
-  const std::vector<SmallSet>& get_small_sets(Position position) const { return small_sets_[position]; }
+  const std::vector<SmallSet>& get_small_sets(Position position) const;
   bool solve_batch(std::span<const SymbolRequest> requests, const PositionSet& down,
                    std::span<PositionSet> sets) const;
   std::optional<PositionSet> find_recovery_set(Position position, const PositionSet& down) const;
 
  private:
+  // Listed on first use: a new client needs few of them, and all take longer than its first lookup.
+  struct SmallSets {
+    std::once_flag listing_flag;
+    PositionList members;  // The sets, concatenated.
+    std::vector<SmallSet> sets;
+  };
+
   bool solve_greedily(std::span<const SymbolRequest> requests, const PositionSet& down,
                       std::span<PositionSet> sets) const;
   void solve_exactly(std::span<const SymbolRequest> requests, const PositionSet& down,
@@ -31,8 +39,7 @@ class BatchSolver {
 
   std::unique_ptr<BatchCode> code_;
   std::vector<SlotSet> columns_;
-  std::vector<PositionList> members_;  // Per position: its small sets, concatenated.
-  std::vector<std::vector<SmallSet>> small_sets_;
+  mutable std::vector<SmallSets> small_sets_;  // By position.
 };
 
 }  // namespace batchstore

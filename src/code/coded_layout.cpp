@@ -14,7 +14,13 @@ class CodedLayout final : public Layout {
         columns_(code->list_columns()),
         solver_(std::move(code)) {
     parameters_.pattern_count = information_sets_.size();
-    for (const PositionList& information_set : information_sets_) append_pattern(information_set);
+    std::vector<PositionSet> rows(parameters_.slot_count);
+    for (size_t position = 0; position < columns_.size(); ++position) {
+      for (const Slot row : columns_[position]) rows.at(row).insert(position);
+    }
+    symbol_slots_.reserve(information_sets_.size() * columns_.size());
+    holders_.reserve(information_sets_.size() * rows.size());
+    for (const PositionList& information_set : information_sets_) append_pattern(information_set, rows);
     size_t holder_count = 0;
     for (const PositionSet& holders : holders_) holder_count += holders.size();
     parameters_.write_fan_out = static_cast<double>(holder_count) / static_cast<double>(holders_.size());
@@ -54,17 +60,22 @@ class CodedLayout final : public Layout {
   }
 
  private:
-  // Appends the generator matrix that is systematic on `information_set`, by columns and by rows.
-  void append_pattern(const PositionList& information_set) {
+  // Appends the generator matrix that is systematic on `information_set`, by columns and by rows. `rows`
+  // is columns_ by rows.
+  void append_pattern(const PositionList& information_set, std::span<const PositionSet> rows) {
     ColumnBasis<SlotSet> basis;
     for (size_t slot = 0; slot < information_set.size(); ++slot) {
       BATCHSTORE_CHECK(basis.insert_column(columns_[information_set[slot]], slot));
     }
     const size_t first_holder = holders_.size();
     holders_.resize(first_holder + parameters_.slot_count);
-    for (size_t position = 0; position < columns_.size(); ++position) {
-      symbol_slots_.push_back(basis.find_combination(columns_[position]).value());
-      for (const Slot slot : symbol_slots_.back()) holders_[first_holder + slot].insert(position);
+    for (const SlotSet& column : columns_) symbol_slots_.push_back(basis.find_combination(column).value());
+    for (size_t row = 0; row < rows.size(); ++row) {
+      SlotSet unit_column;
+      unit_column.insert(row);
+      basis.find_combination(unit_column).value().visit_members([&](Slot slot) {
+        holders_[first_holder + slot] ^= rows[row];
+      });
     }
   }
 

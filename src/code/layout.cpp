@@ -70,6 +70,11 @@ absl::StatusOr<std::string> choose_default_spec(uint32_t server_count) {
   return absl::InvalidArgumentError("the server count must be at least 1");
 }
 
+uint32_t compute_max_skip_limit(const LayoutParameters& parameters, uint32_t skipped_holder_percent) {
+  return std::min(parameters.fault_limit * skipped_holder_percent / 100,
+                  parameters.distance - std::min(parameters.distance, 2 * parameters.fault_limit + 1));
+}
+
 std::optional<Position> find_primary(const Layout& layout, Pattern pattern, Slot slot,
                                      const PositionSet& in_sync, const PositionSet& lagging) {
   const Position plain = layout.get_plain_position(pattern, slot);

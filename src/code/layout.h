@@ -28,6 +28,10 @@ struct LayoutParameters {
   bool is_replicated = false;
 };
 
+// Returns the most holders that a commit may ever skip. With f holders silent, the others must still cover
+// the row although f of them are old copies.
+uint32_t compute_max_skip_limit(const LayoutParameters& parameters, uint32_t skipped_holder_percent);
+
 // A request for the symbol at `position` of a stripe that is stored with `pattern`.
 struct SymbolRequest {
   Pattern pattern = 0;

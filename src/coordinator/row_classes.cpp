@@ -11,16 +11,15 @@ uint32_t subtract_saturated(size_t value, size_t amount) {
 
 }  // namespace
 
-RowClasses::RowClasses(const Layout& layout, uint32_t skipped_holder_percent) : layout_(layout) {
+RowClasses::RowClasses(const Layout& layout, uint32_t skipped_holder_percent)
+    : layout_(layout),
+      max_skip_limit_(compute_max_skip_limit(layout.get_parameters(), skipped_holder_percent)) {
   const LayoutParameters& parameters = get_parameters();
   for (Pattern pattern = 0; pattern < parameters.pattern_count; ++pattern) {
     for (uint32_t slot = 0; slot < parameters.slot_count; ++slot) {
       holders_.push_back(layout.get_holders(pattern, static_cast<Slot>(slot)));
     }
   }
-  // With f holders silent, the others must still cover the row although f of them are old copies.
-  max_skip_limit_ = std::min(parameters.fault_limit * skipped_holder_percent / 100,
-                             subtract_saturated(parameters.distance, 2 * parameters.fault_limit + 1));
 }
 
 uint32_t RowClasses::compute_skip_limit(const PositionSet& outdated) const {

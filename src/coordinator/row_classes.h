@@ -23,7 +23,7 @@ class RowClasses {
  private:
   const Layout& layout_;
   std::vector<PositionSet> holders_;
-  uint32_t max_skip_limit_ = 0;
+  uint32_t max_skip_limit_;
 };
 
 }  // namespace batchstore

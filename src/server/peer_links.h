@@ -64,8 +64,8 @@ class PeerLinks {
   // If a commit may skip no holder, every PREPARE uses the stream, so open_next_links must open that.
   PeerLink::Kind choose_link_kind() const {
     const ServerEnvironment& environment = context_.environment;
-    const uint32_t max_skip_limit = environment.layout->get_parameters().fault_limit *
-                                    environment.config.limits.skipped_holder_percent / 100;
+    const uint32_t max_skip_limit = compute_max_skip_limit(environment.layout->get_parameters(),
+                                                           environment.config.limits.skipped_holder_percent);
     return max_skip_limit == 0 ? PeerLink::Kind::kStream : PeerLink::Kind::kLazy;
   }
 
