@@ -4,6 +4,7 @@
 #include "cache/host_cache.h"
 #include "client/call.h"
 #include "client/flow/retry_budget.h"
+#include "client/links/reply_timeout.h"
 #include "client/links/topology_tracker.h"
 #include "client/read/flow_controller.h"
 #include "client/table_context.h"
@@ -29,6 +30,7 @@ struct ClientContext {
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config, layout};
   RetryBudget retry_budget;
+  ReplyTimeout reply_timeout;
   CallRegistry calls{runtime};
   LinkContext links{runtime, network, [this](std::string cause) { calls.record_refusal(std::move(cause)); }};
 };

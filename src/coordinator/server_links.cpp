@@ -1,11 +1,8 @@
 #include "coordinator/server_links.h"
 
+#include "protocol/peer_link.h"
+
 namespace batchstore {
-namespace {
-
-constexpr size_t kMaxQueuedBytes = size_t{1} << 20U;
-
-}  // namespace
 
 ServerLinks::ServerLinks(const CoordinatorEnvironment& environment, NetworkHandler& handler)
     : environment_(environment), handler_(handler) {
@@ -45,7 +42,7 @@ bool ServerLinks::prepare_link(ServerId server, Duration min_timeout) {
     connections_[link.connection] = server;
     topology_.send_to(environment_.network, link.connection);
   }
-  return environment_.network.get_queued_bytes(link.connection) <= kMaxQueuedBytes;
+  return !is_backlogged(environment_.network, link.connection);
 }
 
 ConnectionId ServerLinks::record_request(ServerId server, Duration send_time) {

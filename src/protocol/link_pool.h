@@ -35,14 +35,10 @@ class LinkPool : private PeerLink::Observer {
   template <typename Message>
   void send(uint32_t node, const Message& message) {
     const ConnectionId connection = open_connection(node);
-    if (context_.network.get_queued_bytes(connection) <= kMaxQueuedBytes) {
-      send_message(context_.network, connection, message);
-    }
+    if (!is_backlogged(context_.network, connection)) send_message(context_.network, connection, message);
   }
 
  private:
-  static constexpr size_t kMaxQueuedBytes = size_t{64} << 10U;
-
   bool on_peer_frame(PeerLink& peer, Bytes frame) override {
     return handlers_.on_frame(peer.get_index(), frame);
   }

@@ -17,11 +17,17 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 PeerLink::PeerLink(const LinkContext& context, const NodeConfig& node, uint32_t index, Observer& observer,
                    Kind kind)
     : context_(context),
-      observer_(observer),
+      observer_(&observer),
       index_(index),
       kind_(kind),
       name_(node.name),
       address_(node.address) {}
+
+void PeerLink::transfer_link(const NodeConfig& node, uint32_t index, Observer& observer) {
+  name_ = node.name;
+  index_ = index;
+  observer_ = &observer;
+}
 
 bool PeerLink::connect() {
   if (context_.runtime.get_time() < reconnect_time_) return false;
@@ -57,7 +63,7 @@ void PeerLink::fail_connection(const absl::Status& cause) {
   reconnect_time_ =
       context_.runtime.get_time() + kRetryBackoff.draw_delay(context_.runtime, failure_count_++);
   close();
-  observer_.on_peer_failure(*this);
+  observer_->on_peer_failure(*this);
 }
 
 void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes frame) {
@@ -72,7 +78,7 @@ void PeerLink::on_frame(ConnectionId /*connection*/, Role /*peer_role*/, Bytes f
     failure_count_ = 0;
     last_error_ = absl::OkStatus();
   }
-  if (!observer_.on_peer_frame(*this, frame)) {
+  if (!observer_->on_peer_frame(*this, frame)) {
     fail_connection(absl::InternalError(
         fmt::format("malformed frame of type {} and {} bytes", static_cast<int>(frame[0]), frame.size())));
   }

@@ -9,6 +9,12 @@
 
 namespace batchstore {
 
+// Returns whether the peer has stopped reading. Messages that a later one replaces should then be dropped.
+inline bool is_backlogged(Network& network, ConnectionId connection) {
+  constexpr size_t kMaxQueuedBytes = size_t{1} << 20U;
+  return network.get_queued_bytes(connection) > kMaxQueuedBytes;
+}
+
 // What the links of one owner share.
 struct LinkContext {
   Runtime& runtime;
@@ -38,6 +44,9 @@ class PeerLink final : private NetworkHandler {
   PeerLink(const PeerLink&) = delete;
   PeerLink& operator=(const PeerLink&) = delete;
   ~PeerLink() override { close(); }
+
+  // Passes the link and its connection to another owner. May be called from Observer::on_peer_frame.
+  void transfer_link(const NodeConfig& node, uint32_t index, Observer& observer);
 
   // Connects if necessary. Returns false during the backoff after a failure.
   bool open() { return connection_ != 0 || connect(); }
@@ -84,7 +93,7 @@ class PeerLink final : private NetworkHandler {
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override;
 
   const LinkContext& context_;
-  Observer& observer_;
+  Observer* observer_;
   ConnectionId connection_ = 0;
   uint32_t index_;
   Kind kind_;

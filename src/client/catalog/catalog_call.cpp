@@ -46,7 +46,10 @@ void CatalogCall::start() {
     if (!status.ok()) return finish({ErrorCode::kInvalidArgument, std::string(status.message())});
     if (creation->creation_id == 0) creation->creation_id = context_.runtime.generate_random() | 1U;
   }
-  if (is_any_of<ListTables>(request_.command)) group_ = context_.runtime.generate_random();
+  if (is_any_of<ListTables>(request_.command)) {
+    group_ = context_.runtime.generate_random();
+    uses_first_leader_ = groups_.empty();
+  }
   retry_timer_ = context_.runtime.create_timer([this] {
     if (phase_ == Phase::kAwaitingViewExpiry) return finish({});
     if (is_awaiting_leader_ && is_any_of<ListTables>(request_.command)) ++group_;
@@ -86,6 +89,7 @@ bool CatalogCall::require_leader() {
     context_.finder->start_search();
     return false;
   }
+  if (std::exchange(uses_first_leader_, false)) group_ = context_.finder->get_leader_group();
   group_ %= groups_.size();
   return groups_[group_]->get_leader().require_leader();
 }

@@ -45,6 +45,7 @@ class CatalogCall final : public Call {
   CatalogReply reply_;
   Phase phase_ = Phase::kSubmitting;
   size_t group_ = kOperationGroup;
+  bool uses_first_leader_ = false;  // The client will have a connection to it.
   bool is_awaiting_leader_ = true;
   uint32_t doubt_count_ = 0;  // Copies of request_ that may have been executed.
   uint32_t retry_count_ = 0;

@@ -1,6 +1,5 @@
 #include "client/links/cluster_finder.h"
 
-#include "client/links/gateway_link.h"
 #include "io/backoff.h"
 
 namespace batchstore::client {
@@ -16,11 +15,12 @@ void ClusterFinder::start_search() {
 }
 
 void ClusterFinder::add_candidate(const NodeConfig& node) {
-  const auto has_address = [&](const CoordinatorLink& candidate) {
-    return candidate.peer.get_address() == node.address;
+  const auto has_address = [&](const auto& candidate) {
+    return candidate->peer.get_address() == node.address;
   };
   if (std::ranges::any_of(candidates_, has_address)) return;
-  candidates_.emplace_back(context_, node, candidates_.size(), static_cast<Observer&>(*this));
+  candidates_.push_back(
+      std::make_unique<CoordinatorLink>(context_, node, candidates_.size(), static_cast<Observer&>(*this)));
   topologies_.emplace_back();
 }
 
@@ -46,7 +46,7 @@ void ClusterFinder::probe_candidates() {
 
 bool ClusterFinder::on_peer_frame(PeerLink& peer, Bytes frame) {
   if (context_.layout || get_message_type(frame) == MessageType::kLeaderAnnouncement) return true;
-  CoordinatorLink& candidate = candidates_[peer.get_index()];
+  CoordinatorLink& candidate = *candidates_[peer.get_index()];
   if (get_message_type(frame) == MessageType::kTopology) {
     return dispatch_message<Topology>(frame, [&](Topology& topology) {
       candidate.probe = {.topology_hash = topology.hash, .group = topology.sender_group};
@@ -54,25 +54,43 @@ bool ClusterFinder::on_peer_frame(PeerLink& peer, Bytes frame) {
     });
   }
   ViewReply reply;
-  const std::optional<Duration> probe_time = std::exchange(candidate.probe_time, std::nullopt);
-  if (!probe_time || !decode_message(frame, reply)) return false;
-  const Topology& topology = topologies_[peer.get_index()];
-  if (reply.code == ReplyCode::kNotLeader) {
-    for (const TopologyNode& node : topology.coordinators)
-      add_candidate({.name = node.name, .address = node.address});
-    widen_search();
-  } else if (const absl::Status status = context_.topology.merge_topology(topology); !status.ok()) {
-    peer.fail_connection(status);
-  } else {
-    if (context_.gateways != nullptr)
-      context_.gateways->record_round_trip(context_.runtime.get_time() - *probe_time);
-    timer_->set_deadline(Duration{});  // Closes the connections.
-  }
+  if (!candidate.probe_time || !decode_message(frame, reply)) return false;
+  if (reply.code != ReplyCode::kNotLeader) return adopt_topology(peer, frame);
+  candidate.probe_time.reset();
+  for (const TopologyNode& node : topologies_[peer.get_index()].coordinators)
+    add_candidate({.name = node.name, .address = node.address});
+  widen_search();
   return true;
 }
 
+bool ClusterFinder::adopt_topology(PeerLink& peer, Bytes view_reply) {
+  const Duration round_trip = context_.runtime.get_time() - *candidates_[peer.get_index()]->probe_time;
+  const Topology& topology = topologies_[peer.get_index()];
+  leader_index_ = peer.get_index();
+  leader_group_ = topology.sender_group;
+  const absl::Status status = context_.topology.merge_topology(topology);
+  leader_index_.reset();
+  if (!status.ok()) {
+    peer.fail_connection(status);
+    return true;
+  }
+  context_.reply_timeout.record_round_trip(round_trip);
+  timer_->set_deadline(Duration{});  // Closes the other connections.
+  return leader_observer_ == nullptr || leader_observer_->on_peer_frame(peer, view_reply);
+}
+
+std::unique_ptr<CoordinatorLink> ClusterFinder::take_leader_link(const NodeConfig& node,
+                                                                 PeerLink::Observer& observer) {
+  if (!leader_index_ || node.group != leader_group_ ||
+      node.address != candidates_[*leader_index_]->peer.get_address()) {
+    return nullptr;
+  }
+  leader_observer_ = &observer;
+  return std::move(candidates_[*std::exchange(leader_index_, std::nullopt)]);
+}
+
 void ClusterFinder::on_peer_failure(PeerLink& peer) {
-  CoordinatorLink& candidate = candidates_[peer.get_index()];
+  CoordinatorLink& candidate = *candidates_[peer.get_index()];
   candidate.probe_time.reset();
   if (context_.layout) return;
   candidate.abort_calls_if_denied(context_.calls);

@@ -23,10 +23,9 @@ void CoordinatorLink::abort_calls_if_denied(CallRegistry& calls) const {
       {ErrorCode::kPermissionDenied, "authentication failed with coordinator " + peer.describe_peer()});
 }
 
-Status describe_missing_leader(std::string_view subject, const std::deque<CoordinatorLink>& coordinators) {
+Status describe_missing_leader(std::string_view subject, const CoordinatorLinks& coordinators) {
   std::vector<std::string> descriptions;
-  for (const CoordinatorLink& coordinator : coordinators)
-    descriptions.push_back(coordinator.peer.describe_peer());
+  for (const auto& coordinator : coordinators) descriptions.push_back(coordinator->peer.describe_peer());
   return {
       ErrorCode::kUnavailable,
       fmt::format("{} has no leader that answers, so its coordinators or half of its servers may be down; "

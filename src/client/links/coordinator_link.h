@@ -1,7 +1,8 @@
 // A connection to one coordinator, which is probed with a ViewRequest to learn whether it leads.
 #pragma once
 
-#include <deque>
+#include <memory>
+#include <vector>
 
 #include "client/client_context.h"
 #include "protocol/metadata_messages.h"
@@ -23,7 +24,9 @@ struct CoordinatorLink {
   std::optional<Duration> probe_time;  // Of the unanswered probe.
 };
 
+using CoordinatorLinks = std::vector<std::unique_ptr<CoordinatorLink>>;
+
 // Returns kUnavailable with the state of each coordinator. `subject` is the group or the cluster.
-Status describe_missing_leader(std::string_view subject, const std::deque<CoordinatorLink>& coordinators);
+Status describe_missing_leader(std::string_view subject, const CoordinatorLinks& coordinators);
 
 }  // namespace batchstore::client

@@ -8,14 +8,9 @@
 namespace batchstore::client {
 namespace {
 
-constexpr Duration kMinGatewayTimeout = std::chrono::milliseconds(50);  // Outlasts a wait for a CPU.
-constexpr Duration kMaxGatewayTimeout = std::chrono::milliseconds(500);
 // TCP's handshake, that of TLS, and the first request.
 constexpr int kTimeoutsPerNewConnection = 4;
-// A short stall of the gateways must not make every client connect to every coordinator.
-constexpr int kTimeoutsBeforeFallback = 8;
-constexpr Duration kMaxFallbackDelay = std::chrono::seconds(1);
-constexpr Duration kMaxReturnDelay = std::chrono::seconds(1);
+constexpr Duration kMaxMoveDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -34,7 +29,7 @@ void GatewayLink::on_topology_change() {
     if (index == gateways_.size()) {
       ranking_.push_back(
           &gateways_.emplace_back(context_, nodes[index], index, static_cast<Observer&>(*this)));
-      if (current_ != nullptr) delay_return(gateways_.back());
+      if (current_ != nullptr) gateways_.back().return_time = draw_move_time(kMaxMoveDelay);
       if (!are_checks_suspended_) schedule_check(Duration{});
     }
     gateways_[index].peer.set_address(nodes[index].address);
@@ -50,26 +45,6 @@ PlanRoute GatewayLink::get_route(GroupId group) const {
 
 void GatewayLink::resume_checks() {
   if (std::exchange(are_checks_suspended_, false) && !gateways_.empty()) schedule_check(Duration{});
-}
-
-// As in TCP's retransmission timer (RFC 6298).
-void GatewayLink::record_round_trip(Duration sample) {
-  if (round_trip_ == Duration{}) {
-    round_trip_ = sample;
-    round_trip_deviation_ = sample / 2;
-    return;
-  }
-  round_trip_deviation_ += (std::chrono::abs(sample - round_trip_) - round_trip_deviation_) / 4;
-  round_trip_ += (sample - round_trip_) / 8;
-}
-
-// A later plan may have waited for a takeover. If the gateway itself is slow, a probe measures that.
-void GatewayLink::record_plan_latency(Duration latency) {
-  if (latency <= get_timeout()) record_round_trip(latency);
-}
-
-Duration GatewayLink::get_timeout() const {
-  return std::clamp(round_trip_ + 4 * round_trip_deviation_, kMinGatewayTimeout, kMaxGatewayTimeout);
 }
 
 Status GatewayLink::check_gateway() const {
@@ -178,14 +153,13 @@ void GatewayLink::choose_gateway(Duration now) {
     if (current_ != nullptr) BATCHSTORE_PROBE("client.changed_gateway");
   } else {
     if (uses_leaders_) return;
-    if (!fallback_time_)
-      fallback_time_ = now + add_jitter(context_.runtime,
-                                        std::min(kTimeoutsBeforeFallback * get_timeout(), kMaxFallbackDelay));
+    // A short stall of the gateways must not make every client connect to every coordinator.
+    if (!fallback_time_) fallback_time_ = draw_move_time(2 * kTimeoutsPerNewConnection * get_timeout());
     if (now < *fallback_time_ && !std::ranges::all_of(gateways_, &Gateway::has_failed))
       return schedule_check(*fallback_time_);
     BATCHSTORE_PROBE("client.bypassed_gateways");
   }
-  if (current_ != nullptr) delay_return(*current_);
+  if (current_ != nullptr) current_->return_time = draw_move_time(kMaxMoveDelay);
   current_ = best;
   uses_leaders_ = best == nullptr;
   ++selection_count_;
@@ -194,9 +168,9 @@ void GatewayLink::choose_gateway(Duration now) {
   update_routes();
 }
 
-// The random delay also spreads the clients' moves over time.
-void GatewayLink::delay_return(Gateway& gateway) {
-  gateway.return_time = context_.runtime.get_time() + add_jitter(context_.runtime, kMaxReturnDelay);
+// The random delay spreads the clients' moves over time.
+Duration GatewayLink::draw_move_time(Duration delay) const {
+  return context_.runtime.get_time() + add_jitter(context_.runtime, std::min(delay, kMaxMoveDelay));
 }
 
 void GatewayLink::update_routes() {
@@ -232,9 +206,8 @@ bool GatewayLink::on_peer_frame(PeerLink& peer, Bytes frame) {
     return &gateway != current_ || dispatch_reply(frame);
   GatewayHealth health;
   if (!decode_message(frame, health)) return false;
-  // One pause of the gateway must not delay the detection of the next failure much.
   if (const auto probe_time = std::exchange(gateway.probe_time, std::nullopt); probe_time && gateway.health)
-    record_round_trip(std::min(context_.runtime.get_time() - *probe_time, 2 * get_timeout()));
+    context_.reply_timeout.record_round_trip(context_.runtime.get_time() - *probe_time);
   gateway.health = std::move(health);
   gateway.has_failed = false;
   schedule_check(Duration{});
@@ -249,7 +222,7 @@ void GatewayLink::on_peer_failure(PeerLink& peer) {
   gateway.has_failed = true;
   gateway.health.reset();
   gateway.probe_deadline.reset();
-  delay_return(gateway);
+  gateway.return_time = draw_move_time(kMaxMoveDelay);
   schedule_check(Duration{});
   if (&gateway != current_) return;
   current_ = nullptr;

@@ -55,8 +55,6 @@ class GatewayLink final : private PeerLink::Observer {
     current_->peer.send(message);
   }
 
-  void record_round_trip(Duration sample);
-  void record_plan_latency(Duration latency);
   // Returns kUnavailable with the state of the contacted gateways, unless the chosen one is answering.
   Status check_gateway() const;
 
@@ -77,7 +75,7 @@ class GatewayLink final : private PeerLink::Observer {
     Duration return_time{};                  // Until then, it replaces no gateway that is as healthy.
   };
 
-  Duration get_timeout() const;
+  Duration get_timeout() const { return context_.reply_timeout.get_timeout(); }
   void watch_silence();
   void schedule_check(Duration time);
   void run_check();
@@ -86,7 +84,7 @@ class GatewayLink final : private PeerLink::Observer {
   void contact_gateways(Duration now);
   Gateway* find_best_gateway(Duration now);
   void choose_gateway(Duration now);
-  void delay_return(Gateway& gateway);
+  Duration draw_move_time(Duration delay) const;
   void update_routes();
   bool dispatch_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
@@ -103,8 +101,6 @@ class GatewayLink final : private PeerLink::Observer {
   // Both concern the current gateway: its last frame, and the first request since.
   Duration last_frame_time_{};
   std::optional<Duration> first_send_time_;
-  Duration round_trip_{};
-  Duration round_trip_deviation_{};
   bool are_checks_suspended_ = true;
   Duration check_time_{};
   std::unique_ptr<Timer> check_timer_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "client/links/cluster_finder.h"
 #include "common/check.h"
 #include "common/errors.h"
 #include "io/backoff.h"
@@ -12,11 +13,8 @@
 namespace batchstore::client {
 namespace {
 
-using std::chrono::milliseconds;
-
-// A successor announces itself, so probes only need to find one to which the client had no connection.
-constexpr Duration kLeaderSilenceTimeout = milliseconds(150);
-constexpr Backoff kProbeBackoff{milliseconds(10), milliseconds(100)};
+// A silent leader has no successor before the default takeover timeout.
+constexpr Duration kMinSilenceTimeout = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -42,11 +40,28 @@ void LeaderLink::on_topology_change() {
   uint32_t index = 0;
   for (const NodeConfig& node : context_.config.coordinators) {
     if (node.group != group_) continue;
-    if (index == coordinators_.size())
-      coordinators_.emplace_back(context_, node, index, static_cast<Observer&>(*this));
-    coordinators_[index++].peer.set_address(node.address);
+    if (index == coordinators_.size()) add_coordinator(node);
+    coordinators_[index++]->peer.set_address(node.address);
   }
   topologies_.resize(coordinators_.size());
+}
+
+void LeaderLink::add_coordinator(const NodeConfig& node) {
+  Observer& observer = *this;
+  std::unique_ptr<CoordinatorLink> link =
+      context_.finder != nullptr ? context_.finder->take_leader_link(node, observer) : nullptr;
+  if (link) {
+    link->peer.transfer_link(node, coordinators_.size(), observer);
+    leader_ = link.get();
+    silence_start_ = context_.runtime.get_time();
+  } else {
+    link = std::make_unique<CoordinatorLink>(context_, node, coordinators_.size(), observer);
+  }
+  coordinators_.push_back(std::move(link));
+}
+
+Duration LeaderLink::get_silence_timeout() const {
+  return std::max(kMinSilenceTimeout, context_.reply_timeout.get_timeout());
 }
 
 bool LeaderLink::require_leader() {
@@ -60,7 +75,7 @@ bool LeaderLink::require_leader() {
 void LeaderLink::watch_leader(Duration now) {
   BATCHSTORE_CHECK(leader_ != nullptr);
   if (!is_awaiting_leader()) silence_start_ = now;
-  if (!check_timer_->is_set()) schedule_check(kLeaderSilenceTimeout);
+  if (!check_timer_->is_set()) schedule_check(get_silence_timeout());
 }
 
 uint64_t LeaderLink::register_request(ReplyHandler on_reply) {
@@ -105,7 +120,7 @@ void LeaderLink::refresh_view() {
   if (!is_direct()) return request_gateway_view();
   if (!require_leader()) return;
   if (!was_requested) send_probe(*leader_);
-  schedule_check(kProbeBackoff.first_delay);
+  schedule_check(kRetryBackoff.first_delay);
 }
 
 void LeaderLink::record_commit_index(CommitIndex index) {
@@ -119,7 +134,7 @@ Status LeaderLink::check_leader() const {
     if (!is_leader_suspected()) return {};
   } else if (Status status = context_.gateways->check_gateway();
              !status.ok() || !gateway_wait_start_ ||
-             context_.runtime.get_time() - *gateway_wait_start_ < kLeaderSilenceTimeout) {
+             context_.runtime.get_time() - *gateway_wait_start_ < get_silence_timeout()) {
     return status;
   }
   return describe_missing_leader(fmt::format("group {}", group_), coordinators_);
@@ -136,7 +151,7 @@ bool LeaderLink::is_awaiting_leader() const {
 
 bool LeaderLink::is_leader_suspected() const {
   return leader_ == nullptr || is_leader_recovering_ ||
-         (is_awaiting_leader() && context_.runtime.get_time() - silence_start_ >= kLeaderSilenceTimeout);
+         (is_awaiting_leader() && context_.runtime.get_time() - silence_start_ >= get_silence_timeout());
 }
 
 void LeaderLink::send_probe(CoordinatorLink& coordinator) {
@@ -152,18 +167,19 @@ void LeaderLink::schedule_check(Duration delay) {
   check_timer_->set_deadline(time);
 }
 
+// A successor announces itself, so probes only need to find one to which the client had no connection.
 void LeaderLink::run_check() {
   if (!uses_coordinators() || !(context_.is_gateway || context_.calls.has_calls())) return;
   if (is_leader_suspected()) {
-    for (CoordinatorLink& coordinator : coordinators_) send_probe(coordinator);
+    for (const auto& coordinator : coordinators_) send_probe(*coordinator);
   } else if (needs_view_) {
     send_probe(*leader_);
   } else {
     if (is_awaiting_leader())
-      schedule_check(silence_start_ + kLeaderSilenceTimeout - context_.runtime.get_time());
+      schedule_check(silence_start_ + get_silence_timeout() - context_.runtime.get_time());
     return;
   }
-  schedule_check(kProbeBackoff.draw_delay(context_.runtime, probe_count_++));
+  schedule_check(kRetryBackoff.draw_delay(context_.runtime, probe_count_++));
 }
 
 void LeaderLink::replace_leader(CoordinatorLink* leader) {
@@ -174,7 +190,7 @@ void LeaderLink::replace_leader(CoordinatorLink* leader) {
   if (is_direct()) plans_->lose_route();
   leader_ = leader;
   silence_start_ = context_.runtime.get_time();
-  if (leader == nullptr) schedule_check(kProbeBackoff.draw_delay(context_.runtime, probe_count_));
+  if (leader == nullptr) schedule_check(kRetryBackoff.draw_delay(context_.runtime, probe_count_));
 }
 
 bool LeaderLink::handle_view_reply(CoordinatorLink& coordinator, const ViewReply& reply) {
@@ -260,7 +276,7 @@ void LeaderLink::record_reply_code(ReplyCode code) {
   if (code == ReplyCode::kOk) is_leader_recovering_ = false;
   if (code != ReplyCode::kRetry) return;
   is_leader_recovering_ = true;
-  schedule_check(kProbeBackoff.max_delay);
+  schedule_check(get_silence_timeout());
 }
 
 bool LeaderLink::handle_leader_plans(Bytes frame) {
@@ -272,7 +288,13 @@ bool LeaderLink::handle_leader_plans(Bytes frame) {
   if (!is_direct()) return true;
   if (!plan_batch_.lost_ids.empty()) record_reply_code(ReplyCode::kRetry);
   if (!plan_batch_.plans.empty()) record_reply_code(plan_batch_.plans.back().code);
-  return plans_->handle_batch(plan_batch_);
+  return handle_plans(plan_batch_);
+}
+
+bool LeaderLink::handle_plans(const PlanBatch& batch) {
+  if (const auto send_time = plans_->find_send_time(batch))
+    context_.reply_timeout.record_plan_latency(context_.runtime.get_time() - *send_time);
+  return plans_->handle_batch(batch);
 }
 
 bool LeaderLink::handle_leader_reply(Bytes frame) {
@@ -296,7 +318,7 @@ bool LeaderLink::handle_leader_reply(Bytes frame) {
 }
 
 bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
-  CoordinatorLink& coordinator = coordinators_[peer.get_index()];
+  CoordinatorLink& coordinator = *coordinators_[peer.get_index()];
   if (&coordinator == leader_) silence_start_ = context_.runtime.get_time();
   if (get_message_type(frame) == MessageType::kPlanBatch)
     return &coordinator != leader_ || handle_leader_plans(frame);
@@ -315,7 +337,7 @@ bool LeaderLink::on_peer_frame(PeerLink& peer, Bytes frame) {
 }
 
 void LeaderLink::on_peer_failure(PeerLink& peer) {
-  CoordinatorLink& coordinator = coordinators_[peer.get_index()];
+  CoordinatorLink& coordinator = *coordinators_[peer.get_index()];
   coordinator.probe_time.reset();
   if (&coordinator == leader_) replace_leader(nullptr);
   if (leader_ == nullptr) coordinator.abort_calls_if_denied(context_.calls);
@@ -344,9 +366,7 @@ void LeaderLink::update_route() {
 
 bool LeaderLink::handle_gateway_plans(const PlanBatch& batch) {
   if (route_.kind != PlanRoute::Kind::kGateway) return true;
-  if (const auto send_time = plans_->find_send_time(batch))
-    context_.gateways->record_plan_latency(context_.runtime.get_time() - *send_time);
-  const bool is_valid = plans_->handle_batch(batch);
+  const bool is_valid = handle_plans(batch);
   if (batch.lost_ids.empty())
     gateway_wait_start_ =
         plans_->has_open_requests() ? std::optional(context_.runtime.get_time()) : std::nullopt;

@@ -1,8 +1,6 @@
 // Finds a group's leader among its coordinators, carries requests to it, and keeps the group's view.
 #pragma once
 
-#include <deque>
-
 #include "client/links/coordinator_link.h"
 #include "client/links/gateway_link.h"
 #include "client/links/plan_stream.h"
@@ -73,6 +71,8 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   Status check_leader() const;
 
  private:
+  void add_coordinator(const NodeConfig& node);
+  Duration get_silence_timeout() const;
   uint64_t register_request(ReplyHandler on_reply);
   bool is_direct() const { return route_.kind == PlanRoute::Kind::kLeader; }
   bool uses_coordinators() const;
@@ -91,6 +91,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   void handle_topology(CoordinatorLink& coordinator, const Topology& topology);
   void handle_announcement(CoordinatorLink& coordinator, Epoch term);
   bool handle_leader_plans(Bytes frame);
+  bool handle_plans(const PlanBatch& batch);
   bool handle_leader_reply(Bytes frame);
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;
   void on_peer_failure(PeerLink& peer) override;
@@ -105,7 +106,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   ClientContext& context_;
   GroupId group_;
   Callback on_change_;
-  std::deque<CoordinatorLink> coordinators_;
+  CoordinatorLinks coordinators_;
   CoordinatorLink* leader_ = nullptr;
   bool is_leader_recovering_ = false;  // Its last answer was kRetry.
   bool is_leader_required_ = false;    // Since require_leader found none, until its view.

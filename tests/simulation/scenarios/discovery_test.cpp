@@ -42,6 +42,21 @@ TEST_F(Discovery, NeedsOnlyTheAddressOfAStandby) {
   EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 30), 1)), ErrorCode::kOk);
 }
 
+TEST_F(Discovery, ListsTheTablesOnTheConnectionThatFoundTheLeader) {
+  const CoordinatorNode& leader = *cluster_->find_leader(1);
+  const std::string address =
+      cluster_->config.coordinators[&leader == &cluster_->coordinators[2] ? 2 : 3].address;
+  std::vector<MessageType> request_types;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (info.source == "client1") request_types.push_back(get_message_type(info.frame));
+    return FrameAction::kDeliver;
+  });
+  cluster_->clients[1].restart_with_config({.coordinators = {{.address = address}}});
+  ASSERT_EQ(run_command(ListTables{}, 1).get_status().message, "");
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(request_types, std::vector({MessageType::kViewRequest, MessageType::kCatalogRequest}));
+}
+
 TEST_F(Discovery, ACoordinatorWithAnotherLayoutNeverLeads) {
   ClusterConfig config = cluster_->config;
   config.code = "replica7";

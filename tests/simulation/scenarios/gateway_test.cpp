@@ -41,7 +41,12 @@ TEST_F(Gateways, ReturnThePlansOfALookupTogether) {
       arrival_times.push_back(cluster_->world.events.get_time());
     return FrameAction::kDeliver;
   });
-  EXPECT_EQ(wait_for_call(start_read({find_row(0), find_row(1)}, 1)), ErrorCode::kOk);
+  // The simulator delays each frame by itself, whereas a gateway reads the frames of one write together.
+  cluster_->gateways[0].pause();
+  const PendingCall call = start_read({find_row(0), find_row(1)}, 1);
+  run_for(1ms);
+  cluster_->gateways[0].resume();
+  EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
   set_hook(nullptr);
   ASSERT_EQ(arrival_times.size(), 2);
   EXPECT_LT(arrival_times[1] - arrival_times[0], 500us);
