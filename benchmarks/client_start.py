@@ -41,7 +41,9 @@ def run_bench(cluster: batchstore.LocalCluster, options: str) -> str:
     return process.stdout
 
 
-def measure_start(cluster: batchstore.LocalCluster, client_count: int) -> dict[str, float]:
+def measure_start(
+    cluster: batchstore.LocalCluster, client_count: int, running_cores: set[int]
+) -> dict[str, float]:
     context = multiprocessing.get_context("fork")
     start_time = time.time() + FORK_SECONDS
     receiver, sender = context.Pipe(duplex=False)
@@ -54,7 +56,7 @@ def measure_start(cluster: batchstore.LocalCluster, client_count: int) -> dict[s
     sender.close()
     load = "--workers 1 --rate 6400 --cache-bytes 0 --json"
     timing = f"--start-at {start_time - 1} --seconds {MEASURED_SECONDS + 1}"
-    with ThreadPoolExecutor() as executor:
+    with ThreadPoolExecutor(initializer=os.sched_setaffinity, initargs=(0, running_cores)) as executor:
         running_client = executor.submit(run_bench, cluster, f"{load} {timing}")
         first_lookup_seconds = [receiver.recv() for _ in clients]
     for client in clients:
@@ -75,14 +77,23 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=300)
     parser.add_argument("--read-budget", type=int, default=500)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument(
+        "--reserve-core",
+        action="store_true",
+        help="keep the nodes and the new clients off the running client's core",
+    )
     arguments = parser.parse_args()
+    running_cores = os.sched_getaffinity(0)
+    if arguments.reserve_core:
+        running_cores = {min(running_cores)}
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - running_cores)
     with batchstore.LocalCluster(
         arguments.servers, read_budget=arguments.read_budget, arguments=["--encrypt"]
     ) as cluster:
         run_bench(cluster, "--load-only")
         os.sync()
         for _ in range(arguments.repeats):
-            result = measure_start(cluster, arguments.clients)
+            result = measure_start(cluster, arguments.clients, running_cores)
             print(*(f"{field}={value:.0f}" for field, value in result.items()), flush=True)
 
 
