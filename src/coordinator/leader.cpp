@@ -52,19 +52,26 @@ void Leader::run_slice() {
     context_.links.discount_pause(now - slice_time_);
     slice_time_ = now;
   }
-  slice_time_ += interval / slice_count_;
+  // Where most heartbeats are skipped, several slices share a wake-up.
+  const uint64_t stride = schedule_.get_stride(now);
+  const uint64_t tick = slice_index_ / slice_count_;
+  const size_t first_slice = slice_index_ % slice_count_;
+  const size_t end_slice = std::min(first_slice + stride, slice_count_);
+  slice_index_ += end_slice - first_slice;
+  slice_time_ += interval * (end_slice - first_slice) / slice_count_;
   slice_timer_->set_deadline(slice_time_);
 
+  if (first_slice == 0) run_tick(tick);
   const std::vector<ServerId>& servers = context_.links.get_servers();
-  const size_t slice = slice_index_++ % slice_count_;
-  if (slice == 0) run_tick();
-  for (size_t index = slice; index < servers.size() && !is_deposed(); index += slice_count_) {
-    contact_server(servers[index]);
+  for (size_t slice = first_slice; slice < end_slice; ++slice) {
+    for (size_t index = slice; index < servers.size() && !is_deposed(); index += slice_count_) {
+      if ((tick + index) % stride == 0 || !can_skip_heartbeat(servers[index])) contact_server(servers[index]);
+    }
   }
 }
 
 // Each step uses the results of the earlier ones.
-void Leader::run_tick() {
+void Leader::run_tick(uint64_t tick) {
   own_pauses_.decay_peak();
   monitor_.update_failed_members();
   group_.lagging = monitor_.get_lagging();
@@ -74,6 +81,7 @@ void Leader::run_tick() {
   group_.check_invariants();
   plans_.observe_group();
   health_ = compute_health();
+  if (is_group_busy()) schedule_.record_activity(context_.get_time());
   if (health_ == LeaderHealth::kBlocked) full_disks_ = monitor_.find_full_members();
   propose_view();
 
@@ -82,11 +90,26 @@ void Leader::run_tick() {
     spdlog::warn("abandoning a snapshot that a takeover interrupted, or that a group has not cut in time");
     context_.catalog.submit_command(AbandonOperation{creation_id});
   }
-  const uint64_t tick = slice_index_ / slice_count_;
-  if (tick % kTicksPerCatalogRefresh == 0) context_.catalog.refresh_if_idle();
+  if (tick % (kTicksPerCatalogRefresh * schedule_.get_stride(context_.get_time())) == 0)
+    context_.catalog.refresh_if_idle();
   if ((tick + 1) % kTicksPerViewCheck == 0 || writer_.get_phase() == ViewWriter::Phase::kInDoubt) {
     writer_.check_stored_view();
   }
+}
+
+bool Leader::is_group_busy() const {
+  const auto is_busy = [&](const Member& member, const MemberSession& session) {
+    return session.connection != 0 &&
+           (!session.reply.is_idle ||
+            context_.links.get_link(member.server).get_silence(context_.get_time()) >
+                context_.get_timing().heartbeat_interval);
+  };
+  for (Position position = 0; position < group_.sessions.size(); ++position) {
+    if (is_busy(group_.view.members[position], group_.sessions[position])) return true;
+  }
+  return health_ != LeaderHealth::kHealthy || group_.phase != LeaderPhase::kOpen ||
+         writer_.get_phase() != ViewWriter::Phase::kIdle || !group_.unsettled_epochs.empty() ||
+         group_.commits.get_unstable_count() != 0 || !(group_.lagging | group_.slow).empty();
 }
 
 void Leader::apply_events() {
@@ -236,6 +259,14 @@ void Leader::end_closed_session(ServerId server) {
   update_readable_positions();
 }
 
+// The witnesses show a standby that this leader runs, however few of the other servers do.
+bool Leader::can_skip_heartbeat(ServerId server) const {
+  const ServerLink& link = context_.links.get_link(server);
+  if (!link.has_replied || !link.requests.empty()) return false;
+  const std::optional<Position> position = find_session(server);
+  return !position || !group_.view.witnesses.contains(*position);
+}
+
 void Leader::contact_server(ServerId server) {
   const bool can_send = context_.links.prepare_link(server, monitor_.get_blocking_timeout());
   end_closed_session(server);
@@ -369,6 +400,7 @@ void Leader::handle_view_request(ConnectionId connection, const ViewRequest& req
 }
 
 bool Leader::handle_client_frame(ConnectionId connection, Bytes frame) {
+  schedule_.record_activity(context_.get_time());
   switch (get_message_type(frame)) {
     case MessageType::kPlanRequestBatch:
       return dispatcher_.handle_frame(connection, frame);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/commit_service.h"
+#include "coordinator/heartbeat_schedule.h"
 #include "coordinator/member_monitor.h"
 #include "coordinator/plan_dispatcher.h"
 #include "coordinator/view_writer.h"
@@ -35,7 +36,8 @@ class Leader {
 
  private:
   void run_slice();
-  void run_tick();
+  void run_tick(uint64_t tick);
+  bool is_group_busy() const;
   // Runs at the end of a turn of the event loop in which a view was stored, or reports or a catalog arrived.
   void apply_events();
   void step_down();
@@ -47,6 +49,7 @@ class Leader {
   void install_view(const ViewProposal& proposal);
 
   std::optional<Position> find_session(ServerId server) const;
+  bool can_skip_heartbeat(ServerId server) const;
   void contact_server(ServerId server);
   LeaderStamp make_leader_stamp() const;
   void send_heartbeats(const PositionSet& positions);
@@ -68,6 +71,7 @@ class Leader {
   PlanService plans_{context_, group_};
   PlanDispatcher dispatcher_{context_, group_, confirmer_, plans_};
   absl::flat_hash_map<ServerId, Position> positions_;
+  HeartbeatSchedule schedule_{context_.get_timing(), context_.get_time()};
   size_t slice_count_;
   uint64_t slice_index_ = 0;
   Duration slice_time_{};

@@ -106,7 +106,7 @@ bool MemberMonitor::is_ready(ServerId server, const MemberSession* session) cons
   const Duration now = context_.get_time();
   const Timing& timing = context_.get_timing();
   const Duration timeout = timing.get_blocking_timeout() + detector_.get_timeout_margin();
-  if (!link.has_replied || link.get_silence(now) > timeout || partitions_.is_cut_off(server)) return false;
+  if (!link.has_replied || link.get_silence(now) > timeout) return false;
   if (session == nullptr) {
     return link.probe_reply.is_ready &&
            link.probe_reply.request_time > now - timeout - timing.heartbeat_interval;
@@ -144,10 +144,12 @@ MembershipInput MemberMonitor::make_membership_input() const {
   MembershipInput input{.now = context_.get_time(), .failed = failures_.failed, .silent = failures_.silent};
   const bool has_space = has_mostly_free_disks();
   if (has_space) input.full_outliers = find_full_members();
+  const absl::flat_hash_set<ServerId> cut_off_servers = partitions_.list_cut_off_servers();
   for (const ServerId server : context_.links.get_servers()) {
     const bool stays_full = has_space && sessions[server] == nullptr &&
                             context_.links.get_link(server).probe_reply.disk_state == DiskState::kFull;
-    if (!stays_full && is_ready(server, sessions[server])) input.ready_servers.push_back(server);
+    if (!stays_full && !cut_off_servers.contains(server) && is_ready(server, sessions[server]))
+      input.ready_servers.push_back(server);
   }
   return input;
 }

@@ -55,12 +55,13 @@ bool PartitionDetector::take_probe_request(Position position) {
   return is_requested;
 }
 
-bool PartitionDetector::is_cut_off(ServerId server) const {
+absl::flat_hash_set<ServerId> PartitionDetector::list_cut_off_servers() const {
+  absl::flat_hash_set<ServerId> servers;
   for (const Position position : group_.active - group_.lagging) {
-    if (std::ranges::count(group_.sessions[position].reply.health.unreachable_peers, server) != 0)
-      return true;
+    const std::vector<ServerId>& peers = group_.sessions[position].reply.health.unreachable_peers;
+    servers.insert(peers.begin(), peers.end());
   }
-  return false;
+  return servers;
 }
 
 PositionSet PartitionDetector::get_unreachable_members(Position position) const {

@@ -16,8 +16,8 @@ class PartitionDetector {
   PositionSet find_partitioned_members(const PositionSet& excluded_positions, Duration now, Duration timeout);
   // Returns true once per request that the member should probe its peers.
   bool take_probe_request(Position position);
-  // Returns whether an active member cannot reach `server`, whose return would stall writes again.
-  bool is_cut_off(ServerId server) const;
+  // Returns the servers that an active member cannot reach. Their return would stall writes again.
+  absl::flat_hash_set<ServerId> list_cut_off_servers() const;
 
  private:
   struct ProbedLink {

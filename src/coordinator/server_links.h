@@ -1,7 +1,6 @@
 // A coordinator's connections to the servers of its group, spares included, and when each last answered.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -64,7 +63,7 @@ class ServerLinks {
   TopologyFrame topology_{
       make_topology(environment_.config, environment_.config.coordinators[environment_.index].group)};
   std::vector<ServerId> servers_;
-  absl::btree_map<ServerId, ServerLink> links_;
+  absl::flat_hash_map<ServerId, ServerLink> links_;
   absl::flat_hash_map<ConnectionId, ServerId> connections_;
 };
 

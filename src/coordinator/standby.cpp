@@ -3,13 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "coordinator/heartbeat_schedule.h"
 
 namespace batchstore {
-namespace {
-
-constexpr size_t kSampledServerCount = 4;
-
-}  // namespace
 
 Standby::Standby(const CoordinatorContext& context,
                  absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected)
@@ -90,12 +86,12 @@ void Standby::probe_servers(bool probes_all) {
     const ServerId server = servers[(probe_cursor_ + step) % servers.size()];
     const ServerLink& link = context_.links.get_link(server);
     // A server that has not answered does not count as a sample.
-    const bool is_due = probes_all || !link.has_replied || sample_count < kSampledServerCount;
+    const bool is_due = probes_all || !link.has_replied || sample_count < kMaxHeartbeatStride;
     if (!is_due || !context_.links.prepare_link(server)) continue;
     if (link.requests.empty()) ++sample_count;
     context_.links.send_probe(server, LeaderProbe{{.send_time = context_.get_time()}});
   }
-  probe_cursor_ += kSampledServerCount;
+  probe_cursor_ += kMaxHeartbeatStride;
 }
 
 size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const {

@@ -178,13 +178,14 @@ struct HeartbeatReply {
   Duration request_time{};
   uint64_t probe_sequence = 0;
   Duration remaining_lease{};  // Of the lease that this reply grants.
-  // It has commits in progress. Heartbeats must stay behind their replies, and reveal a stalled stream.
+  // It awaits a CommitReply. Heartbeats must stay behind that reply, and reveal a stalled stream.
   bool needs_stream = false;
+  bool is_idle = false;  // It has no work that heartbeats drive.
   MemberProgress progress;
   MemberHealth health;
   RoundUsage rounds;
-  BATCHSTORE_FIELDS(epoch, number, request_time, probe_sequence, remaining_lease, needs_stream, progress,
-                    health, rounds)
+  BATCHSTORE_FIELDS(epoch, number, request_time, probe_sequence, remaining_lease, needs_stream, is_idle,
+                    progress, health, rounds)
 };
 
 // A server returns this message unchanged, but only within a session of `term`, its newest.

@@ -225,13 +225,13 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
 
 HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
   const uint64_t byte_limit = context_.environment.config.limits.retained_delta_bytes;
-  return {
+  HeartbeatReply reply{
       .epoch = heartbeat.epoch,
       .number = heartbeat.number,
       .request_time = heartbeat.stamp.send_time,
       .probe_sequence = heartbeat.probe_sequence,
       .remaining_lease = context_.get_timing().lease_duration,
-      .needs_stream = replicator_.has_units(),
+      .needs_stream = replicator_.awaits_commit_reply(),
       .progress = {.is_serving = session_.is_serving(),
                    .needs_new_epoch = primary_.needs_new_epoch(),
                    .is_full = context_.state.get_ledger().get_retained_bytes() >= byte_limit ||
@@ -250,6 +250,12 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
                  .reserved_round_demand = gate_.get_reserved_round_demand(folds_.count_overdue_folds()),
                  .queue_lag = gate_.count_lag_rounds(),
                  .newest_read_round = gate_.get_newest_read_round()}};
+  reply.is_idle = context_.state.get_member().state == MemberState::kInSync && !replicator_.has_units() &&
+                  !reply.progress.lacks_symbols && !reply.health.is_stopping &&
+                  reply.health.sync_delay == Duration{} &&
+                  context_.state.get_ledger().get_retained_bytes() == 0 &&
+                  context_.state.get_unfinished_restores().empty() && !gate_.lacks_spare_rounds();
+  return reply;
 }
 
 void Follower::follow_log(const Heartbeat& heartbeat) {
@@ -273,6 +279,7 @@ void Follower::follow_log(const Heartbeat& heartbeat) {
   snapshots_.continue_restore();
   repairer_.start_batches();
   catch_up_.advance_scan();
+  scrubber_.update_schedule();
 }
 
 void Follower::check_invariants() const {

@@ -145,6 +145,10 @@ uint32_t RoundGate::get_idle_round_demand() const {
   return static_cast<uint32_t>(kSpareRoundTarget - std::min(kSpareRoundTarget, spare_rounds_.size()));
 }
 
+bool RoundGate::lacks_spare_rounds() const {
+  return round_duration_ != Duration{} && spare_rounds_.size() <= kUrgentRoundReserve;
+}
+
 uint32_t RoundGate::get_reserved_round_demand(size_t overdue_count) const {
   const size_t replenishment = spare_rounds_.size() < kUrgentRoundReserve / 2 ? 2 : 0;
   const size_t demand = overdue_count + urgent_waiters_.size() + replenishment;

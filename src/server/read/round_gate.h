@@ -40,6 +40,8 @@ class RoundGate {
   void request_maintenance(StripeKey stripe, bool is_urgent, Callback on_token);
   void add_maintenance_rounds(std::span<const Round> idle, std::span<const Round> reserved);
   uint32_t get_idle_round_demand() const;
+  // Returns whether maintenance spends rounds faster than heartbeats bring them.
+  bool lacks_spare_rounds() const;
   // `overdue_count` is the maintenance that spare tokens have failed to cover.
   uint32_t get_reserved_round_demand(size_t overdue_count) const;
 

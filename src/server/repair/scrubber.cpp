@@ -21,9 +21,7 @@ Scrubber::Scrubber(const ServerContext& context, Replica& replica, RoundGate& ga
       repairs_(repairs),
       timer_(context.environment.runtime.create_timer([this] { scrub_next_symbol(); })),
       last_scrub_time_(context.get_time()),
-      urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, replica_.get_store().get_symbol_count())) {
-  schedule_next_symbol();
-}
+      urgent_symbol_count_(std::min(kUrgentSymbolsAtStart, replica_.get_store().get_symbol_count())) {}
 
 std::optional<StripeKey> Scrubber::find_next_symbol() const {
   for (const auto& [id, table] : context_.state.get_tables().get_entries()) {
@@ -55,9 +53,11 @@ void Scrubber::scrub_next_symbol() {
   const std::optional<StripeKey> next = find_next_symbol();
   cursor_ = next ? StripeKey{next->table, next->stripe + 1} : StripeKey{};
   if (!next) return schedule_next_symbol();
+  is_reading_ = true;
   gate_.request_maintenance(*next, false, [this, stripe = *next] {
     symbols_.load_symbol<ReadMode::kFromDevice>(stripe, [this](const TableEntry*, Bytes) {
       ++status_.symbols_scrubbed;
+      is_reading_ = false;
       schedule_next_symbol();
     });
   });
@@ -76,10 +76,8 @@ void Scrubber::schedule_next_symbol() {
     urgent_symbol_count_ = std::min(urgent_symbol_count_ + new_count * kUrgentSymbolsPerCorruption,
                                     replica_.get_store().get_symbol_count() + 1);
   }
-  // The due time moves when the store grows, so it is computed again at least once a second.
-  const Duration recheck_time = context_.get_time() + std::chrono::seconds(1);
   const bool can_scrub = context_.session.is_serving() && !context_.state.get_tables().get_entries().empty();
-  timer_->set_deadline(can_scrub ? std::min(get_due_time(), recheck_time) : recheck_time);
+  can_scrub ? timer_->set_deadline(get_due_time()) : timer_->cancel();
 }
 
 }  // namespace batchstore

@@ -13,6 +13,11 @@ class Scrubber {
   Scrubber(const ServerContext& context, Replica& replica, RoundGate& gate, ServerStatus& status,
            SymbolLoader& symbols, RepairQueue& repairs);
 
+  // Call at each heartbeat, since the next symbol's due time moves when the store grows or damage is found.
+  void update_schedule() {
+    if (!is_reading_) schedule_next_symbol();
+  }
+
  private:
   std::optional<StripeKey> find_next_symbol() const;
   void scrub_next_symbol();
@@ -28,6 +33,7 @@ class Scrubber {
   std::unique_ptr<Timer> timer_;
   std::optional<StripeKey> cursor_;
   Duration last_scrub_time_;  // When the last symbol was due.
+  bool is_reading_ = false;
   uint64_t known_corrupt_count_ = 0;
   uint64_t urgent_symbol_count_ = 0;  // So many further symbols are due at once.
 };

@@ -38,6 +38,9 @@ class Replicator {
   PositionSet get_stalled_holders() const;
   WritePacer& get_pacer() { return pacer_; }
   bool has_units() const { return !units_.empty(); }
+  bool awaits_commit_reply() const {
+    return std::ranges::any_of(units_, [](const auto& entry) { return entry.second.is_requested; });
+  }
 
  private:
   using Deltas = decltype(DeltaUnit::deltas);

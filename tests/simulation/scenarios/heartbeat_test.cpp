@@ -1,4 +1,4 @@
-// Heartbeats as datagrams, which can be lost or repeated, and can overtake the stream.
+// Heartbeats as datagrams, which can be lost or repeated, and can overtake the stream; and their rate.
 #include "protocol/leader_messages.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -56,6 +56,85 @@ TEST_F(DatagramHeartbeats, DoNotHideAStalledStreamThatAWriteWaitsFor) {
   run_for(500ms);
   EXPECT_TRUE(write->has_value());
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+}
+
+TEST_F(DatagramHeartbeats, NeedNoStreamWhileAWriteWaitsForItsHolders) {
+  size_t stream_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (Heartbeat heartbeat; decode_message(info.frame, heartbeat) && !heartbeat.is_datagram) ++stream_count;
+    return get_message_type(info.frame) == MessageType::kPrepareReply ? FrameAction::kHold
+                                                                      : FrameAction::kDeliver;
+  });
+  const PendingCall write = start_write(WriteKind::kPut, {kRow});
+  run_for(200ms);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_EQ(stream_count, 0);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+}
+
+// The parameter shifts the event against the servers' turns.
+class IdleGroup : public DatagramHeartbeats, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    DatagramHeartbeats::SetUp();
+    run_for(5s + GetParam() * 30ms);
+  }
+
+  void TearDown() override {
+    std::ranges::for_each(cluster_->servers, &Node::resume);
+    std::ranges::for_each(cluster_->coordinators, &Node::resume);
+    DatagramHeartbeats::TearDown();
+  }
+
+  size_t count_heartbeats(Duration duration) {
+    size_t count = 0;
+    inspect_heartbeats([&](const Heartbeat&) {
+      ++count;
+      return FrameAction::kDeliver;
+    });
+    run_for(duration);
+    cluster_->set_frame_hook(nullptr);
+    return count;
+  }
+
+  ServerNode& find_non_witness() {
+    const GroupView view = cluster_->get_view(0);
+    return cluster_->servers[view.members[*(view.get_active_positions() - view.witnesses).begin()].server];
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, IdleGroup, testing::Range(0, 7));
+
+TEST_P(IdleGroup, SkipsThreeOfFourHeartbeatsExceptToItsWitnessesUntilACall) {
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  const size_t witness_count = cluster_->get_view(0).witnesses.size();
+  EXPECT_EQ(count_heartbeats(10s), 200 * witness_count + 50 * (cluster_->servers.size() - witness_count));
+  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
+  read_row(kRow);
+  run_for(50ms);
+  EXPECT_EQ(count_heartbeats(1s), 20 * cluster_->servers.size());
+}
+
+TEST_P(IdleGroup, DetectsAPausedMemberAsFastAsABusyOneAfterACall) {
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  find_non_witness().pause();
+  const PendingCall read = start_read({kRow});
+  run_for(210ms);  // A heartbeat interval, the lag timeout, the next tick, and the write of the view.
+  EXPECT_GT(cluster_->get_view(0).epoch, epoch);
+  EXPECT_EQ(wait_for_call(read), ErrorCode::kOk);
+}
+
+TEST_P(IdleGroup, EvictsAPausedMemberWithoutACall) {
+  find_non_witness().pause();
+  run_for(2300ms);
+  EXPECT_EQ(get_eviction_count(), 1);
+}
+
+TEST_P(IdleGroup, ReplacesAPausedLeaderAsFastAsABusyOne) {
+  const Epoch term = cluster_->get_view(0).term;
+  cluster_->find_leader(0)->pause();
+  run_for(300ms);
+  EXPECT_GT(cluster_->get_view(0).term, term);
 }
 
 }  // namespace
