@@ -14,11 +14,13 @@ void TableDirectory::set_catalog(const Catalog& catalog) {
     entries_.emplace(spec.id, TableEntry{spec, Placement(spec, parameters), get_record_bytes(row_bytes),
                                          get_symbol_bytes(row_bytes, parameters.slot_count)});
   }
+  entries_by_id_.clear();
+  for (const auto& [id, entry] : entries_) entries_by_id_.emplace(id, &entry);
 }
 
 const TableEntry* TableDirectory::find_table(TableId table) const {
-  const auto entry = entries_.find(table);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  const auto entry = entries_by_id_.find(table);
+  return entry == entries_by_id_.end() ? nullptr : entry->second;
 }
 
 const TableEntry* TableDirectory::find_visible_table(TableId table) const {

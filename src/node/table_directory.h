@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 
@@ -30,6 +31,8 @@ struct TableEntry {
 class TableDirectory {
  public:
   explicit TableDirectory(std::shared_ptr<const Layout> layout) : layout_(std::move(layout)) {}
+  TableDirectory(const TableDirectory&) = delete;
+  TableDirectory& operator=(const TableDirectory&) = delete;
 
   // Invalidates all entries unless the generation is unchanged.
   void set_catalog(const Catalog& catalog);
@@ -51,6 +54,8 @@ class TableDirectory {
   std::shared_ptr<const Layout> layout_;
   Catalog catalog_;
   absl::btree_map<TableId, TableEntry> entries_;
+  // A write looks up its table many times, and a node of entries_ holds only a few.
+  absl::flat_hash_map<TableId, const TableEntry*> entries_by_id_;
 };
 
 }  // namespace batchstore

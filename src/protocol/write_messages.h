@@ -6,6 +6,11 @@
 
 namespace batchstore {
 
+// What a queued or replicated row costs beyond its content, in the windows of clients and primaries.
+inline constexpr size_t kWriteOverheadBytes = 256;
+// A WriteRequest or Prepare takes no further row once it has this size.
+inline constexpr size_t kFullWriteMessageBytes = size_t{256} << 10U;
+
 enum class WriteKind : uint8_t { kPut, kAdd, kCompareAndSet, kUpdate };
 
 // What all writes of one call share.

@@ -30,13 +30,17 @@ size_t BucketMap::Leaf::find_lower_bound(uint64_t bucket) const {
 }
 
 const BucketSummary* BucketMap::find_summary(uint64_t bucket) const {
+  if (found_summary_ != nullptr && found_bucket_ == bucket) return found_summary_;
   if (leaves_.empty()) return nullptr;
   const Leaf& leaf = *std::prev(leaves_.upper_bound(bucket))->second;
   const size_t index = leaf.find_lower_bound(bucket);
-  return index < leaf.buckets.size() && leaf.buckets[index] == bucket ? &leaf.summaries[index] : nullptr;
+  if (index == leaf.buckets.size() || leaf.buckets[index] != bucket) return nullptr;
+  found_bucket_ = bucket;
+  return found_summary_ = &leaf.summaries[index];
 }
 
 BucketSummary& BucketMap::edit_summary(uint64_t bucket) {
+  found_summary_ = nullptr;
   if (leaves_.empty()) leaves_.try_emplace(0);
   CopyOnWrite<Leaf>& owner = std::prev(leaves_.upper_bound(bucket))->second;
   if (owner.is_shared()) cloned_bytes_ += owner->buckets.size() * (sizeof bucket + sizeof(BucketSummary));

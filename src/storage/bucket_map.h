@@ -36,6 +36,9 @@ class BucketMap {
   // By the lowest bucket that a leaf may hold, which is 0 for the first.
   absl::btree_map<uint64_t, CopyOnWrite<Leaf>> leaves_;
   uint64_t cloned_bytes_ = 0;
+  // The last result of find_summary, which one read or write of a symbol needs about ten times.
+  mutable uint64_t found_bucket_ = 0;
+  mutable const BucketSummary* found_summary_ = nullptr;
 };
 
 }  // namespace batchstore::storage

@@ -13,8 +13,7 @@ constexpr uint64_t kCopiesPerPendingByte = 3;
 constexpr uint64_t kAmpleSpaceBytes = uint64_t{4} << 30U;
 // On such a disk, a measurement stays valid until the free space differs from it by this fraction.
 constexpr uint64_t kMaxDriftDivisor = 100;
-constexpr uint64_t kLogReserveBytes = uint64_t{256} << 10U;
-constexpr uint64_t kMinCheckpointReserveBytes = uint64_t{256} << 10U;
+constexpr uint64_t kMinReserveBytes = uint64_t{256} << 10U;  // For the log, and again for the checkpoint.
 // The disk is full when only its headroom is left, which takes the writes that are already on their way.
 constexpr uint64_t kHeadroomDivisor = 8;
 constexpr uint64_t kMinHeadroomBytes = uint64_t{1} << 20U;
@@ -36,7 +35,7 @@ absl::Status SpaceMonitor::initialize() {
 
 // The next checkpoint coexists with the last, and with a log that is too small to compact.
 uint64_t SpaceMonitor::get_idle_reserve_bytes() const {
-  return kLogReserveBytes + std::max(kMinCheckpointReserveBytes, checkpointer_.get_permanent_bytes() * 5 / 4);
+  return kMinReserveBytes + std::max(kMinReserveBytes, checkpointer_.get_permanent_bytes() * 5 / 4);
 }
 
 uint64_t SpaceMonitor::get_transient_bytes() const {

@@ -12,8 +12,6 @@ namespace batchstore {
 namespace storage {
 namespace {
 
-constexpr uint64_t kMaxFlushBytes = uint64_t{1} << 20U;
-
 class FileSymbolStore final : public SymbolStore {
  public:
   FileSymbolStore(FileSystem& files, Runtime& runtime, StoreObserver& observer, const StoreOptions& options,
@@ -27,7 +25,7 @@ class FileSymbolStore final : public SymbolStore {
         log_(files, runtime, *reserve_, std::move(recovered.log_files), recovered.log_start,
              get_failure_handler()),
         buffer_(files, runtime, *symbol_files_, log_,
-                std::min(options.checkpoint_log_bytes / 4, kMaxFlushBytes), get_failure_handler()),
+                std::min<uint64_t>(options.checkpoint_log_bytes / 4, kFullBatchBytes), get_failure_handler()),
         parts_{recovered.directory, runtime, observer, index_, *symbol_files_, log_, buffer_},
         reads_(files, *symbol_files_, index_, buffer_),
         pages_(*symbol_files_, buffer_, reads_, std::move(index_cache)),

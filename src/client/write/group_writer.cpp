@@ -16,7 +16,6 @@ constexpr Backoff kWriteBackoff{milliseconds(4), milliseconds(128)};
 constexpr Duration kSilenceCheckInterval = milliseconds(25);
 // An older RowWrite::since could be past a primary's history, which makes a lost reply unknowable.
 constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
-constexpr size_t kMaxRequestBytes = size_t{256} << 10U;
 constexpr uint32_t kMaxDatagramAttempts = 2;
 
 WriteRequest make_request(const WriteSource& source, Duration now, std::vector<RowWrite> writes) {
@@ -201,7 +200,7 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
     write.loss_time = Duration::max();
     std::vector<RowWrite>& attempts = unsent_attempts_[*primary];
     attempts.push_back(attempt);
-    if (attempts.size() * wire::get_encoded_size(attempt) >= kMaxRequestBytes)
+    if (attempts.size() * wire::get_encoded_size(attempt) >= kFullWriteMessageBytes)
       send_attempts(*primary, attempts);
   }
   if (write.attempt_count++ != 0) ++context_.statistics.write_retries;

@@ -6,11 +6,6 @@
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
-namespace {
-
-constexpr size_t kRowOverheadBytes = 256;
-
-}  // namespace
 
 WriteCall::WriteCall(ClientContext& context, const GroupClients& groups,
                      RestoreGenerations& restore_generations, std::shared_ptr<const TableContext> table,
@@ -85,7 +80,7 @@ void WriteCall::handle_restore(uint64_t restore_generation) {
   restore_generations_[operation_.creation_id] = restore_generation;
 }
 
-size_t WriteCall::get_row_cost() const { return input_bytes_ + kRowOverheadBytes; }
+size_t WriteCall::get_row_cost() const { return input_bytes_ + kWriteOverheadBytes; }
 
 std::optional<WriteSource::Row> WriteCall::take_next_row(GroupId group) {
   for (size_t& index = next_indexes_[group]; index < arguments_.ids.size() && !has_failed(); ++index) {

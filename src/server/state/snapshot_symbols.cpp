@@ -5,11 +5,6 @@
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
-namespace {
-
-constexpr size_t kMaxRestoringCount = 32;
-
-}  // namespace
 
 SnapshotSymbols::SnapshotSymbols(const ServerContext& context, Replica& replica, RoundGate& gate,
                                  StoredSymbolReader& reader, RepairQueue& repairs)
@@ -166,7 +161,7 @@ void SnapshotSymbols::continue_restore() {
   if (restores.empty() || !context_.session.is_following()) return;
   if (std::exchange(restore_, restores.front()) != restores.front()) next_stripe_ = 0;
   SymbolStore& store = replica_.get_store();
-  while (restoring_count_ < kMaxRestoringCount) {
+  while (restoring_count_ < kMaxActiveRewrites) {
     const std::optional<StripeId> next = store.find_next_symbol(restore_.snapshot, next_stripe_);
     if (!next) {
       // Where the snapshot's symbol is lost, the table's is repaired instead.

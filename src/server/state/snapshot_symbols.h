@@ -13,6 +13,9 @@
 
 namespace batchstore {
 
+// The symbols that folds, or a restore, read at once in order to rewrite them.
+inline constexpr size_t kMaxActiveRewrites = 32;
+
 class SnapshotSymbols {
  public:
   using LoadCallback = absl::AnyInvocable<void(const TableEntry*, Bytes)>;

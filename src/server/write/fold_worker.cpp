@@ -7,7 +7,6 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxActiveFolds = 32;
 // A read is served up to about 50 rounds after its snapshot, which is long with a low read budget.
 constexpr int kMinRetentionRounds = 64;
 // From this share of `retained_delta_bytes`, a fold takes all deltas that are older than `lag_timeout`. The
@@ -15,7 +14,6 @@ constexpr int kMinRetentionRounds = 64;
 // retried.
 constexpr double kShortRetentionFraction = 0.125;
 constexpr Duration kUncongestedSyncLatency = std::chrono::milliseconds(2);
-constexpr Duration kSaturatedSyncLatency = std::chrono::milliseconds(250);
 constexpr int kCongestionDelayRetentions = 30;
 
 }  // namespace
@@ -37,7 +35,7 @@ double FoldWorker::get_retained_fraction() const {
 // their limit: folds then merge more deltas, and run when the disk has recovered.
 Duration FoldWorker::get_congestion_delay() const {
   const std::chrono::duration<double> excess = replica_.get_sync_latency() - kUncongestedSyncLatency;
-  const double allowed_fraction = std::min(excess / kSaturatedSyncLatency, 0.375);
+  const double allowed_fraction = std::min(excess / context_.get_timing().get_blocking_timeout(), 0.375);
   return get_retained_fraction() < allowed_fraction
              ? kCongestionDelayRetentions * context_.get_timing().delta_retention
              : Duration{};
@@ -57,8 +55,8 @@ void FoldWorker::start_folds() {
     has_short_retention_ = get_retained_fraction() >= kShortRetentionFraction || is_urgent();
   }
   // Folds start in groups, whose cache misses overlap.
-  if (active_count_ > kMaxActiveFolds / 2 || replica_.is_write_buffer_full()) return;
-  const size_t count = std::min(due_stripes_.size(), kMaxActiveFolds - active_count_);
+  if (active_count_ > kMaxActiveRewrites / 2 || replica_.is_write_buffer_full()) return;
+  const size_t count = std::min(due_stripes_.size(), kMaxActiveRewrites - active_count_);
   const std::span stripes = std::span(due_stripes_).last(count);
   context_.state.get_ledger().prefetch_rows(count, [&](size_t index) {
     return RowKey{stripes[index].stripe, stripes[index].table, DeltaLedger::kEverySlot};

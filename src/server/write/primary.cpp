@@ -9,11 +9,9 @@ namespace {
 // Bounds the PREPARE bytes in flight to all holders together, and an eighth of it those to one holder.
 constexpr uint64_t kMaxActiveBytes = uint64_t{16} << 20U;
 constexpr uint32_t kMinCountedHolders = 8;
-constexpr uint64_t kDeltaOverheadBytes = 256;
 constexpr size_t kMaxBatchWrites = 1024;
 // Limits a row with concurrent writers to 4,000 PREPAREs per second: a batch per 16 ms with 64 holders.
 constexpr Duration kMergeIntervalPerHolder = std::chrono::microseconds(250);
-constexpr Duration kMaxLoadedDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -73,7 +71,7 @@ void Primary::queue_write(QueuedWrite write, uint64_t turn_offset) {
   row.key = get_row_key(table, id.second);
   row.holder_count = static_cast<uint32_t>(tables.get_holders(row.key).size());
   row.active_cost =
-      (table.record_bytes + kDeltaOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
+      (table.record_bytes + kWriteOverheadBytes) * std::max(row.holder_count, kMinCountedHolders);
   if (auto& recent = get_recent_entry(id); recent.first == id) row.records = std::exchange(recent, {}).second;
   make_waiting(id, row, turn_offset);
 }
@@ -178,7 +176,8 @@ void Primary::start_paced_rows(Duration now) {
 
 void Primary::make_loaded(RowId id, Row& row) {
   set_phase(row, Phase::kLoaded);
-  if (loaded_rows_.empty()) loaded_rows_deadline_ = context_.get_time() + kMaxLoadedDelay;
+  if (loaded_rows_.empty())
+    loaded_rows_deadline_ = context_.get_time() + context_.get_timing().get_retry_delay();
   loaded_rows_.push_back(id);
 }
 

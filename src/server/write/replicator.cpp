@@ -1,11 +1,11 @@
 #include "server/write/replicator.h"
 
 #include "common/bytes.h"
+#include "protocol/write_messages.h"
 
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxPrepareBytes = size_t{256} << 10U;
 // A holder with more than this queued gets nothing for now. It fetches what commits meanwhile.
 constexpr size_t kMaxQueuedPrepareBytes = size_t{2} << 20U;
 // A holder that has answered none of this many datagrams gets the stream.
@@ -101,7 +101,7 @@ void Replicator::send_messages() {
     while (next != units.end() && now >= resume_times_[holder] &&
            links_.get_queued_bytes(holder) <= kMaxQueuedPrepareBytes) {
       Prepare prepare{.applied_index = context_.state.get_applied_index()};
-      for (size_t byte_count = 0; next != units.end() && byte_count < kMaxPrepareBytes; ++next) {
+      for (size_t byte_count = 0; next != units.end() && byte_count < kFullWriteMessageBytes; ++next) {
         byte_count += prepare.units.emplace_back((*next)->encoded_deltas).size();
         (*next)->recipients.insert(holder);
         (*next)->datagram_recipients.erase(holder);

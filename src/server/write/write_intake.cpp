@@ -3,8 +3,6 @@
 namespace batchstore {
 namespace {
 
-constexpr uint64_t kWriteOverheadBytes = 256;
-
 uint64_t get_queue_cost(const RowWrite& write) { return write.input.size() + kWriteOverheadBytes; }
 
 }  // namespace
