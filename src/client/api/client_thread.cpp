@@ -13,9 +13,6 @@ namespace {
 
 using Phase = Operation::State::Phase;
 
-// The groups apply a rename or a replacement a few milliseconds apart.
-constexpr Backoff kRestartBackoff{std::chrono::milliseconds(1), std::chrono::milliseconds(100)};
-
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -168,7 +165,7 @@ void ClientThread::finish_parts(const OperationPointer& operation) {
   operation->waiting_timer =
       loop.create_timer([this, waiting = std::weak_ptr(operation)] { refresh_bindings(waiting.lock()); });
   operation->waiting_timer->set_deadline(loop.get_time() +
-                                         kRestartBackoff.draw_delay(loop, operation->restart_count++));
+                                         kRetryBackoff.draw_delay(loop, operation->restart_count++));
 }
 
 void ClientThread::complete_operation(const OperationPointer& operation, Status status) {
