@@ -19,20 +19,25 @@ from typing import Any
 from reporting.processes import BenchmarkError, get_cpu_seconds
 
 SERVER_COUNT = 480
+WORKERS = ("--workers", 300, "--seed", 1)
 START_DELAY_SECONDS = 5
 LEGACY_START_DELAY_SECONDS = 20  # Before 0.5.0, each worker opens a TCP connection to each server.
 LOOKUPS = "--zipf 1.1 --update-rate 200 --cache-bytes 0 --rate"
-CACHES = "--zipf 1.1 --update-rate 200 --cache-bytes 25165824 --workers-per-host 8 --rate"
+CACHES = "--zipf 1.1 --update-rate 200 --workers-per-host 8 --cache-bytes"
 CASES = {
     "updates": "--zipf 0 --update-rate 200 --cache-bytes 0 --rate 64",
     "reference": f"{LOOKUPS} 150000",
     "busy": f"{LOOKUPS} 210000",
     "roofline": f"{LOOKUPS} 290000",
     "overload": f"{LOOKUPS} 600000",
-    "caches": f"{CACHES} 800000",
-    "caches_busy": f"{CACHES} 1000000",
-    "caches_high": f"{CACHES} 1200000",
+    "caches": f"{CACHES} {24 << 20} --rate 800000",
     "tenfold_updates": "--zipf 1.1 --update-rate 2000 --cache-bytes 0 --rate 150000",
+}
+# Warm searches for the goodput, from these rates.
+SEARCHES = {
+    "goodput": f"{LOOKUPS} 280000 --warmup 2",
+    "small_cache_goodput": f"{CACHES} {24 << 20} --rate 1000000 --warmup 8 --warmup-in-flight 2",
+    "large_cache_goodput": f"{CACHES} {64 << 20} --rate 1200000 --warmup 8 --warmup-in-flight 2",
 }
 REPORT_FIELDS = {
     "p50": "batch_p50_ms",
@@ -100,6 +105,11 @@ class ScaleModel:
         status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
         return sum(group["evictions"] for group in status["groups"])
 
+    def find_goodput(self, options: str, seconds: int) -> dict[str, Any]:
+        search = ("--find-goodput", "--precision", 0.04, "--seconds", seconds, "--timeout", 5)
+        report = json.loads(self.run_command(*self.bench, *options.split(), *search, *WORKERS, "--json"))
+        return {"rows/s": report["goodput"], **{name: report[field] for name, field in REPORT_FIELDS.items()}}
+
     def list_server_processes(self) -> list[int]:
         status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
         return [node["pid"] for node in status["nodes"] if node["role"] == "server"]
@@ -107,9 +117,7 @@ class ScaleModel:
     def run_case(self, options: str, seconds: int, pins_workers: bool) -> dict[str, Any]:
         start_time = time.time() + self.start_delay_seconds
         timing = ("--seconds", seconds, "--timeout", 5, "--start-at", start_time)
-        process = self.start_command(
-            *self.bench, *options.split(), *timing, "--workers", 300, "--seed", 1, "--timeline", "--json"
-        )
+        process = self.start_command(*self.bench, *options.split(), *timing, *WORKERS, "--timeline", "--json")
         if pins_workers:
             time.sleep(start_time - 1 - time.time())
             pin_processes(list_child_processes(process.pid))
@@ -129,7 +137,7 @@ class ScaleModel:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=list(CASES), help=f"any of {', '.join(CASES)}")
+    parser.add_argument("cases", nargs="*", default=list(CASES), help=f"any of {', '.join(CASES | SEARCHES)}")
     parser.add_argument("--executable", type=Path, default=Path("build/release/batchstore"))
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
@@ -150,7 +158,10 @@ def main() -> None:
                 pin_processes(model.list_server_processes())
             print(f"idle cpu_ms/s={1000 * measure_busy_cores(3):.0f}")
             for case in arguments.cases:
-                result = model.run_case(CASES[case], arguments.seconds, arguments.pin_processes)
+                if case in SEARCHES:
+                    result = model.find_goodput(SEARCHES[case], arguments.seconds)
+                else:
+                    result = model.run_case(CASES[case], arguments.seconds, arguments.pin_processes)
                 print(case, *(f"{field}={value:.0f}" for field, value in result.items()), flush=True)
             print(f"evictions={model.count_evictions()}")
         finally:
