@@ -7,7 +7,7 @@
 
 #include "client/import/import_stream.h"
 #include "client/import/stripe_encoder.h"
-#include "client/read/stripe_reader.h"
+#include "client/import/stripe_reader.h"
 #include "protocol/group_view.h"
 
 namespace batchstore::client {

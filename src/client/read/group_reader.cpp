@@ -6,6 +6,7 @@
 
 #include "client/row_ids.h"
 #include "common/check.h"
+#include "protocol/polling_period.h"
 
 namespace batchstore::client {
 namespace {
@@ -258,6 +259,7 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
       now, {.latency = now - batch.plan.request_time,
             .timeout = options.deadline - options.start_time,
             .round_duration = round_duration,
+            .polling_period = get_polling_period(context_.config),
             .backlog = batch.plan.last_round_time - now,
             .is_bulk = has_several_plans || options.is_background,
             .read_count = batch.get_reads().size(),
@@ -342,7 +344,8 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
 void GroupReader::on_server_failure(const PeerLink& server) {
   suspects_.add_suspect(
       server.get_index(), leader_.get_view(),
-      std::max(server.get_reconnect_time(), context_.runtime.get_time() + SuspectList::kSuspicionDuration));
+      std::max(server.get_reconnect_time(),
+               context_.runtime.get_time() + get_suspicion_duration(context_.config.timing)));
   for (ReadBatch* const batch : batches_.list_batches(ReadBatch::Phase::kReading)) {
     for (const SymbolRead& read : batch->get_reads()) {
       if (read.source.server != server.get_index() || !batch->is_outstanding(read)) continue;

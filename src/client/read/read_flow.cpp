@@ -18,22 +18,22 @@ constexpr double kQuantileStep = 0.25;  // The relative change for a batch of on
 // Queueing delays have long tails, in which a hedge would only lengthen the queues.
 constexpr int kQueueDelayFactor = 4;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
-constexpr int kMinHedgeRounds = 4;
 
 }  // namespace
 
 PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   plan_base_.add_sample(now, plan.latency);
-  round_duration_ = plan.round_duration;
+  polling_period_ = plan.polling_period;
+  has_read_budget_ = plan.round_duration != Duration{};
   if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
   // Jitter grows with the length of the path, and must not count as a queue.
   const Duration target_delay =
-      std::max({kTargetQueueDelay, kLatencyBoundRounds * round_duration_, 2 * base_latency});
+      std::max({kTargetQueueDelay, kLatencyBoundRounds * plan.round_duration, 2 * base_latency});
   return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
           .target_delay = std::min(target_delay, plan.timeout / 4),
           .max_window_factor = compute_window_factor(
-              plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * round_duration_,
+              plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * plan.round_duration,
               base_latency),
           .read_count = plan.read_count,
           .row_count = plan.row_count};
@@ -68,14 +68,13 @@ void ReadFlow::record_batch(const PlanTiming& timing) {
 
 Duration ReadFlow::get_hedge_delay() const {
   const Duration base = read_base_.get_value();
-  return base + std::max({kQueueDelayFactor * (read_quantile_ - base), base / 2,
-                          kMinHedgeDelay + kMinHedgeRounds * round_duration_});
+  return base + std::max({kQueueDelayFactor * (read_quantile_ - base), kMinHedgeDelay, polling_period_});
 }
 
 Urgency ReadFlow::get_urgency() const {
   // With a budget, a deferred read would miss its round. The factor keeps deferrals from sustaining
   // themselves.
-  return round_duration_ == Duration{} && std::min(batch_mean_, last_batch_) >= 2 * kMaxDatagramDeferral
+  return !has_read_budget_ && std::min(batch_mean_, last_batch_) >= 2 * kMaxDatagramDeferral
              ? Urgency::kDeferrable
              : Urgency::kImmediate;
 }

@@ -28,6 +28,7 @@ class ReadFlow {
     Duration latency{};
     Duration timeout{};         // Of the call.
     Duration round_duration{};  // 0 without a read budget.
+    Duration polling_period{};  // Of the servers.
     Duration backlog{};         // Until the last granted round.
     bool is_bulk = false;       // The call needs several plans in this group, or has background priority.
     size_t read_count = 0;
@@ -56,7 +57,8 @@ class ReadFlow {
   CongestionWindow window_;
   BaseLatency plan_base_;
   BaseLatency read_base_;
-  Duration round_duration_{};
+  Duration polling_period_{};
+  bool has_read_budget_ = false;
   Duration read_quantile_{};  // 0 before the first plan.
   Duration batch_mean_{};
   Duration last_batch_{};

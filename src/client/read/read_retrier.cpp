@@ -147,7 +147,7 @@ void ReadRetrier::hedge_late_reads(ReadBatch& batch, Duration now) {
     if (read.source.position != kCopyPosition) avoided.insert(read.source.position);
     if (!batch.is_outstanding(read)) continue;
     sender_.report_late_read(batch, read, now);
-    suspects_.add_suspect(read.source.server, view_, now + SuspectList::kSuspicionDuration);
+    suspects_.add_suspect(read.source.server, view_, now + get_suspicion_duration(context_.config.timing));
     if (late_attempts.empty() || late_attempts.back() != read.attempt) late_attempts.push_back(read.attempt);
   }
   std::vector<ServerId> other_suspects;

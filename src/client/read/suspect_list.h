@@ -2,15 +2,16 @@
 #pragma once
 
 #include "client/read/retry_policy.h"
+#include "config/cluster_config.h"
 #include "protocol/group_view.h"
 
 namespace batchstore::client {
 
+// By then the leader itself avoids a failed server.
+inline Duration get_suspicion_duration(const Timing& timing) { return 2 * timing.get_blocking_timeout(); }
+
 class SuspectList {
  public:
-  // By then the leader itself avoids a failed server.
-  static constexpr Duration kSuspicionDuration = std::chrono::milliseconds(500);
-
   explicit SuspectList(const LayoutParameters& layout)
       : max_member_count_(std::max(layout.distance - 1, layout.position_count / 4)) {}
 

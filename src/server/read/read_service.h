@@ -39,7 +39,7 @@ class ReadService {
     bool is_hedge = false;
     CopyId copy = 0;  // 0 for a symbol.
     Version min_version = 0;
-    absl::InlinedVector<Pin, 1> pins;  // Those of rows in this server's symbol.
+    std::vector<Pin> pins;  // Those of rows in this server's symbol.
   };
 
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "protocol/polling_period.h"
 
 namespace batchstore {
 namespace {
@@ -42,9 +43,7 @@ bool RoundGate::observe_heartbeat(Epoch term, Duration leader_time) {
       if (read.on_token) read.on_token(Admission::kInvalidGrant);
     }
   }
-  // The bucket holds the tokens of two periods, so a late poll loses none.
-  environment_.network.set_polling_period(
-      std::min(round_duration_ * (environment_.config.limits.token_burst / 2), kMaxBatchDeferral));
+  environment_.network.set_polling_period(get_polling_period(environment_.config));
   if (clock_offset_samples_.size() == kClockSampleCount) clock_offset_samples_.pop_front();
   clock_offset_samples_.push_back(leader_time - environment_.runtime.get_time());
   clock_offset_ = *std::max_element(clock_offset_samples_.begin(), clock_offset_samples_.end());

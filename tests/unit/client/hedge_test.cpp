@@ -65,7 +65,7 @@ TEST_F(Hedge, UsesTheReadablePositionsReadIndexAndPinsOfItsPlan) {
       EXPECT_EQ(hedge.message.pins.at(0).version, 9);
     }
     answer_reads(hedges);
-    run_for(SuspectList::kSuspicionDuration);
+    run_for(get_suspicion_duration(Timing{}));
   }
 }
 

@@ -1,4 +1,4 @@
-#include "client/read/stripe_reader.h"
+#include "client/import/stripe_reader.h"
 
 namespace batchstore::client {
 namespace {
