@@ -128,3 +128,53 @@ a multiple of the base latency. `server_stalls --round-trip-ms 100 --rate 150000
 | 1 | 147,000 | 264 | 1,884 |
 | **2** | 152,000 | 248 | 315 |
 | 100 | 152,000 | 248 | 315 |
+
+## Neutralizing the client's rules
+
+Each rule was turned off by itself, with seed 1. The cases are `server_stalls --warmup 0.5 --seconds 0.8` with (a) a round trip of 0.2 ms and servers paused 5% of the
+time, (b) 12 ms and 14%, and (c) 2 ms with 12 killed, 4 distant and 3 limited servers; and `simulated_goodput` with (d) paused clients and servers at 80% load, and (e) 150% load.
+
+| without | p99 of a, b, c in ms | p99 of d, rounds | e: rows and BUSY per round | kept |
+|---|---|---|---|---|
+| Nothing | 7.2, 112, 16.8 | 99 | 647, 2.2 | |
+| Suspects | **33.8**, 112, 15.4 | **123** | 647, 2.2 | yes |
+| Hedges inside the plan | **32.8**, 110, 15.5 | 106 | 647, 2.2 | yes |
+| The backlog target | 7.2, 112, 16.8 | 99 | **628, 24** | yes |
+| ... or with 50 rounds instead of 40 | 7.2, 112, 16.8 | 99 | 647, **8.5** | 40 |
+| Half the base latency in the hedge delay | 7.2, 110, 16.8 | 99 | 647, 2.2 | no |
+| The hedge delay's 4 rounds | 4.9, 112, 17.7 | 99 | 645, 2.3 | no |
+| ... or with 8 rounds | 9.8, 112, 16.4 | 103 | 647, 2.3 | no |
+| The hedge delay's 1 ms | 4.3, 112, 14.6 | 98 | 648, 2.2 | for clusters without a budget |
+| The test for a general delay | 7.5, 112, 16.8 | 99 | 647, 2.2 | yes |
+| The retry budget | 7.3, 112, 16.8 | 96 | 647, 2.2 | yes |
+| The test for a paused client | 7.2, 112, 16.8 | 101 | 647, 2.2 | yes |
+| The doubled timeout of a retry | 7.3, 112, 16.8 | 99 | 647, 2.2 | yes |
+| Quantile steps that follow the plan's size | 7.4, 107, 15.7 | 107 | 647, 2.2 | yes |
+| The bulk backlog target | 7.2, 112, 16.8 | 99 | 647, 2.2 | yes |
+
+The last six stay because these cases have no shortage of CPU time, no path that slows down, and only lookups of 64 ids, so they cannot show their effect.
+
+The simulator has no polling ticks, and so prefers no minimum at all. Real servers start to poll half a second into a load, while the quantile still reflects immediate replies.
+That was the untraced cause of the scale model's hedges. The minimum is now the longer of 1 ms and the polling period. Cases a to c give 6.8, 110 and 16.2 ms. In three alternating runs
+of 12 s from new clients on an idle machine:
+
+| rows/s | before: hedges | p99, ms | after: hedges | p99, ms |
+|---|---|---|---|---|
+| 150,000 | 1,967, 2,652, 3,188 | 32, 32, 31 | 79, 56, 52 | 31, 31, 32 |
+| 290,000 | 800, 1,268, 1,085 | 51, 54, 39 | 791, 330, 809 | 47, 42, 55 |
+
+## Bursts and a lone client, with LTO
+
+At 60,000 rows/s on the scale model's cluster, 300 workers read the same cold rows every 0.4 s. One run of 5 s each, p50 and p99 in ms: one row takes 16 and 30, against 18 and 35 in 0.4.0,
+and 16 rows take 35 and 48, against 60 and 100. So the ticks did not lengthen the bursts.
+
+The lone client's loss was mostly LTO. With it on both sides, in three alternating runs of 0.7 s, in thousand rows/s:
+
+| ids | 0.4.0 | d08fc95 |
+|---|---|---|
+| 1 | 2.9, 3.0, 2.9 | 2.2, 2.6, 2.1 |
+| 64 | 55, 55, 57 | 52, 50, 55 |
+| 4,096 | 1,020, 915, 828 | 880, 917, 1,009 |
+| 65,536 | 1,194, 833, 1,277 | 1,187, 1,159, 981 |
+
+A single row takes about 0.1 ms longer. A trace of the system calls showed the same hops, and no cause.
