@@ -52,3 +52,34 @@ A turn of the event loop used to serve up to 256 connections with 256 KiB each. 
 the next turn, and polls the prioritized descriptors in between. Leaving the rest to epoll would starve them, because epoll reports the
 served descriptors first again. A second epoll instance for priority would cost every wake-up; `poll` runs only during a backlog.
 Clients have no prioritized descriptor and are not cut off, so their timeouts still see all input that is ready.
+
+## 300 starts beside a running client
+
+The running client's slowest lookup took 250 to 500 ms. To find where it waited, it got a core of its own (`client_start.py --reserve-core`), and in other runs the nodes
+got 15 cores and the new clients 16. 480 encrypted servers at a budget of 500, on one 32-core VM without LTO, in three alternating runs; times in ms.
+
+| | f1f1fd6 | now |
+|---|---|---|
+| A new client's CPU time | 31.8, 29.9, 30.3 | 22.1, 23.6, 23.5 |
+| ... of which `open_table` | 17.0, 16.0, 16.1 | 9.2, 10.0, 10.1 |
+| All nodes' CPU time in that second, idle cost included | 7,540, 7,353, 7,087 | 5,527, 5,967, 6,013 |
+| The last first lookup | 575, 516, 534 | 395, 401, 418 |
+| The running client's slowest lookup, on shared cores | 438, 239, 241 | 159, 264, 327 |
+| ... on its own core | 90, 90, 83 | 181, 75, 92 |
+| ... with the nodes on 15 cores; earlier single runs | 937, 566 | 185 |
+
+So most of the delay is the running client's own wait for a core among 300 runnable processes, and no change moved that. On its own core, 10 runs of builds with the cheaper start
+took 75 to 181 ms, and 6 of them met the bound of 100. The 19,200 rows of the first lookups are also 40 rounds of tokens, or 80 ms, so a faster start makes a denser burst.
+
+**Wrong guess:** that separate cores for the nodes would help most. 480 servers get 38,000 hellos and reads within a few hundred milliseconds, at about 70 µs each, which
+saturates 15 cores. Their profile is flat, and no protocol thread has slow work.
+
+| in a profile of one start | ms | change |
+|---|---:|---|
+| The layout's tables | 7.7 | Recovery sets are listed per position on first use. Holders come from XORs of the generator's rows instead of 230,000 insertions. |
+| OpenSSL's initialization and six handshakes | 8.7 | The connection that found the leader is kept, which leaves four. |
+| Parsing a `cluster.toml` of 480 servers | 5 | None. A [client's file](../docs/configuration.md#a-clients-file) has no servers. |
+| A socket per session, to ask for its route | 1.6 | Both ends cache routes by host. |
+| Hellos and reads | 4.5 | None |
+
+These changes were not timed separately.
