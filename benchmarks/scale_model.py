@@ -21,6 +21,7 @@ from reporting.processes import BenchmarkError, get_cpu_seconds
 SERVER_COUNT = 480
 WORKERS = ("--workers", 300, "--seed", 1)
 START_DELAY_SECONDS = 5
+IDLE_DELAY_SECONDS = 5  # A group sends fewer heartbeats once it has been idle for a while.
 LEGACY_START_DELAY_SECONDS = 20  # Before 0.5.0, each worker opens a TCP connection to each server.
 LOOKUPS = "--zipf 1.1 --update-rate 200 --cache-bytes 0 --rate"
 CACHES = "--zipf 1.1 --update-rate 200 --workers-per-host 8 --cache-bytes"
@@ -33,11 +34,9 @@ CASES = {
     "caches": f"{CACHES} {24 << 20} --rate 800000",
     "tenfold_updates": "--zipf 1.1 --update-rate 2000 --cache-bytes 0 --rate 150000",
 }
-# Warm searches for the goodput, from these rates.
-SEARCHES = {
-    "goodput": f"{LOOKUPS} 280000 --warmup 2",
-    "small_cache_goodput": f"{CACHES} {24 << 20} --rate 1000000 --warmup 8 --warmup-in-flight 2",
-    "large_cache_goodput": f"{CACHES} {64 << 20} --rate 1200000 --warmup 8 --warmup-in-flight 2",
+WARM_CASES = {
+    "warm_small_caches": f"{CACHES} {24 << 20} --rate 1100000 --warmup 15",
+    "warm_large_caches": f"{CACHES} {64 << 20} --rate 1200000 --warmup 15",
 }
 REPORT_FIELDS = {
     "p50": "batch_p50_ms",
@@ -105,10 +104,11 @@ class ScaleModel:
         status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
         return sum(group["evictions"] for group in status["groups"])
 
-    def find_goodput(self, options: str, seconds: int) -> dict[str, Any]:
-        search = ("--find-goodput", "--precision", 0.04, "--seconds", seconds, "--timeout", 5)
-        report = json.loads(self.run_command(*self.bench, *options.split(), *search, *WORKERS, "--json"))
-        return {"rows/s": report["goodput"], **{name: report[field] for name, field in REPORT_FIELDS.items()}}
+    def run_warm_case(self, options: str, seconds: int) -> dict[str, Any]:
+        timing = ("--seconds", seconds, "--timeout", 5)
+        report = json.loads(self.run_command(*self.bench, *options.split(), *timing, *WORKERS, "--json"))
+        fields = {"rows/s": "rows_per_second", **REPORT_FIELDS, "sustained": "sustained"}
+        return {name: report[field] or 0 for name, field in fields.items()}
 
     def list_server_processes(self) -> list[int]:
         status = json.loads(self.run_command("cluster", "status", "--dir", self.directory, "--json"))
@@ -137,7 +137,9 @@ class ScaleModel:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=list(CASES), help=f"any of {', '.join(CASES | SEARCHES)}")
+    parser.add_argument(
+        "cases", nargs="*", default=list(CASES), help=f"any of {', '.join(CASES | WARM_CASES)}"
+    )
     parser.add_argument("--executable", type=Path, default=Path("build/release/batchstore"))
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
@@ -154,12 +156,13 @@ def main() -> None:
         try:
             model.run_command(*model.bench, "--load-only")
             os.sync()
+            time.sleep(IDLE_DELAY_SECONDS)
             if arguments.pin_processes:
                 pin_processes(model.list_server_processes())
             print(f"idle cpu_ms/s={1000 * measure_busy_cores(3):.0f}")
             for case in arguments.cases:
-                if case in SEARCHES:
-                    result = model.find_goodput(SEARCHES[case], arguments.seconds)
+                if case in WARM_CASES:
+                    result = model.run_warm_case(WARM_CASES[case], arguments.seconds)
                 else:
                     result = model.run_case(CASES[case], arguments.seconds, arguments.pin_processes)
                 print(case, *(f"{field}={value:.0f}" for field, value in result.items()), flush=True)
