@@ -17,7 +17,6 @@ from reporting.results import Result
 
 INTERVAL_SECONDS = 0.1  # Of bench's timeline.
 LATENCY_BOUND_MS = 100
-SET_UP_SECONDS = 20
 FAULT_DELAY_SECONDS = 1
 
 
@@ -108,7 +107,7 @@ def describe_report(report: Result) -> str:
 def measure_case(cluster: Cluster, case: Case, fault_limit: int) -> str:
     options, status = cluster.options, cluster.get_status()
     faults = list_faults(case, status, fault_limit)
-    start_time = time.time() + SET_UP_SECONDS
+    start_time = time.time() + options.start_delay
     rate = options.rate if case.load_factor == 1 else case.load_factor * options.servers * options.read_budget
     command = [*cluster.bench_command, "--zipf", 1.1, "--rate", rate, "--update-rate", options.update_rate]
     command += ["--workers", options.workers, "--seconds", case.seconds, "--start-at", start_time]
@@ -145,6 +144,7 @@ def main() -> None:
         "workers": 300,
         "rate": 150_000,
         "update-rate": 200,
+        "start-delay": 5,  # Seconds. Before 0.5.0, the workers needed 20.
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
