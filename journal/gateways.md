@@ -141,4 +141,4 @@ changes lie between the two, so this change was not measured by itself.
 | By rows only | 860 | 42 | 78% |
 
 **Wrong guess:** that this was the whole cause. The second run completes 86% of the roofline, with a p50 of 186 rounds. Untested: whether the hottest row's leader is
-bound by CPU time, or its group by loans.
+bound by CPU time, or its group by loans. [Both were](large-clusters.md).

@@ -58,6 +58,7 @@ struct Arguments {
   double round_trip_ms = 0.2;
   double load = 0;
   double initial_load = 0.95;
+  double warmup_load = 0;
   double precision = 0.01;
   bool is_cold = false;
   bool counts_cpu_time = false;
@@ -88,12 +89,14 @@ void print_trial(double load_fraction, const TrialReport& trial) {
              "load={:.3f} {} rows={:.0f} p50={:.1f} p99={:.1f} max={:.0f} late_rounds={:.0f} "
              "sustained={} tokens={:.1f} maintenance={:.1f} "
              "coded={:.1f} copy_reads={:.1f} copy_loads={:.2f} lent={:.1f} busy={:.2f} plans={:.1f} "
-             "leader_messages={:.2f} term_probes={:.2f} leader_cpu={:.2f} gateway_cpu={:.2f}\n",
+             "leader_messages={:.2f} term_probes={:.2f} leader_cpu={:.2f} max_leader_cpu={:.2f} "
+             "gateway_cpu={:.2f} max_gateway_cpu={:.2f}\n",
              load_fraction, trial.has_passed ? "passed" : "failed", trial.row_rate, trial.p50_latency,
              trial.p99_latency, trial.max_latency, trial.late_rounds, trial.is_sustained, trial.token_rate,
              trial.maintenance_rate, trial.coded_read_rate, trial.copy_read_rate, trial.copy_load_rate,
              trial.lent_round_rate, trial.busy_rate, trial.plan_rate, trial.leader_message_rate,
-             trial.term_probe_rate, trial.leader_utilization, trial.gateway_utilization);
+             trial.term_probe_rate, trial.leader_utilization, trial.max_leader_utilization,
+             trial.gateway_utilization, trial.max_gateway_utilization);
 }
 
 void print_evictions(SimulatedCluster& cluster) {
@@ -131,6 +134,12 @@ std::string measure_workload(const Arguments& arguments, SimulatedCluster& clust
     if (arguments.fault_round != 0) print_evictions(cluster);
     return trial;
   };
+  if (arguments.warmup_load != 0) {
+    LoadOptions warmup = load;
+    warmup.seconds /= 3;
+    warmup.rate = arguments.warmup_load * roofline * cluster.config.read_budget;
+    print_trial(arguments.warmup_load, bench.run_trial(warmup, {.is_cold = true}));
+  }
   if (load.burst_seconds != 0) {
     return fmt::format("{:.1f} rounds per burst",
                        run_trial(arguments.load == 0 ? kBurstBackgroundLoad : arguments.load).burst_latency);
@@ -183,6 +192,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
         app.add_option("--fault-round", arguments.fault_round,
                        "Fail 10% of the servers, a gateway and a leader, this many rounds apart"),
         app.add_option("--load", arguments.load, "Run one trial at this fraction of the roofline"),
+        app.add_option("--warmup-load", arguments.warmup_load,
+                       "First run a third of a trial at this fraction"),
         app.add_option("--initial-load", arguments.initial_load, "Start the search at this fraction"),
         app.add_option("--precision", arguments.precision, "Relative precision of the search")}) {
     option->check(CLI::PositiveNumber);

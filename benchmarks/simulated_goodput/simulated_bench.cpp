@@ -124,6 +124,8 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
       kMaxLateFraction * load.rate / load.batch_size * convert_to_seconds(duration);
   ServerSamples samples(cluster_.config, load);
   add_counters(-1 / convert_to_rounds(duration), report);
+  const std::vector<Duration> leader_busy_times = list_busy_times(cluster_.config.coordinators);
+  const std::vector<Duration> gateway_busy_times = list_busy_times(cluster_.config.gateways);
   while (events_.get_time() < trial_.end_time) {
     if (samples.is_due(events_.get_time() - now)) {
       std::vector<ServerStatus> servers;
@@ -137,6 +139,15 @@ TrialReport SimulatedBench::run_trial(const LoadOptions& load, const TrialOption
     events_.run_for(cluster_.config.get_round_duration());
   }
   add_counters(1 / convert_to_rounds(duration), report);
+  const auto find_max_utilization = [&](std::span<const NodeConfig> nodes,
+                                        std::span<const Duration> start_times) {
+    Duration max_time{};
+    for (size_t index = 0; const Duration time : list_busy_times(nodes))
+      max_time = std::max(max_time, time - start_times[index++]);
+    return convert_to_seconds(max_time) / convert_to_seconds(duration);
+  };
+  report.max_leader_utilization = find_max_utilization(cluster_.config.coordinators, leader_busy_times);
+  report.max_gateway_utilization = find_max_utilization(cluster_.config.gateways, gateway_busy_times);
   if (!events_.run_until([&] { return pending_count_ == 0; }, 2 * kTimeout)) {
     cluster_.monitor.report_violation("a call did not complete after its deadline");
   }
@@ -244,6 +255,15 @@ void SimulatedBench::add_counters(double factor, TrialReport& report) const {
               (status.plan_request_batches + status.plan_batches) / cluster_.config.group_count);
     add_count(report.term_probe_rate, status.term_probes / cluster_.config.group_count);
   }
+}
+
+std::vector<Duration> SimulatedBench::list_busy_times(std::span<const NodeConfig> nodes) const {
+  std::vector<Duration> times;
+  for (const NodeConfig& node : nodes) {
+    if (const auto& processor = cluster_.world.links.get_host(node.name).processor)
+      times.push_back(processor->get_busy_time());
+  }
+  return times;
 }
 
 double SimulatedBench::convert_to_rounds(Duration duration) const {

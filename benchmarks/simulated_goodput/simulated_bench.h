@@ -49,6 +49,9 @@ struct TrialReport {
   // The mean share of a core, after add_processors.
   double leader_utilization = 0;
   double gateway_utilization = 0;
+  // Of the busiest one.
+  double max_leader_utilization = 0;
+  double max_gateway_utilization = 0;
 };
 
 // Reports wrong rows, stale rows and a failed start to the cluster's monitor.
@@ -84,6 +87,7 @@ class SimulatedBench {
   void record_lookup(RequestKind kind, Duration start_time, size_t row_count);
   // Adds the nodes' counters, multiplied by `factor`, to the rates of `report`.
   void add_counters(double factor, TrialReport& report) const;
+  std::vector<Duration> list_busy_times(std::span<const NodeConfig> nodes) const;
   double convert_to_rounds(Duration duration) const;
 
   SimulatedCluster& cluster_;

@@ -131,9 +131,7 @@ CopySource CopyService::get_source(CopyLocation location, uint32_t offset, bool 
 
 void CopyService::send_loads(std::span<PlanJob* const> jobs) {
   for (const PlannedLoad& load : scheduler_.get_planned_loads()) send_load(load);
-  size_t request_count = 0;
-  for (const PlanJob* job : jobs) request_count += job->is_background ? 0 : job->set_sizes.size();
-  lending_.record_admitted_requests(request_count);
+  lending_.record_requests(jobs);
 }
 
 void CopyService::send_load(const PlannedLoad& load) {

@@ -8,10 +8,8 @@ namespace batchstore {
 namespace {
 
 // A leader sends one report to each other group per period, and so at most one per kMinRoundsPerReport.
-constexpr uint32_t kMinPeriodRounds = 16;
+constexpr uint32_t kMinPeriodRounds = 32;  // Workers in lock step request nothing for about this long.
 constexpr uint32_t kMinRoundsPerReport = 4;
-constexpr double kSmoothingRounds = 32;  // Workers in lock step request nothing for about this long.
-constexpr double kBacklogDrainRounds = 128;
 // Lending less of more members would need more copies, connections and bytes per report.
 constexpr uint32_t kMinLentShareDivisor = 4;
 
@@ -25,28 +23,48 @@ LendingService::LendingService(const CoordinatorEnvironment& environment, const 
       status_(status),
       own_group_(environment.config.coordinators[environment.index].group),
       round_duration_(environment.config.get_round_duration()),
-      period_rounds_(std::clamp(kMinRoundsPerReport * (environment.config.group_count - 1), kMinPeriodRounds,
-                                Calendar::kMaxOffset / 2)),
+      max_period_rounds_(std::clamp(kMinRoundsPerReport * (environment.config.group_count - 1),
+                                    kMinPeriodRounds, Calendar::kMaxOffset / 2)),
       links_({environment.runtime, environment.network}, environment.config.coordinators,
              {[](uint32_t, Bytes) { return true; }, [](uint32_t) {}}),
       timer_(environment.runtime.create_timer([this] { exchange_reports(); })) {}
 
-void LendingService::schedule_exchange() {
-  if (timer_->is_set() || environment_.config.group_count == 1) return;
+uint32_t LendingService::schedule_exchange(Round round) {
+  // A new load needs its first loans at once, so the period starts short and doubles.
+  const auto period =
+      static_cast<uint32_t>(std::clamp<uint64_t>(round - quiet_round_, kMinPeriodRounds, max_period_rounds_));
   // Each leader has its own phase, so that a borrower's loans do not all end in the same round.
-  const uint64_t phase = uint64_t{own_group_} * period_rounds_ / environment_.config.group_count;
-  const Round round = get_round() + period_rounds_ - (get_round() + phase) % period_rounds_;
-  timer_->set_deadline(static_cast<int64_t>(round) * round_duration_);
+  const uint64_t phase = uint64_t{own_group_} * period / environment_.config.group_count;
+  const auto interval = static_cast<uint32_t>(period / 2 + period - (round + period / 2 + phase) % period);
+  timer_->set_deadline(static_cast<int64_t>(round + interval) * round_duration_);
+  return interval;
 }
 
-void LendingService::record_admitted_requests(size_t count) {
-  request_count_ += count;
-  schedule_exchange();
+void LendingService::start_exchanges() {
+  if (timer_->is_set() || environment_.config.group_count == 1) return;
+  quiet_round_ = get_round();
+  if (quiet_round_ - measurement_round_ >
+      kMinPeriodRounds) {  // A pause, unlike that of workers in lock step.
+    measurement_round_ = quiet_round_;
+    load_weight_ = 0;
+  }
+  schedule_exchange(quiet_round_);
+}
+
+void LendingService::record_requests(std::span<PlanJob* const> jobs) {
+  for (const PlanJob* job : jobs) {
+    // The admitted requests would hide a deficit, and retries would multiply it.
+    if (job->is_background || job->refusal_count != 0) continue;
+    request_count_ += job->requests.size();
+    hot_request_count_ += job->hot_rows.size() - std::ranges::count(job->hot_rows, nullptr);
+  }
+  start_exchanges();
 }
 
 bool LendingService::handle_report(const GroupLoad& report) {
   const ClusterConfig& config = environment_.config;
-  if (!std::isfinite(report.demand) || report.demand < 0) return false;
+  const auto is_rate = [](float rate) { return std::isfinite(rate) && rate >= 0; };
+  if (!is_rate(report.demand) || !is_rate(report.hot_demand)) return false;
   // The coordinators adopt a new cluster file one after another.
   if (report.coordinator >= config.coordinators.size() || report.read_budget != config.read_budget)
     return true;
@@ -58,13 +76,13 @@ bool LendingService::handle_report(const GroupLoad& report) {
   if (report.term < peer.term && now < peer.expiry_time) return true;
   peer = {report.coordinator,
           report.term,
-          {report.demand, static_cast<double>(report.capacity)},
-          now + 2 * period_rounds_ * round_duration_ + config.timing.heartbeat_interval};
+          {report.demand, static_cast<double>(report.capacity), report.hot_demand},
+          now + 2 * max_period_rounds_ * round_duration_ + config.timing.heartbeat_interval};
   for (const LentRounds& loan : report.loans) {
     if (loan.server < config.servers.size() && config.servers[loan.server].group == sender)
       scheduler_.get_copy_planner().get_loans().add_loan(get_round(), report, loan);
   }
-  if (peer.load.is_busy()) schedule_exchange();
+  if (peer.load.is_busy()) start_exchanges();
   return true;
 }
 
@@ -75,11 +93,15 @@ GroupDemand LendingService::measure_demand() {
   double backlog = 0;
   for (const Position position : group_.readable)
     backlog += std::min(scheduler_.get_backlog(position, round), kHorizonRounds);
-  const double demand =
-      static_cast<double>(std::exchange(request_count_, 0)) / elapsed + backlog / kBacklogDrainRounds;
-  demand_ += (demand - demand_) * elapsed / (elapsed + kSmoothingRounds);
-  return {demand_,
-          static_cast<double>(group_.readable.size() + scheduler_.get_copy_planner().count_spares())};
+  const double weight = elapsed / (elapsed + std::exchange(load_weight_, kMinPeriodRounds));
+  const auto take_rate = [&](size_t& count) {
+    return static_cast<double>(std::exchange(count, 0)) / elapsed;
+  };
+  load_.demand = std::lerp(
+      load_.demand, take_rate(request_count_) + backlog / static_cast<double>(kHalfLifeRounds), weight);
+  load_.hot_demand = std::lerp(load_.hot_demand, take_rate(hot_request_count_), weight);
+  load_.capacity = static_cast<double>(group_.readable.size() + scheduler_.get_copy_planner().count_spares());
+  return load_;
 }
 
 void LendingService::exchange_reports() {
@@ -91,7 +113,8 @@ void LendingService::exchange_reports() {
   for (const Peer& peer : peers_) demands.push_back(now < peer.expiry_time ? peer.load : GroupDemand{});
   const GroupDemand own = demands[own_group_] = measure_demand();
   if (!group_.is_leading(now) || std::ranges::none_of(demands, &GroupDemand::is_busy)) return;
-  schedule_exchange();
+  const Round round = get_round();
+  const uint32_t interval = schedule_exchange(round);
 
   const std::vector<double> loans = compute_loans(demands, own_group_);
   for (GroupId group = 0; group < peers_.size(); ++group) {
@@ -99,11 +122,12 @@ void LendingService::exchange_reports() {
     GroupLoad report{environment_.index,
                      config.read_budget,
                      group_.view.term,
-                     get_round(),
+                     round,
                      static_cast<float>(own.demand),
+                     static_cast<float>(own.hot_demand),
                      static_cast<uint32_t>(own.capacity)};
     if (now < peer.expiry_time) {
-      report.loans = lend_rounds(group, report.round, loans[group]);
+      report.loans = lend_rounds(group, round, interval, loans[group]);
       links_.send(peer.coordinator, report);
     } else if (group != own_group_ && now >= peer.search_time) {
       peer.search_time = now + config.timing.heartbeat_interval;
@@ -115,18 +139,19 @@ void LendingService::exchange_reports() {
 }
 
 // A borrower gets the same members each time, so that its copies there stay useful.
-std::vector<LentRounds> LendingService::lend_rounds(GroupId borrower, Round round, double tokens_per_round) {
+std::vector<LentRounds> LendingService::lend_rounds(GroupId borrower, Round round, uint32_t interval,
+                                                    double tokens_per_round) {
   const auto position_count = static_cast<uint32_t>(group_.view.members.size());
-  auto remaining_count = static_cast<uint32_t>(tokens_per_round * period_rounds_);
+  auto remaining_count = static_cast<uint32_t>(tokens_per_round * interval);
   const uint32_t rounds_per_member =
-      std::max(period_rounds_ / kMinLentShareDivisor, remaining_count / position_count + 1);
+      std::max(interval / kMinLentShareDivisor, remaining_count / position_count + 1);
   std::vector<LentRounds> loans;
   for (uint32_t index = 0; index < position_count && remaining_count > 0; ++index) {
     const auto position =
         static_cast<Position>((size_t{borrower} * position_count / peers_.size() + index) % position_count);
     if (!group_.readable.contains(position)) continue;
     std::vector<uint16_t> offsets =
-        scheduler_.lend_rounds(position, round, std::min(rounds_per_member, remaining_count), period_rounds_);
+        scheduler_.lend_rounds(position, round, std::min(rounds_per_member, remaining_count), interval);
     if (offsets.empty()) continue;
     BATCHSTORE_PROBE("copy.rounds_lent");
     remaining_count -= static_cast<uint32_t>(offsets.size());

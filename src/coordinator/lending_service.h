@@ -15,7 +15,8 @@ class LendingService {
   LendingService(const CoordinatorEnvironment& environment, const GroupState& group,
                  RoundScheduler& scheduler, CoordinatorStatus& status);
 
-  void record_admitted_requests(size_t count);
+  // Call after CopyDirectory::count_requests.
+  void record_requests(std::span<PlanJob* const> jobs);
   // Returns false if the message is malformed.
   bool handle_report(const GroupLoad& report);
 
@@ -29,10 +30,13 @@ class LendingService {
   };
 
   Round get_round() const { return static_cast<Round>(environment_.runtime.get_time() / round_duration_); }
-  void schedule_exchange();
+  // Returns the rounds from `round` until the next exchange.
+  uint32_t schedule_exchange(Round round);
+  void start_exchanges();
   GroupDemand measure_demand();
   void exchange_reports();
-  std::vector<LentRounds> lend_rounds(GroupId borrower, Round round, double tokens_per_round);
+  std::vector<LentRounds> lend_rounds(GroupId borrower, Round round, uint32_t interval,
+                                      double tokens_per_round);
 
   const CoordinatorEnvironment& environment_;
   const GroupState& group_;
@@ -40,13 +44,16 @@ class LendingService {
   CoordinatorStatus& status_;
   const GroupId own_group_;
   const Duration round_duration_;
-  const uint32_t period_rounds_;
+  const uint32_t max_period_rounds_;
   LinkPool links_;
   std::unique_ptr<Timer> timer_;
   std::vector<Peer> peers_;  // By group.
+  Round quiet_round_ = 0;    // The last in which no group was known to be busy.
   Round measurement_round_ = 0;
   size_t request_count_ = 0;  // Since measurement_round_.
-  double demand_ = 0;
+  size_t hot_request_count_ = 0;
+  GroupDemand load_;
+  double load_weight_ = 0;  // Against the next measurement, in rounds.
 };
 
 }  // namespace batchstore

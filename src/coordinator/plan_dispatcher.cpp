@@ -9,8 +9,9 @@ constexpr size_t kMaxWaitingRequests = 8192;
 constexpr size_t kMaxWaitingItems = kMaxWaitingRequests * kMaxBudgetedPlanItems;
 // A backlog is planned in several turns of the event loop, so that heartbeats leave between them.
 constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
-// While gateways send at every tick, one probe of the term serves all their batches of this long.
-constexpr Duration kMaxGatewayProbeInterval = std::chrono::milliseconds(1);
+// While gateways send at every tick, one probe of the term serves all their batches of this long, but
+// of half a tick to one tick.
+constexpr Duration kGatewayProbeInterval = std::chrono::milliseconds(1);
 // A gateway that sends nothing for this long has no more requests, as opposed to a delayed packet.
 constexpr int kTicksUntilIdle = 3;
 
@@ -62,6 +63,10 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   ++context_.status.plan_request_batches;
 
   const bool is_leading = group_.is_leading(now);
+  const Duration probe_interval = std::clamp(kGatewayProbeInterval, input_.tick / 2, input_.tick);
+  // If the reads would return before the next batch, the watermark would need a message of its own. The wait
+  // for the confirmation is then short against the tick, and halves the messages to this gateway.
+  const bool plans_early = input_.tick <= probe_interval + 2 * confirmer_.get_round_trip();
   UnconfirmedBatch batch{session, input_.first_request_id, input_.first_request_id - 1, now};
   size_t deferred_bytes = 0;
   for (const EncodedPlanRequest& encoded : input_.requests) {
@@ -73,7 +78,7 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
     request->is_prepared = is_leading || !is_valid;
     task.code = ReplyCode::kInvalidArgument;
     if (is_leading && is_valid) plans_.prepare_task(task);
-    if (task.needs_planning() && !task.request.is_background) {
+    if (plans_early && task.needs_planning() && !task.request.is_background) {
       enqueue_request(*session, std::move(request));
     } else {
       deferred_bytes += sizeof(Request) + encoded.body.size();
@@ -86,7 +91,7 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
         const std::shared_ptr<Session> owner = batch.session.lock();
         if (owner) is_confirmed ? confirm_batch(*owner, batch) : lose_batch(*owner, batch);
       },
-      std::min(input_.tick, kMaxGatewayProbeInterval));
+      probe_interval);
   return true;
 }
 

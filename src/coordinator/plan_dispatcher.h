@@ -10,7 +10,7 @@
 namespace batchstore {
 
 // While the leader has a lease, a lookup with rows to read is planned at once, and a watermark confirms it
-// later. Every other request waits for its confirmation.
+// later, unless its gateway has a long tick. Every other request waits for its confirmation.
 class PlanDispatcher {
  public:
   PlanDispatcher(const CoordinatorContext& context, const GroupState& group, TermConfirmer& confirmer,

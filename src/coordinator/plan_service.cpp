@@ -3,11 +3,6 @@
 #include "common/check.h"
 
 namespace batchstore {
-namespace {
-
-constexpr uint32_t kMaxIdleRounds = 1024;
-
-}  // namespace
 
 PlanService::PlanService(const CoordinatorContext& context, const GroupState& group)
     : context_(context),
@@ -93,8 +88,7 @@ MaintenanceRounds PlanService::grant_maintenance_rounds(Position position, Durat
                                                         const RoundUsage& usage) {
   MaintenanceRounds rounds;
   if (round_duration_ == Duration{}) return rounds;
-  scheduler_.claim_idle_rounds(position, get_round(now), std::min(usage.idle_round_demand, kMaxIdleRounds),
-                               rounds.idle);
+  scheduler_.claim_idle_rounds(position, get_round(now), usage.idle_round_demand, rounds.idle);
   // Readers keep at least half of a server's rounds.
   const auto interval =
       static_cast<uint32_t>(std::max<Round>(get_round(context_.get_timing().heartbeat_interval), 2));

@@ -54,9 +54,10 @@ struct GroupLoad {
   Epoch term = 0;
   Round round = 0;
   float demand = 0;               // Tokens per round.
+  float hot_demand = 0;           // The part that is for hot rows.
   uint32_t capacity = 0;          // Live servers.
   std::vector<LentRounds> loans;  // Only the receiver may grant these.
-  BATCHSTORE_FIELDS(coordinator, read_budget, term, round, demand, capacity, loans)
+  BATCHSTORE_FIELDS(coordinator, read_budget, term, round, demand, hot_demand, capacity, loans)
 };
 
 }  // namespace batchstore

@@ -13,8 +13,6 @@ constexpr uint32_t kShortBacklogRounds = 10;
 constexpr uint64_t kJobsPerOversizedJob = 256;
 // The wait for the planning round, the last grant's own round, and one for the messages.
 constexpr uint32_t kTransitRounds = 3;
-// Unused background share accumulates for this long.
-constexpr double kMaxCreditRounds = 32;
 
 uint32_t get_aging_rounds(const PlanJob& job) { return std::min(job.refusal_count, kMaxAgingRounds); }
 
@@ -22,8 +20,9 @@ uint32_t get_aging_rounds(const PlanJob& job) { return std::min(job.refusal_coun
 
 void AdmissionControl::start_round(Round round, uint32_t max_backlog) {
   const double tokens_per_round = kBackgroundShare * position_count_;
+  // The unused share accumulates for as many rounds as a job can be granted ahead.
   background_credit_ = std::min(background_credit_ + tokens_per_round * static_cast<double>(round - round_),
-                                tokens_per_round * kMaxCreditRounds);
+                                tokens_per_round * kHorizonRounds);
   round_ = round;
   max_backlog_ = max_backlog;
 }

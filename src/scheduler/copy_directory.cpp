@@ -10,7 +10,6 @@
 namespace batchstore {
 namespace {
 
-constexpr size_t kMaxHotRows = 8192;
 constexpr uint32_t kMinTrackedCount = kCountPerCopy / 2;
 constexpr uint32_t kMaxUnansweredLoads = 16;
 
@@ -24,8 +23,8 @@ void CopyDirectory::count_requests(Round round, std::span<PlanJob* const> jobs, 
     for (const RowKey& key : job->rows) sketch_.add_request(RequestSketch::hash_row(key));
     // A count stands for the rate that the group can serve, so a backlog and its retries cause no more
     // copies.
-    request_count_ += job->rows.size();
-    if (request_count_ > kHalfLifeRounds * position_count_) decay_counts(1);
+    member_request_count_ += std::ssize(job->rows);
+    if (std::cmp_greater(member_request_count_, uint64_t{kHalfLifeRounds} * position_count_)) decay_counts(1);
   }
   for (PlanJob* job : jobs) {
     job->hot_rows.clear();
@@ -38,7 +37,7 @@ HotRow* CopyDirectory::find_hot_row(const RowKey& key, RowDescriber describe_row
   if (count < kMinTrackedCount) return nullptr;
   auto entry = rows_.find(key);
   if (entry == rows_.end()) {
-    if (rows_.size() == kMaxHotRows) return nullptr;
+    if (rows_.size() == RequestSketch::get_capacity()) return nullptr;
     std::optional<HotRow> row = describe_row(key);
     if (!row) return nullptr;
     row->id = mix_bits(++next_id_) | 1U;
@@ -50,7 +49,7 @@ HotRow* CopyDirectory::find_hot_row(const RowKey& key, RowDescriber describe_row
 
 void CopyDirectory::decay_counts(uint32_t half_lives) {
   decay_round_ = round_;
-  request_count_ = 0;
+  member_request_count_ = 0;
   sketch_.shift_counts(half_lives);
   // Requests arrive in bursts, so copies are trimmed once per calendar length, by their peak count in that
   // time.

@@ -34,7 +34,7 @@ struct HotRow {
   uint32_t count = 0;           // From the sketch, at the last request.
   uint32_t peak_count = 0;      // The highest `count` after a halving since the copies were last trimmed.
   float commit_count = 0;       // Halves together with `count`.
-  std::vector<HotCopy> copies;  // Oldest first.
+  std::vector<HotCopy> copies;  // In random order.
 
   bool is_holder(CopyLocation location) const {
     return is_member_location(location) && holders.contains(location);
@@ -52,6 +52,8 @@ class CopyDirectory {
   // Counts the `rows` of all jobs of `round`, and then sets their `hot_rows`. These stay valid until the next
   // call or remove_tables.
   void count_requests(Round round, std::span<PlanJob* const> jobs, RowDescriber describe_row);
+  // Spares and lent servers add to the rate that the group can serve. `count` is negative for released reads.
+  void count_auxiliary_reads(ptrdiff_t count) { member_request_count_ -= count; }
   // Must be called for every commit, before the next plan.
   void record_commit(const RowKey& key, Version version);
   void remove_tables(absl::FunctionRef<bool(TableId)> should_remove) {
@@ -86,7 +88,7 @@ class CopyDirectory {
   uint64_t next_id_;
   Round round_ = 0;
   Round decay_round_ = 0;
-  size_t request_count_ = 0;  // Since decay_round_.
+  ptrdiff_t member_request_count_ = 0;  // Since decay_round_: the requests less the auxiliary reads.
   Round next_trim_round_{};
   uint32_t round_trip_rounds_ = 0;
 };

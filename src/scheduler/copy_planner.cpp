@@ -5,13 +5,9 @@
 namespace batchstore {
 namespace {
 
-// A load that is unconfirmed this long after its expected end, plus two round trips, gets no more reads.
-constexpr Round kConfirmationRounds = 16;
-constexpr size_t kMaxScannedCopies = 16;
+constexpr size_t kMaxScannedCopies = 8;
 
-constexpr float kCountPerRequiredCopy = 48;  // Two copies per request per round.
 constexpr float kTargetReadsPerLoad = 32;
-constexpr float kMinReadsPerLoad = 3;
 constexpr float kMinRoundTripsPerVersion = 8;
 
 // Each commit discards the copies outside the holders. So a row gets few enough of them that each serves many
@@ -20,14 +16,15 @@ constexpr float kMinRoundTripsPerVersion = 8;
 bool may_copy_outside_holders(const HotRow& row, uint32_t round_trip_rounds) {
   if (row.commit_count == 0) return true;
   const auto count = static_cast<float>(row.count);
+  // Two per request and round. Between its halvings, a count averages the requests of 1.5 half-lives.
+  const float required_copy_count = 2 * count / (1.5F * static_cast<float>(kHalfLifeRounds));
   const float rounds_per_version = 2.0F * static_cast<float>(kHalfLifeRounds) / row.commit_count;
   if (rounds_per_version < kMinRoundTripsPerVersion * static_cast<float>(round_trip_rounds) &&
-      count <= kCountPerRequiredCopy * static_cast<float>(row.holders.size())) {
+      required_copy_count <= static_cast<float>(row.holders.size())) {
     return false;
   }
   const float reads_per_version = count / row.commit_count;
-  const float limit = std::clamp(count / kCountPerRequiredCopy, reads_per_version / kTargetReadsPerLoad,
-                                 reads_per_version / kMinReadsPerLoad);
+  const float limit = std::max(required_copy_count, reads_per_version / kTargetReadsPerLoad);
   const auto is_outside = [&](const HotCopy& copy) { return !row.is_holder(copy.location); };
   return static_cast<float>(std::ranges::count_if(row.copies, is_outside) + 1) <= limit;
 }
@@ -59,14 +56,15 @@ uint32_t CopyPlanner::draw_below(size_t limit) {
   return static_cast<uint32_t>((mix_bits(++random_state_) >> 32U) * limit >> 32U);
 }
 
-uint32_t CopyPlanner::find_free_offset(const Calendar& calendar, CopyLocation location,
-                                       Round min_round) const {
+inline uint32_t CopyPlanner::find_free_offset(const Calendar& calendar, CopyLocation location,
+                                              Round min_round) {
   const Round round = calendar.get_round();
   const std::optional<Position> position = find_position(location);
   if (!position) {
-    const std::optional<Round> lent =
-        loans_.find_free_round(get_auxiliary_server(location), std::max(min_round, round));
-    return lent ? static_cast<uint32_t>(std::min<Round>(*lent - round, kNoFreeRound)) : kNoFreeRound;
+    const ServerId server = get_auxiliary_server(location);
+    Round lent = loans_.find_next_round(server, round);
+    if (lent < min_round) lent = loans_.find_free_round(server, min_round);
+    return static_cast<uint32_t>(std::min<Round>(lent - round, kNoFreeRound));
   }
   const uint32_t backlog = calendar.get_backlog(*position);
   if (round + backlog >= min_round) return backlog;
@@ -77,8 +75,9 @@ bool CopyPlanner::is_readable(const Calendar& calendar, const HotCopy& copy, con
   if (is_member_location(copy.location) &&
       (avoided_.contains(copy.location) || job.excluded.contains(copy.location)))
     return false;
-  return (copy.is_confirmed || calendar.get_round() < copy.ready_round + kConfirmationRounds +
-                                                          Round{2} * directory_.get_round_trip()) &&
+  // A load that is unconfirmed two round trips after its expected end gets no more reads.
+  return (copy.is_confirmed ||
+          calendar.get_round() < copy.ready_round + Round{2} * directory_.get_round_trip()) &&
          std::ranges::find(job.excluded_locations, copy.location) == job.excluded_locations.end();
 }
 
@@ -100,12 +99,14 @@ std::optional<CopyRead> CopyPlanner::find_earliest_copy(const Calendar& calendar
 
 void CopyPlanner::take_round(Calendar& calendar, const CopyRead& read) {
   const Round round = calendar.get_round() + read.round_offset;
+  if (!is_member_location(read.location)) directory_.count_auxiliary_reads(1);
   const std::optional<Position> position = find_position(read.location);
   if (!position) return loans_.take_round(get_auxiliary_server(read.location), round);
   calendar.try_take_round(*position, round);
 }
 
 void CopyPlanner::release_round(Calendar& calendar, const CopyRead& read) {
+  if (!is_member_location(read.location)) directory_.count_auxiliary_reads(-1);
   const std::optional<Position> position = find_position(read.location);
   if (position) return calendar.release_round(*position, static_cast<uint16_t>(read.round_offset));
   loans_.release_round(get_auxiliary_server(read.location), calendar.get_round() + read.round_offset);
@@ -150,6 +151,8 @@ std::optional<CopyLocation> CopyPlanner::choose_new_location(const Calendar& cal
 void CopyPlanner::add_copy(HotRow& row, CopyLocation location, Round source_round) {
   // The order and its read take as long as a plan and its read, so only the source's reply adds delay.
   directory_.add_copy(row, location, source_round + 1 + (directory_.get_round_trip() + 1) / 2);
+  // Copies of one time tend to be on one kind of server, and find_earliest_copy scans adjacent ones.
+  std::swap(row.copies.back(), row.copies[draw_below(row.copies.size())]);
 }
 
 }  // namespace batchstore

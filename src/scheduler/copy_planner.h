@@ -57,7 +57,7 @@ class CopyPlanner {
   // Returns nullopt for a server whose rounds are not this group's to grant, unless they are lent.
   std::optional<Position> find_position(CopyLocation location) const;
   uint32_t draw_below(size_t limit);
-  uint32_t find_free_offset(const Calendar& calendar, CopyLocation location, Round min_round) const;
+  uint32_t find_free_offset(const Calendar& calendar, CopyLocation location, Round min_round);
   bool is_readable(const Calendar& calendar, const HotCopy& copy, const PlanJob& job) const;
   CopyLocation draw_location(const HotRow& row, bool requires_holder);
   bool has_plain_row(const HotRow& row, CopyLocation location) const;

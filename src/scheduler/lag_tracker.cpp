@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "scheduler/admission_control.h"
+
 namespace batchstore {
 namespace {
 
@@ -10,11 +12,10 @@ constexpr size_t kMaxUnreceivedGrants = 4096;
 constexpr Round kTransitMarginRounds = 8;
 
 // The withheld share is an integral controller of the lag. In kControlRounds, but at most once per report, it
-// changes by kShareGain per round above or below kTargetLag. The lag is capped, so that the share follows how
-// often a server is behind, and not the length of a single delay.
+// changes by kShareGain per round above or below kTargetLag. The lag is capped at the horizon, where grants
+// stop, so that the share follows how often a server is behind, and not the length of a single delay.
 constexpr double kControlRounds = 250;
 constexpr double kTargetLag = 16;
-constexpr double kMaxControlledLag = 48;
 constexpr double kShareGain = 0.001;
 constexpr double kMaxWithheldShare = 0.9;
 // The group has tokens to spare while its median backlog is at most this.
@@ -48,7 +49,7 @@ LagEstimate LagTracker::record_report(Position position, Round round, const LagR
   const auto elapsed_rounds = static_cast<double>(round - std::exchange(record.report_round, round));
   // A server that pauses could use the share between its pauses, so withholding it trades tokens for latency.
   const uint32_t controlled_lag = waiting_count + (has_spare_tokens_ ? report.queue_lag : 0);
-  const double error = std::min<double>(controlled_lag, kMaxControlledLag) - kTargetLag;
+  const double error = std::min<double>(controlled_lag, kHorizonRounds) - kTargetLag;
   record.withheld_share =
       std::clamp(record.withheld_share + kShareGain * error * std::min(elapsed_rounds / kControlRounds, 1.0),
                  0.0, kMaxWithheldShare);

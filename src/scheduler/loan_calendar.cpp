@@ -6,7 +6,10 @@
 namespace batchstore {
 
 void LoanCalendar::add_loan(Round round, const GroupLoad& message, const LentRounds& loan) {
-  if (loan.server >= servers_.size()) servers_.resize(loan.server + 1);
+  if (loan.server >= servers_.size()) {
+    servers_.resize(loan.server + 1);
+    next_rounds_.resize(servers_.size(), kNoRound);
+  }
   Server& server = servers_[loan.server];
   if (!std::exchange(server.is_listed, true)) listed_servers_.push_back(loan.server);
   std::vector<Round>& rounds = server.free_rounds;
@@ -14,31 +17,48 @@ void LoanCalendar::add_loan(Round round, const GroupLoad& message, const LentRou
   rounds.erase(rounds.begin(), std::ranges::lower_bound(rounds, message.round));
   server.clock_offset = message.round - round;
   for (const uint16_t offset : loan.offsets) release_round(loan.server, round + offset);
+  update_next_round(loan.server);
+}
+
+void LoanCalendar::discard_past_rounds(ServerId server, Round round) {
+  std::vector<Round>& rounds = servers_[server].free_rounds;
+  rounds.erase(rounds.begin(), std::ranges::lower_bound(rounds, get_source(server, round).round));
+  update_next_round(server);
+}
+
+void LoanCalendar::update_next_round(ServerId server) {
+  const Server& entry = servers_[server];
+  next_rounds_[server] =
+      entry.free_rounds.empty() ? kNoRound : Round(entry.free_rounds.front() - entry.clock_offset);
 }
 
 void LoanCalendar::remove_expired_servers(Round round) {
   std::erase_if(listed_servers_, [&](ServerId server) {
-    servers_[server].is_listed = find_free_round(server, round).has_value();
+    servers_[server].is_listed = find_free_round(server, round) != kNoRound;
     return !servers_[server].is_listed;
   });
 }
 
-std::optional<Round> LoanCalendar::find_free_round(ServerId server, Round round) const {
-  if (server >= servers_.size()) return std::nullopt;
+Round LoanCalendar::find_free_round(ServerId server, Round round) const {
+  if (server >= servers_.size()) return kNoRound;
   const Server& entry = servers_[server];
   const auto free_round = std::ranges::lower_bound(entry.free_rounds, Round(round + entry.clock_offset));
-  if (free_round == entry.free_rounds.end()) return std::nullopt;
+  if (free_round == entry.free_rounds.end()) return kNoRound;
   return *free_round - entry.clock_offset;
 }
 
 void LoanCalendar::take_round(ServerId server, Round round) {
-  std::erase(servers_[server].free_rounds, get_source(server, round).round);
+  std::vector<Round>& rounds = servers_[server].free_rounds;
+  rounds.erase(std::ranges::find(rounds, get_source(server, round).round));
+  update_next_round(server);
 }
 
 void LoanCalendar::release_round(ServerId server, Round round) {
   std::vector<Round>& rounds = servers_[server].free_rounds;
   const Round lent = get_source(server, round).round;
-  rounds.insert(std::ranges::lower_bound(rounds, lent), lent);
+  rounds.insert(
+      !rounds.empty() && rounds.back() < lent ? rounds.end() : std::ranges::lower_bound(rounds, lent), lent);
+  update_next_round(server);
 }
 
 CopySource LoanCalendar::get_source(ServerId server, Round round) const {

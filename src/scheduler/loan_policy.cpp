@@ -10,7 +10,7 @@ std::vector<double> compute_loans(std::span<const GroupDemand> groups, GroupId l
   GroupDemand total;
   for (const GroupDemand& group : groups)
     total = {total.demand + group.demand, total.capacity + group.capacity};
-  const double utilization = std::max(total.demand / total.capacity, kMinBorrowerUtilization);
+  const double utilization = std::max(total.demand / total.capacity, kMinBusyUtilization);
   const auto get_surplus = [&](const GroupDemand& group) {
     return utilization * group.capacity - group.demand;
   };
@@ -19,7 +19,7 @@ std::vector<double> compute_loans(std::span<const GroupDemand> groups, GroupId l
   double total_surplus = 0;
   for (const GroupDemand& group : groups) total_surplus += std::max(get_surplus(group), 0.0);
   std::ranges::transform(groups, loans.begin(), [&](const GroupDemand& group) {
-    return std::max(-get_surplus(group), 0.0) * own_surplus / total_surplus;
+    return std::clamp(-get_surplus(group), 0.0, group.hot_demand) * own_surplus / total_surplus;
   });
   return loans;
 }

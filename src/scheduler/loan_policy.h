@@ -8,15 +8,16 @@
 
 namespace batchstore {
 
-// No group borrows below this utilization.
-inline constexpr double kMinBorrowerUtilization = 0.7;
+// Below this utilization a group has tokens to spare: it borrows none, and prefers coded reads to waiting.
+inline constexpr double kMinBusyUtilization = 0.5;
 
 // In tokens per round. A group of which nothing is known has zeros.
 struct GroupDemand {
   double demand = 0;
   double capacity = 0;
+  double hot_demand = 0;  // Only these reads can use lent rounds, since they need copies.
 
-  bool is_busy() const { return demand > kMinBorrowerUtilization * capacity; }
+  bool is_busy() const { return demand > kMinBusyUtilization * capacity; }
 };
 
 // Returns the tokens per round that `lender` lends to each group. Every lender covers the same share of each

@@ -3,20 +3,16 @@
 #include <utility>
 
 #include "scheduler/admission_control.h"
+#include "scheduler/copy_directory.h"
+#include "scheduler/loan_policy.h"
 #include "scheduler/set_selector.h"
 
 namespace batchstore {
 namespace {
 
-// The price doubles every 12 rounds of backlog, so a direct read waits up to 12 rounds longer than a pair
-// would. Prices are products, not calls to exp, so that plans are identical on every machine.
-constexpr float kGrowthPerRound = 1.06F;
-
-// An idle group's tokens would expire unused, so it spends them on coded reads rather than wait. It is idle
-// while its recent requests need under half of its tokens. See journal/adaptive-price.md.
+// An idle group's tokens would expire unused, so it spends them on coded reads rather than wait. See
+// journal/adaptive-price.md.
 constexpr float kIdleGrowthPerRound = 1.5F;
-constexpr double kMaxIdleUtilization = 0.5;
-constexpr double kRateSmoothingRounds = 64;
 
 // A slow position costs more than an idle pair, but is read when tokens are scarce.
 constexpr uint8_t kSlowPenaltyRounds = 14;
@@ -43,11 +39,11 @@ void PriceTable::start_round(const Calendar& calendar, const PositionSet& down, 
   const std::span<const uint16_t> backlogs = calendar.get_backlogs();
   const auto elapsed =
       static_cast<double>(calendar.get_round() - std::exchange(round_, calendar.get_round()));
+  const auto smoothing_rounds = static_cast<double>(kHalfLifeRounds);
   // This round's requests count, or else the backlog after a pause or a takeover would get the idle price.
-  utilization_ =
-      utilization_ * kRateSmoothingRounds / (kRateSmoothingRounds + elapsed) +
-      static_cast<double>(request_count) / static_cast<double>(backlogs.size()) / kRateSmoothingRounds;
-  curve_ = utilization_ < kMaxIdleUtilization ? &PriceTable::idle_curve_ : &PriceTable::busy_curve_;
+  utilization_ = utilization_ * smoothing_rounds / (smoothing_rounds + elapsed) +
+                 static_cast<double>(request_count) / static_cast<double>(backlogs.size()) / smoothing_rounds;
+  curve_ = utilization_ < kMinBusyUtilization ? &PriceTable::idle_curve_ : &PriceTable::busy_curve_;
   for (size_t position = 0; position < backlogs.size(); ++position) {
     update_price(static_cast<Position>(position), backlogs[position]);
   }

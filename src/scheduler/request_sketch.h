@@ -12,6 +12,7 @@ namespace batchstore {
 // A request for an absent row decrements the least count of its bucket, and replaces that entry at 0.
 class RequestSketch {
  public:
+  static constexpr size_t get_capacity() { return kBucketCount * std::tuple_size_v<Bucket>; }
   static uint64_t hash_row(const RowKey& row) {
     return mix_bits(row.stripe * kMaxSlots + row.slot + (uint64_t{row.table} << 48U));
   }

@@ -61,8 +61,8 @@ std::vector<uint16_t> RoundScheduler::lend_rounds(Position position, Round round
   for (uint64_t i = 0; i < count; ++i) {
     const Round lent =
         calendar_.find_free_round(position, calendar_.get_round() + 1 + (i * interval + phase) / count);
-    if (lent > round + std::max(kHorizonRounds, 2 * interval)) break;
-    calendar_.try_take_round(position, lent);
+    if (lent > round + std::max(kHorizonRounds, 2 * interval) || !calendar_.try_take_round(position, lent))
+      break;
     offsets.push_back(static_cast<uint16_t>(lent - round));
   }
   return offsets;

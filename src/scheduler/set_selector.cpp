@@ -16,9 +16,6 @@ float get_candidate_price(uint64_t candidate) {
 }
 uint32_t get_candidate_index(uint64_t candidate) { return static_cast<uint32_t>(candidate); }
 
-// About one round of backlog.
-constexpr float kRepeatPriceTolerance = 1.1F;
-
 // SetSize is size_t, or a constant that unrolls the loop.
 template <typename SetSize>
 float sum_prices(const Position* members, SetSize set_size, const float* prices) {
@@ -59,7 +56,7 @@ uint64_t resume_scan(std::span<const Position> members, SetSize set_size, const 
 
 float SetSelector::find_cheapest_set(SizeClass& size_class, const float* prices, uint64_t job_number) {
   const bool is_repeat = job_number != 0 && size_class.job_number == job_number;
-  const float accepted_price = size_class.min_price * kRepeatPriceTolerance;
+  const float accepted_price = size_class.min_price * kGrowthPerRound;
   const auto scan = [&](auto set_size) {
     return is_repeat
                ? resume_scan(size_class.members, set_size, prices, size_class.last_start, accepted_price)

@@ -25,6 +25,15 @@ TEST_F(Gateways, SendALeaderOneMessagePerTick) {
   EXPECT_EQ(coordinator_frame_count_, 0);
 }
 
+TEST_F(Gateways, WithALongTickGetNoSeparateWatermark) {
+  start_gateways(32, 2, /*read_budget=*/5000);
+  const CoordinatorStatus initial = cluster_->find_leader(0)->get_status();
+  run_load(1s, 1ms);
+  const CoordinatorStatus status = cluster_->find_leader(0)->get_status();
+  EXPECT_LT(status.plan_batches - initial.plan_batches,
+            (status.plan_request_batches - initial.plan_request_batches) * 11 / 10);
+}
+
 TEST_F(Gateways, DoNotDelayALookupAfterAnIdleTick) {
   start_gateways(1, 2, /*read_budget=*/500);
   for (int count = 0; count < 10; ++count, run_for(23ms))

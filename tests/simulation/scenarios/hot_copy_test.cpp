@@ -89,6 +89,13 @@ TEST_F(HotCopies, LoanReportsDoNotGrowWithTheGroupCount) {
   EXPECT_NEAR(4 * report_count, round_count, 64);
 }
 
+TEST_F(HotCopies, ANewLoadGetsLoansWithinOneReportPeriod) {
+  constexpr int kPeriodRounds = 4 * 33;
+  start_with_row({.layout_server_count = 7 * 34});
+  read_at_rate(10, kPeriodRounds * 2 / 3);
+  EXPECT_GT(get_probe_count("copy.loaded_in_other_group"), 0);
+}
+
 TEST_F(HotCopies, StayValidWhenASpareReplacesAMember) {
   start_with_row({.spares_per_group = 1});
   cluster_->world.events.schedule_after(200ms,

@@ -29,13 +29,13 @@ ConnectionId SimulatedNetwork::connect_lazily(const std::string& address, Networ
   if (runtime_->is_crashed() || links_.get_options().datagram_capacity == 0) return connect(address, handler);
   auto connection = std::make_unique<LazyConnection>(*this, address, handler);
   const ConnectionId id = connection->get_id();
-  lazy_connections_.emplace(id, std::move(connection));
+  lazy_connections_.resize(last_connection_id_ + 1);
+  lazy_connections_[id] = std::move(connection);
   return id;
 }
 
 LazyConnection* SimulatedNetwork::find_lazy_connection(ConnectionId connection) const {
-  const auto entry = lazy_connections_.find(connection);
-  return entry == lazy_connections_.end() ? nullptr : entry->second.get();
+  return connection < lazy_connections_.size() ? lazy_connections_[connection].get() : nullptr;
 }
 
 std::byte* SimulatedNetwork::append_frame(ConnectionId connection, size_t size) {
@@ -55,7 +55,10 @@ size_t SimulatedNetwork::get_queued_bytes(ConnectionId connection) {
 }
 
 void SimulatedNetwork::close(ConnectionId connection) {
-  if (const auto lazy = lazy_connections_.extract(connection)) close(lazy.mapped()->get_stream());
+  if (find_lazy_connection(connection) != nullptr) {
+    const std::unique_ptr<LazyConnection> lazy = std::move(lazy_connections_[connection]);
+    close(lazy->get_stream());
+  }
   const auto socket = sockets_.find(connection);
   if (socket != sockets_.end()) socket->second.connection->close(socket->second.side);
 }

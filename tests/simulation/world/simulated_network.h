@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "io/network.h"
 #include "simulation/world/links.h"
@@ -64,7 +65,7 @@ class SimulatedNetwork final : public Network {
   Role role_;
   std::map<std::string, NetworkHandler*> listen_handlers_;
   absl::btree_map<ConnectionId, Socket> sockets_;
-  std::map<ConnectionId, std::unique_ptr<LazyConnection>> lazy_connections_;
+  std::vector<std::unique_ptr<LazyConnection>> lazy_connections_;  // By id; null for any other connection.
   ConnectionId last_connection_id_ = 0;
   Buffer discarded_frame_;
 };

@@ -22,11 +22,16 @@ TEST(RequestSketch, KeepsAHotRowAmongManyColdOnes) {
 }
 
 TEST(Loans, EqualizeUtilizationOnlyWhenAGroupIsBusy) {
-  const std::vector<GroupDemand> groups{{130, 100}, {80, 100}, {60, 100}, {}};
+  const std::vector<GroupDemand> groups{{130, 100, 130}, {80, 100}, {60, 100}, {}};
   EXPECT_THAT(compute_loans(groups, 0), Each(0));
   EXPECT_THAT(compute_loans(groups, 1), ElementsAre(DoubleNear(10, 1e-9), 0, 0, 0));
   EXPECT_THAT(compute_loans(groups, 2), ElementsAre(DoubleNear(30, 1e-9), 0, 0, 0));
-  EXPECT_THAT(compute_loans(std::vector<GroupDemand>{{60, 100}, {1, 100}}, 1), Each(0));
+  EXPECT_THAT(compute_loans(std::vector<GroupDemand>{{49, 100, 49}, {1, 100}}, 1), Each(0));
+}
+
+TEST(Loans, DoNotExceedTheReadsOfHotRows) {
+  EXPECT_THAT(compute_loans(std::vector<GroupDemand>{{130, 100, 5}, {70, 100}}, 1),
+              ElementsAre(DoubleNear(5, 1e-9), 0));
 }
 
 TEST(LoanCalendar, ADelayedLoanFreesNoGrantedRound) {
@@ -35,9 +40,9 @@ TEST(LoanCalendar, ADelayedLoanFreesNoGrantedRound) {
   calendar.take_round(5, 50);
   calendar.add_loan(46, {.term = 3, .round = 1016}, {5, {30}});
   std::vector<Round> rounds;
-  while (const std::optional<Round> round = calendar.find_free_round(5, 46)) {
-    rounds.push_back(calendar.get_source(5, *round).round);
-    calendar.take_round(5, *round);
+  for (Round round; (round = calendar.find_next_round(5, 46)) != LoanCalendar::kNoRound;) {
+    rounds.push_back(calendar.get_source(5, round).round);
+    calendar.take_round(5, round);
   }
   EXPECT_THAT(rounds, ElementsAre(1041, 1046));
   calendar.remove_expired_servers(46);
@@ -63,6 +68,34 @@ TEST(CopyDirectory, CountsNoMoreRequestsThanTheGroupCanServe) {
   directory.count_requests(1, jobs, [](const RowKey& key) { return std::optional(HotRow{key}); });
   EXPECT_GE(backlog.front().hot_rows.front()->count, kHalfLifeRounds * kPositionCount - 1);
   EXPECT_LE(backlog.front().hot_rows.front()->count, 2 * kHalfLifeRounds * kPositionCount + 1);
+}
+
+// The hottest of 34 groups borrows most of its tokens. See journal/large-clusters.md.
+TEST(CopyLoads, CoverLoansLargerThanTheGroup) {
+  constexpr uint32_t kLentServerCount = 200;
+  constexpr uint16_t kLoanIntervalRounds = 4;
+  constexpr uint32_t kRequestsPerRound = 50;  // Of the 57 tokens.
+  const std::shared_ptr<const Layout> layout = make_layout("simplex7", 0).value();
+  RoundScheduler scheduler(layout, {});
+  CopyPlanner& planner = scheduler.get_copy_planner();
+  const SymbolRequest request{0, layout->get_plain_position(0, 0)};
+  size_t refusal_count = 0;
+  for (Round round = 1; round <= 1500; ++round) {
+    for (ServerId server = round % kLoanIntervalRounds; server < kLentServerCount;
+         server += kLoanIntervalRounds)
+      planner.get_loans().add_loan(round, {.term = 1, .round = round}, {server, {kHorizonRounds}});
+    std::vector<PlanJob> jobs(kRequestsPerRound, {.requests = {request}, .rows = {{1, 1, 0}}});
+    std::vector<PlanJob*> pointers;
+    for (PlanJob& job : jobs) pointers.push_back(&job);
+    planner.get_directory().count_requests(round, pointers, [&](const RowKey& key) {
+      return std::optional(HotRow{key, request});
+    });
+    scheduler.plan_round(round, pointers);
+    for (const PlannedLoad& load : scheduler.get_planned_loads())
+      planner.get_directory().record_report(load.location, load.row->key, load.row->id, true);
+    for (const PlanJob& job : jobs) refusal_count += round > 1000 && job.retry_after_rounds != 0 ? 1 : 0;
+  }
+  EXPECT_EQ(refusal_count, 0);
 }
 
 TEST(CopyLoads, StayOnSufficientHoldersIfAVersionLastsFewRoundTrips) {
