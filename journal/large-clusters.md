@@ -64,9 +64,14 @@ without socket threads would not reach 340,000, and a budget of 5,000 is out of 
 smoothing returned and loans were bounded by the hot reads. It completed 90.6% of the roofline with no refusal, and a p50 of 18.5 rounds. **It still fails, with a p99 of 179.**
 
 7.3% of the lookups were late in every interval, which is 7 of the 96 workers. Clients choose gateways at random, and the mean gateway, with 3 workers, takes 59% of its core.
-So I infer that one gateway had 7 workers and was saturated. That run did not yet print the busiest gateway.
+So I infer that one gateway had 7 workers and was saturated. That run did not yet print the busiest gateway; in a small cluster with the same workers and gateways, it had twice the mean.
 
 Without `--warmup-load`, the loads overload the hottest leader for 600 rounds. The backlog peaked at 400 rounds, and the latency was still falling at 1,100.
+
+## Bursts through gateways
+
+`burst1 --read-budget 5000 --gateways 8` has three round trips of one round each. The last batch's wait for a probe of the term was part of its tail. With probes
+every 700 µs instead of every 1 ms, seeds 1 to 3 take 12.9, 12.7 and 12.4 rounds instead of 13.6, 13.4 and 12.5, for a third more probes.
 
 ## Takeovers
 

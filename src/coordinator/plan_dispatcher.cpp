@@ -11,7 +11,7 @@ constexpr size_t kMaxWaitingItems = kMaxWaitingRequests * kMaxBudgetedPlanItems;
 constexpr size_t kMaxItemsPerTurn = kMaxPlanItems;
 // While gateways send at every tick, one probe of the term serves all their batches of this long, but
 // of half a tick to one tick.
-constexpr Duration kGatewayProbeInterval = std::chrono::milliseconds(1);
+constexpr Duration kGatewayProbeInterval = std::chrono::microseconds(700);
 // A gateway that sends nothing for this long has no more requests, as opposed to a delayed packet.
 constexpr int kTicksUntilIdle = 3;
 
