@@ -72,6 +72,7 @@ Without `--warmup-load`, the loads overload the hottest leader for 600 rounds. T
 
 `burst1 --read-budget 5000 --gateways 8` has three round trips of one round each. The last batch's wait for a probe of the term was part of its tail. With probes
 every 700 µs instead of every 1 ms, seeds 1 to 3 take 12.9, 12.7 and 12.4 rounds instead of 13.6, 13.4 and 12.5, for a third more probes.
+With `--count-cpu` it is 15.3 rounds, against 14.9 before; I did not find the cause of that excess.
 
 ## Takeovers
 

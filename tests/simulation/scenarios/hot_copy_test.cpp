@@ -89,11 +89,19 @@ TEST_F(HotCopies, LoanReportsDoNotGrowWithTheGroupCount) {
   EXPECT_NEAR(4 * report_count, round_count, 64);
 }
 
-TEST_F(HotCopies, ANewLoadGetsLoansWithinOneReportPeriod) {
-  constexpr int kPeriodRounds = 4 * 33;
+// 34 groups exchange their demand every 132 rounds in a steady state.
+TEST_F(HotCopies, ANewLoadDoesNotWaitForTheSteadyReportPeriod) {
   start_with_row({.layout_server_count = 7 * 34});
-  read_at_rate(10, kPeriodRounds * 2 / 3);
-  EXPECT_GT(get_probe_count("copy.loaded_in_other_group"), 0);
+  const std::string leader = cluster_->find_leader(get_row_group())->get_name();
+  std::set<Round> report_rounds;
+  should_hold_ = [&](const FrameInfo& info) {
+    if (GroupLoad report; info.source == leader && decode_message(info.frame, report))
+      report_rounds.insert(report.round);
+    return false;
+  };
+  read_at_rate(7, 120);
+  should_hold_ = nullptr;
+  EXPECT_GE(report_rounds.size(), 2);
 }
 
 TEST_F(HotCopies, StayValidWhenASpareReplacesAMember) {
