@@ -76,3 +76,24 @@ The second run was not sustained, and served 108,000 rows/s. No call failed, and
 | c553890 with `limits.hot_copy_bytes=0` | 212 | 481 | 32,069 |
 
 The cause was not found. The one run without hot copies points to them for most of it, and hedged reads add load to saturated CPUs.
+
+## Checkpoints and lookups of tables
+
+A put of a 512 B row with 16 holders passes 34 KB to write calls, against 9 KB of deltas. Four clusters on separate cores of one VM together reached only 49,000 rows/s, so
+this disk is a limit too, a little above the CPUs. Alternating runs on 8 cores, without LTO:
+
+| change | put, rows/s | bytes written per row | verdict |
+|---|---|---|---|
+| None, 8 s | 34,700; 34,400 | 34,200; 34,600 | |
+| A checkpoint's retained deltas count twice toward the next one's threshold | 38,800; 36,100 | 30,000; 30,300 | Kept for those beyond the first MiB, since a scenario with tiny logs took too few checkpoints. That form was not timed. The logs can be twice as large. |
+
+These ran side by side, where the disk hid any gain. Their µs per row put and added were:
+
+| change | put | add | verdict |
+|---|---:|---:|---|
+| None | 306 | 355 | |
+| A hash index in `TableDirectory`, and `BucketMap` remembers its last summary | 316 | 312 | Kept for [the DLRM step](pytorch-training.md#leads-that-are-too-small), where the two lookups had 2.4% of the servers' samples. |
+| Also glibc's huge pages | 301 | 326 | No gain shown |
+| Also a `tcache_count` of 2,000 instead | 307 | 345 | No gain shown |
+
+50,000 rows/s would need folds that log no image, which changes the store's format.

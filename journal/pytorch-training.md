@@ -120,3 +120,18 @@ One Adagrad step on random gradients shows three differences in rounding, with t
 | Square root of uniform values | Not correctly rounded | Correctly rounded | 20% |
 
 Over 200 steps of the full model, the losses differ from torch's by 0.0013, and by 0 from local tables that round like batchstore.
+
+## Leads that are too small
+
+From a profile of the servers with `replica3`, on a busy machine, where they took 800 to 900 ms of CPU time per step and wrote 50 MB.
+
+| Lead | Result |
+|---|---|
+| One request per primary instead of one per table and primary | Not built. The frames of one turn already share a system call, and the request's handling is not among the 50 largest functions. |
+| Load the optimizer state beside its row | Not built. Without a read budget both loads run in the same turn of the event loop. |
+| `TableDirectory`'s B-tree, and the search for a bucket's summary | 1.3% and 1.1% of the samples. Both were replaced, for a gain below the noise. |
+| Fewer syncs | Not built. Syncs and their direct writes have under 9%. |
+| `OMP_WAIT_POLICY=PASSIVE` | torch's spinning threads had 47% of all samples of the benchmark. The setting cut the trainer's CPU time per step from 1,870 to 480 ms, but not the step: 390 and 401 ms, one run each. |
+
+Wake-ups have 18%, sending 16% and the allocator 8%. A step of 75 ms on 8 shared cores leaves the servers about 200 ms, so no sum of these leads reaches it.
+One run of 25 steps afterwards, on a slower day, gave 71 ms locally, 198 with `replica3` (2.8x) and 514 with the code (7.3x).

@@ -126,3 +126,15 @@ A refused attempt settles a write only if no copy of it can arrive later. The tr
 contract, and the simulator duplicates every datagram but these.
 
 Fewer folds were not built. By estimate, a retention of 4 s instead of 1 would save a fifth of them at Zipf 1.1, and needs four times the new memory.
+
+Three alternating runs of `TMPDIR=/dev/shm benchmarks/scale_model.py tenfold_updates --seconds 8` on an idle 32-core VM:
+
+| build | busy cores | lookup p99, ms | write p99, ms |
+|---|---|---|---|
+| f1f1fd6 | 25.1; 19.7; 19.7 | 134; 35; 35 | 239; 37; 37 |
+| be170e8 | 16.5; 16.7; 16.8 | 34; 35; 34 | 34; 34; 34 |
+
+Only the first run, which was the old build's, had a fresh VM's memory.
+
+On disk the target is still missed, since at 200 updates/s each PREPARE has its own wake-ups and sync. In three runs of `scale_model.py updates reference --seconds 6`, an update
+without lookups took 30 to 33 ms, and the write p99 was 41 to 47 ms without lookups and 87, 97 and 233 with them. In the only run of f1f1fd6 whose host withheld little CPU time, these were 35, 131 and 255.

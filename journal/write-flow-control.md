@@ -44,3 +44,22 @@ The first row ran after the next two. Each cluster's first overload also paid fo
 - Timers were the wrong signal. The kernel runs a thread that mostly sleeps promptly, and starves the leader.
 - The moving average protects lookups best. But by calculation one pause of 100 ms slows a primary for seconds, and a leader that is busy with plans would slow writes on idle servers.
 - A client asked the leader for its view every 25 ms while a write was late. It now waits for half its recent peak latency. That was not measured by itself.
+
+## Faults with pacing
+
+`benchmarks/fault_latency.py` at be170e8, on disk, three runs on an idle 32-core VM, with 4 s instead of 20 before each load. No write failed, and no row was wrong or stale.
+The figures are in ms. The slowest write leaves out the first second, and the recovery ends with the last 100 ms whose lookup p99 exceeds 100.
+
+| case | lookup p99 | recovery | write p50 | write p99 | slowest write |
+|---|---|---|---|---|---|
+| No failure | 31; 31; 32 | 0 | 28; 25; 32 | 108; 72; 117 | 97; 71; 117 |
+| 24 killed | 90; 34; 114 | 300; 100; 1,100 | 30; 27; 43 | 190; 84; 518 | 423; 87; 785 |
+| 24 paused | 130; 166; 105 | 300; 300; 200 | 30; 30; 30 | 102; 104; 115 | 332; 305; 308 |
+| 24 paused, 150 ms apart | 97; 93; 93 | 3,600; 2,300; 1,300 | 56; 33; 33 | 147; 90; 100 | 645; 105; 377 |
+| Leader killed | 578; 424; 397 | 600; 500; 500 | 38; 33; 33 | 354; 313; 322 | 648; 492; 517 |
+| Leader paused | 1,237; 926; 971 | 1,500; 1,200; 1,200 | 129; 146; 102 | 2,310; 1,409; 1,188 | 1,532; 1,588; 1,854 |
+| Leader killed while 24 pause in turn | 229; 231; 676 | 3,000; 3,600; 3,600 | 32; 34; 29 | 114; 226; 207 | 228; 492; 402 |
+| Three times the tokens; no eviction | 2,056; 2,023; 2,081 | | 295; 144; 191 | 905; 709; 815 | 943; 698; 913 |
+
+In the last case about 30,000 lookups failed at a timeout of 2 s. Pacing may add to the write latency whenever lookups saturate the CPUs, as in the last case and after
+a takeover; no run without it was made.

@@ -63,7 +63,9 @@ void Checkpointer::request_compaction() {
 bool Checkpointer::is_due() const {
   if (needs_compaction_ || !waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
   const uint64_t log_bytes = store_.log.get_generation_bytes();
-  if (log_bytes < 2 * last_size_.total_bytes) return false;
+  // Under bulk puts each checkpoint copies megabytes of pending bytes, so those beyond one batch count twice.
+  const uint64_t bulk_bytes = std::max<uint64_t>(last_size_.pending_bytes, kFullBatchBytes) - kFullBatchBytes;
+  if (log_bytes < 2 * (last_size_.total_bytes + bulk_bytes)) return false;
   const Duration interval = store_.runtime.get_time() - last_start_time_;
   if (interval < kMinInterval) return log_bytes / kMaxLogFactor >= min_log_bytes_;
   if (interval >= kMaxInterval * stagger_factor_) return log_bytes > min_log_bytes_ / kMaxLogFactor;
