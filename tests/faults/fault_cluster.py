@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import time
+import urllib.request
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -131,6 +132,16 @@ class FaultCluster(Cluster):
     def sum_counter(self, name: str) -> int:
         """Returns the total of a status counter over the servers that reply."""
         return sum(node.get(name, 0) for node in self.list_nodes(role="server"))
+
+    def sum_metric(self, name: str) -> float:
+        """Returns the total over all servers. Requires a cluster that was started with --metrics."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        total = 0.0
+        for node in self.list_nodes(role="server"):
+            with opener.open(f"http://{node['metrics_address']}/metrics", timeout=60) as response:
+                (value,) = re.findall(rf"^{name}\S* (\S+)$", response.read().decode(), re.MULTILINE)
+            total += float(value)
+        return total
 
     def sum_group_counters(self, *names: str) -> int:
         return sum(group[name] for group in self.get_status()["groups"] for name in names)

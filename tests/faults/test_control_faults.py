@@ -1,10 +1,15 @@
 """Failures of leaders, of etcd and of all nodes together."""
 
+import signal
 import time
 
 import pytest
+from bench_load import list_recorded_row_holders
 from fault_run import FaultRun, print_figures
 from fault_scale import SCALE
+from support.local_cluster import wait_until
+
+IDLE_SECONDS = 12  # A group is idle 2 s after its last epoch is settled, which takes up to 7.5 s.
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -22,6 +27,28 @@ def test_standbys_replace_all_leaders(run: FaultRun, fault: str) -> None:
     for leader in leaders:
         cluster.wait_for_state(leader["name"], "standby")
     print_figures("evictions by the new leaders", cluster.sum_group_counters("evictions"))
+    run.check_promises()
+
+
+def test_an_idle_group_keeps_its_healthy_nodes_and_replaces_paused_ones(new_run: FaultRun) -> None:
+    """The clients are paused too, so the leader has skipped heartbeats before each fault."""
+    run, cluster = new_run, new_run.cluster
+    run.start_cluster("--metrics")
+    run.start_recorder()
+    holders = list_recorded_row_holders(cluster)[: cluster.parameters["f"]]
+    for pauses_leaders in (False, True):
+        run.recorder.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: cluster.sum_metric("batchstore_server_retained_delta_bytes") == 0, "folds end")
+        leaders = cluster.list_nodes(state="leader")
+        eviction_count = cluster.sum_group_counters("evictions")
+        time.sleep(IDLE_SECONDS)
+        assert [node["state"] for node in cluster.refresh_nodes(leaders)] == ["leader"] * len(leaders)
+        assert cluster.sum_group_counters("evictions") == eviction_count
+        cluster.pause_nodes(holders + (leaders if pauses_leaders else []))
+        run.recorder.process.send_signal(signal.SIGCONT)
+        run.recorder.wait_for_progress()
+        cluster.resume_nodes()
+        run.wait_for_recovery()
     run.check_promises()
 
 

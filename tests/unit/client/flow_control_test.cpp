@@ -61,6 +61,12 @@ TEST_F(FlowControl, WindowGrowsOnAFastPathAndShrinksWhenQueuesForm) {
   EXPECT_LE(serve_windows(10, 50ms + 4 * kTargetQueueDelay), 64);
 }
 
+TEST_F(FlowControl, AQueueOfUnderTwiceTheTargetShrinksTheWindowOnASlowPath) {
+  start_lookup(make_id_range(50'000), 100s);
+  EXPECT_GT(serve_windows(6, 120ms), 1000);
+  EXPECT_LE(serve_windows(13, 120ms + 400ms), 64);
+}
+
 TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
   start_lookup(make_id_range(50'000), 100s);
   const size_t row_count = serve_windows(6, 120ms);
