@@ -17,6 +17,8 @@ constexpr Duration kSilenceCheckInterval = milliseconds(25);
 // An older RowWrite::since could be past a primary's history, which makes a lost reply unknowable.
 constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
 constexpr uint32_t kMaxDatagramAttempts = 2;
+// A write that waited for the end of an outage must not delay the recovery from the next loss as long.
+constexpr Duration kMaxPeakLatency = std::chrono::seconds(1);
 
 WriteRequest make_request(const WriteSource& source, Duration now, std::vector<RowWrite> writes) {
   return {.operation = source.get_operation(),
@@ -283,8 +285,9 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
   if (entry == writes_.end()) return;
   Write& write = entry->second;
   if (result.code == ReplyCode::kOk) {
-    if (write.source->get_id_count() == 1)
-      peak_latency_ = std::max(now - write.send_time, peak_latency_ - peak_latency_ / 8);
+    if (write.source->get_id_count() == 1) {
+      peak_latency_ = std::clamp(now - write.send_time, peak_latency_ - peak_latency_ / 8, kMaxPeakLatency);
+    }
     if (write.attempt_count == 1)
       get_window(*write.source).record_completion(*write.source, now, now - write.send_time);
     return complete_write(entry, {}, result.version);

@@ -41,6 +41,24 @@ TEST_F(DatagramWrites, UseTheStreamIfNoDatagramPasses) {
   EXPECT_EQ(get_probe_count("client.write_datagram_repeated"), 2);
 }
 
+TEST_F(DatagramWrites, AreRepeatedSoonAfterAnOutageDelayedAnEarlierWrite) {
+  start_with_timing({});
+  cluster_->world.metadata.is_available = false;
+  for (const Position holder : get_holders(kRow)) {
+    const ServerId server = cluster_->get_view(0).members[holder].server;
+    if (server != get_plain_server(kRow)) cluster_->servers[server].pause();
+  }
+  const PendingCall delayed_add = start_write(WriteKind::kAdd, {kRow});
+  // The replies to these reads keep the client from closing its connection to the primary.
+  for (int second = 0; second < 15; ++second, run_for(1s)) read_row(kRow);
+  std::ranges::for_each(cluster_->servers, &Node::resume);
+  cluster_->world.metadata.is_available = true;
+  ASSERT_EQ(wait_for_call(delayed_add), ErrorCode::kOk);
+  run_for(5s);
+  lose_frames(MessageType::kWriteRequest, 1);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow}, 0, 3s)), ErrorCode::kOk);
+}
+
 TEST_F(DatagramWrites, ReportARejectionIfEveryAttemptGetsOne) {
   start_with_timing({.lag_timeout = 1s});
   // A rejection waits for the leader, so the client repeats the request meanwhile.
