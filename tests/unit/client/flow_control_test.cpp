@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/flow/congestion_window.h"
+#include "client/read/read_batch.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace batchstore::client {
@@ -38,6 +39,11 @@ class FlowControl : public ScriptedCluster {
   }
 };
 
+class CachedFlowControl : public ScriptedCluster {
+ protected:
+  void SetUp() override { start_client({}, 500); }
+};
+
 TEST_F(FlowControl, CountsALookupUntilItsRowsArrive) {
   for (int index = 0; index < 3; ++index) start_lookup(make_id_range(64));
   const auto plans = network_.take_messages<PlanRequest>();
@@ -71,6 +77,42 @@ TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
   start_lookup(make_id_range(50'000), 100s);
   const size_t row_count = serve_windows(6, 120ms);
   EXPECT_GE(serve_windows(3, 120ms + 200ms), row_count);
+}
+
+// Each owner is in its own size class. Its two plans start with rows that the waiter needs, and never
+// complete.
+TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheCache) {
+  constexpr size_t kSharedRowsPerPlan = 32;
+  std::vector<int64_t> waiter_ids;
+  int64_t first_id = 0;
+  for (const int64_t id_count : {300, 3000}) {
+    std::vector<int64_t> ids(id_count);
+    std::iota(ids.begin(), ids.end(), std::exchange(first_id, first_id + id_count));
+    start_lookup(ids);
+    for (const size_t offset : {0, 64})
+      std::ranges::copy(std::span(ids).subspan(offset, kSharedRowsPerPlan), std::back_inserter(waiter_ids));
+  }
+  waiter_ids.push_back(first_id);
+  start_lookup(waiter_ids);
+  std::vector<Sent<ReadRequest>> reads;
+  for (const auto& plan : network_.take_messages<PlanRequest>()) {
+    if (plan.message.items.empty()) {
+      refuse_plan(plan, ReplyCode::kBusy);  // Validates the waiter's rows, but does not grow its window.
+    } else {
+      std::ranges::copy(answer_plan(plan), std::back_inserter(reads));
+    }
+  }
+  run_for(200us);
+  std::ranges::copy(network_.take_messages<ReadRequest>(), std::back_inserter(reads));
+  ASSERT_TRUE(network_.take_messages<PlanRequest>().empty());
+  for (auto& read : reads) {
+    std::erase_if(read.message.items,
+                  [](const ReadItem& item) { return get_tag_read_index(item.tag) >= kSharedRowsPerPlan; });
+  }
+  answer_reads(reads);
+  run_for(6ms);
+  const auto is_last_step = [](const Sent<PlanRequest>& plan) { return plan.message.items.size() == 1; };
+  EXPECT_EQ(std::ranges::count_if(network_.take_messages<PlanRequest>(), is_last_step), 1);
 }
 
 TEST_F(FlowControl, SmallLookupDoesNotWaitBehindALargeOne) {
