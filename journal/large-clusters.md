@@ -66,6 +66,9 @@ smoothing returned and loans were bounded by the hot reads. It completed 90.6% o
 7.3% of the lookups were late in every interval, which is 7 of the 96 workers. Clients choose gateways at random, and the mean gateway, with 3 workers, takes 59% of its core.
 So I infer that one gateway had 7 workers and was saturated. That run did not yet print the busiest gateway; in a small cluster with the same workers and gateways, it had twice the mean.
 
+With 320 workers, on the final code of these changes, the same command **passes**: 90.9% of the roofline with a p50 of 16.8 rounds, a p99 of 25.3 and no refusal, in one run of 13 minutes.
+The busiest leader took 88% of its core, and the busiest gateway 95% against a mean of 63%. That supports the inference: random choice needs about ten clients per gateway.
+
 Without `--warmup-load`, the loads overload the hottest leader for 600 rounds. The backlog peaked at 400 rounds, and the latency was still falling at 1,100.
 
 ## Bursts through gateways
