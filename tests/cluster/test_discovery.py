@@ -1,7 +1,5 @@
 """A client's file only finds the cluster."""
 
-import socket
-
 import batchstore
 import numpy as np
 import tomllib
@@ -33,8 +31,8 @@ def test_a_minimal_file_or_one_with_another_code_reads_the_same_rows(cluster):
 def test_a_running_client_uses_a_spare_that_its_file_lacks(start_cluster):
     cluster = start_cluster(7)
     table = write_items(cluster)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    # Any client's UDP socket could take an ephemeral port.
+    address = cluster.get_node("server-0")["address"].replace("127.0.0.1", "127.0.0.2")
     cluster.run_command("down")
     with cluster.cluster_file.open("a") as file:
         file.write(f'[[servers]]\nname = "new"\naddress = "{address}"\n')
