@@ -27,11 +27,12 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   has_read_budget_ = plan.round_duration != Duration{};
   if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
-  // Jitter grows with the length of the path, and must not count as a queue.
-  const Duration target_delay =
-      std::max({kTargetQueueDelay, kLatencyBoundRounds * plan.round_duration, 2 * base_latency});
+  const Duration queue_target =
+      std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * plan.round_duration), plan.timeout / 4);
   return {.plan_queue_delay = plan.latency - plan_base_.get_value(),
-          .target_delay = std::min(target_delay, plan.timeout / 4),
+          // Jitter grows with the length of the path, and must not count as a queue.
+          .target_delay = std::clamp(2 * base_latency, queue_target, plan.timeout / 4),
+          .loss_margin = 2 * queue_target,
           .max_window_factor = compute_window_factor(
               plan.backlog, (plan.is_bulk ? kBulkBacklogRounds : kTargetBacklogRounds) * plan.round_duration,
               base_latency),

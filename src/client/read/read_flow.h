@@ -11,6 +11,8 @@ namespace batchstore::client {
 struct PlanTiming {
   Duration plan_queue_delay{};  // Of the plan itself.
   Duration target_delay{};
+  // From a late read to a lost one. It ignores the base latency, whose only sample may span a takeover.
+  Duration loss_margin{};
   double max_window_factor = 0;  // What the plan's backlog allows.
   size_t read_count = 0;
   size_t row_count = 0;     // Cache hits included.

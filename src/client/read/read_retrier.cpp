@@ -21,7 +21,7 @@ Duration apply_backoff(const ReadBatch& batch, Duration timeout) {
 
 // Under overload the windows keep the queues at the target delay, which must not look like a loss.
 Duration compute_loss_timeout(const ReadBatch& batch) {
-  return apply_backoff(batch, get_hedge_delay(batch) + 2 * batch.plan.timing.target_delay);
+  return apply_backoff(batch, get_hedge_delay(batch) + batch.plan.timing.loss_margin);
 }
 
 }  // namespace

@@ -230,8 +230,11 @@ bool GroupWriter::try_send_datagram(const Write& write, ServerId server, const R
          network.try_send_datagram(connection, {&frame, 1}, Urgency::kDeferrable);
 }
 
+// An attempt can wait three times: for two datagrams, and for their answers after a refusal. However slow
+// earlier writes were, that leaves the call over a third of its time.
 Duration GroupWriter::get_loss_timeout(const Write& write) const {
-  return (WriteWindow::kTargetDelay + 2 * peak_latency_) * (write.repeat_count == 0 ? 1 : 2);
+  return std::min((WriteWindow::kTargetDelay + 2 * peak_latency_) * (write.repeat_count == 0 ? 1 : 2),
+                  (write.source->get_call().get_deadline() - context_.runtime.get_time()) / 4);
 }
 
 // Under overload a datagram is late and not lost, so the first repetition opens no stream either.

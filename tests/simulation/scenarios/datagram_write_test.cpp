@@ -59,6 +59,12 @@ TEST_F(DatagramWrites, AreRepeatedSoonAfterAnOutageDelayedAnEarlierWrite) {
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow}, 0, 3s)), ErrorCode::kOk);
 }
 
+TEST_F(DatagramWrites, ReachTheStreamWithinAShortTimeout) {
+  start_with_timing({});
+  cluster_->world.links.get_options().datagram_loss_probability = 1;
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow}, 0, 600ms)), ErrorCode::kOk);
+}
+
 TEST_F(DatagramWrites, ReportARejectionIfEveryAttemptGetsOne) {
   start_with_timing({.lag_timeout = 1s});
   // A rejection waits for the leader, so the client repeats the request meanwhile.

@@ -79,6 +79,13 @@ TEST_F(FlowControl, JitterOnASlowPathDoesNotShrinkTheWindow) {
   EXPECT_GE(serve_windows(3, 120ms + 200ms), row_count);
 }
 
+TEST_F(FlowControl, SlowFirstPlanDoesNotDelayTheDetectionOfALoss) {
+  const auto get_loss_margin = [](Duration latency) {
+    return ReadFlow(64).record_plan({}, {.latency = latency, .timeout = 5s}).loss_margin;
+  };
+  EXPECT_EQ(get_loss_margin(500ms), get_loss_margin(1ms));
+}
+
 // Each owner is in its own size class. Its two plans start with rows that the waiter needs, and never
 // complete.
 TEST_F(CachedFlowControl, LookupAdvancesWhenTheRowsThatFillItsWindowArriveInTheCache) {
