@@ -614,3 +614,47 @@ Other jobs shared the machine, and the load average reached 250, so the runs say
 Of 57 scripts that reproduce earlier defects, 50 passed at bd0ef7d. The other seven gave no result. Four lacked QEMU, TensorFlow, Accelerate or
 Lightning, and two inspect the wheel but got a development build. One could not pause a snapshot's creator before the publication, which no longer
 waits for the creator; `test_client_faults.py` covers that defect. The seven overload scripts did not run.
+
+## The third check of version 0.5.0
+
+It covers the changes from d08fc95 to 1f80270: single-row writes as datagrams, their pacing, idle groups, and the scheduler's loans.
+
+| new mechanism | new test | planted bug that it detects |
+|---|---|---|
+| A client repeats a write's datagram | `test_a_repeated_write_datagram_applies_once` | Two attempts in one batch both apply |
+| A primary paces single-row batches | `test_paced_writes_apply_once_across_a_takeover` | A crash when a batch must wait over 20 ms, which shows only that the pacer acts |
+| An idle group skips heartbeats | `test_an_idle_group_keeps_its_healthy_nodes_and_replaces_paused_ones` | The witnesses are skipped too, and for 20 s |
+
+The first version of each test missed its bug. A client's statistics showed no retry before the call ended, and one slow write lengthens the client's
+next loss timeout, so each case now has a timed pause and a new client. The recorder alone writes too little to one primary to be paced. With the quick
+scale's timing, a group is idle only 9.5 s after its last view.
+
+### Findings
+
+| # | symptom | cause | outcome |
+|---|---|---|---|
+| 32 | By reading, then in the simulator: after an outage of 15 s, one lost datagram failed a write on a healthy cluster with an unknown outcome. | The loss timeout was twice the peak write latency, without a bound, and only successful writes lowered the peak. It also delayed the request for a new view. | Fixed: the peak is at most 1 s. `AreRepeatedSoonAfterAnOutageDelayedAnEarlierWrite` failed before. |
+| 33 | In its first run at full scale, `test_no_hot_copy_or_cached_row_outlasts_a_restore` timed out waiting for a hot copy. | Its lookups had 64 repeats, which is t there. They take all 225 members in one round, and leave none for a load. A lone client got no copy in 3 s, also with 0.4.0, and over 100,000 copy reads with 512 repeats. | The test was wrong. It uses 8t repeats, which is still 64 at the quick scale, and passes at both. Nobody else has checked this change. |
+| 34 | After a crash of all nodes at full scale, the worst lookups took 44 and 49 s, against 22 and 27 s at eab73f1. | Not established. Other jobs shared the machine. | Open. No call failed, but their timeout was 120 s and the default is 30 s. |
+
+### Runs
+
+No run had a wrong or stale row, a lost write or a budget violation. The test suite and the simulator shared the machine, and the load average
+reached 440, so the runs say nothing about latency.
+
+| scale | commit | result |
+|---|---|---|
+| Quick, with two gateways | 1f80270 | All 72 passed, in 182 s. |
+| Full | 1f80270 | 19 of the 77 ran, once each. 18 passed, with 975,625 recorded row operations, and one revealed finding 33. They include the three new tests, 24 killed and paused servers, killed and paused leaders, gateways during takeovers, skipped holders, hot copies, the host cache, snapshots, restores, a crash of all nodes, a spike and a rolling restart. |
+
+### Replaced tests
+
+| change | verdict |
+|---|---|
+| `WindowGrowsOnASlowPathAndShrinksWhenQueuesForm`: a queue of 960 ms instead of 400 | Weaker by design: the old input leaves 128 rows after 10 round trips, and 64 after 13. The fast-path test keeps the old queue and limits. **By calculation, a target of four path latencies passed too; the old input is restored, with 13 round trips.** |
+| `ReturnThePlansOfALookupTogether`: the gateway pauses while the requests arrive | As strict. One leader is still 2 ms late, and the limit is still 0.5 ms. |
+| `LazyConnectionTest`: a hello timeout of an hour, or 1 ms | As strict, and the case of a rejected datagram gained an assertion. The default of 50 ms is no longer used there. |
+| `Loans`: no loan at 49% instead of 60% | As strict. The threshold fell from 70% to 50%. |
+| The simulator duplicates no datagram of a write request or reply | As strict. They used streams before, and `AcceptsReorderingAcrossKeysButNoReplay` tests the transport's guarantee. |
+| The wheel's library and symbol checks | Stricter: source installs get them too. |
+| The suspicion's duration, `ADelayedLoanFreesNoGrantedRound`, the planted bug `keep_lent_rounds`, the added spare's address | As strict. The assertions are unchanged. |

@@ -70,6 +70,7 @@ def test_no_hot_copy_or_cached_row_outlasts_a_restore(new_run: FaultRun) -> None
     uncached_table = reader.open_table("items")
     table.put([0], np.ones((1, 4)))
     table.create_snapshot("ones")
+    repeated_ids = [0] * 8 * cluster.parameters["t"]  # t repeats would leave no round for a copy's load.
 
     def check_hot_row(expected_value: int) -> None:
         expected_count = cluster.sum_group_counters("copy_reads") + COPY_READ_COUNT
@@ -77,7 +78,7 @@ def test_no_hot_copy_or_cached_row_outlasts_a_restore(new_run: FaultRun) -> None
         def read_row() -> bool:
             assert (table.get([0]) == expected_value).all()
             for _ in range(10):
-                assert (uncached_table.get([0] * 64) == expected_value).all()
+                assert (uncached_table.get(repeated_ids) == expected_value).all()
             return cluster.sum_group_counters("copy_reads") >= expected_count
 
         wait_until(read_row, "hot copies serve reads")
