@@ -617,7 +617,7 @@ waits for the creator; `test_client_faults.py` covers that defect. The seven ove
 
 ## The third check of version 0.5.0
 
-It covers the changes from d08fc95 to 1f80270: single-row writes as datagrams, their pacing, idle groups, and the scheduler's loans.
+It covers the changes from d08fc95 to 053ea79: single-row writes as datagrams, their pacing, idle groups, and the scheduler's loans.
 
 | new mechanism | new test | planted bug that it detects |
 |---|---|---|
@@ -645,6 +645,7 @@ reached 440, so the runs say nothing about latency.
 | scale | commit | result |
 |---|---|---|
 | Quick, with two gateways | 1f80270 | All 72 passed, in 182 s. |
+| Quick, with two gateways | 053ea79, which shortens the loss timeouts | All 72 passed, in 152 s. It did not run at full scale. |
 | Full | 1f80270 | 19 of the 77 ran, once each. 18 passed, with 975,625 recorded row operations, and one revealed finding 33. They include the three new tests, 24 killed and paused servers, killed and paused leaders, gateways during takeovers, skipped holders, hot copies, the host cache, snapshots, restores, a crash of all nodes, a spike and a rolling restart. |
 
 ### Replaced tests
