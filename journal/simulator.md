@@ -171,3 +171,12 @@ Seeds 4000000 to 4099999. In 4088014 a server stopped on a full disk; see [full 
 | `copy.loaded_in_other_group` | Seeds with several groups have a reader of hot rows more often | 14, 22 |
 
 Five optional probes that at least 20 seeds reached became required. At that rate, 500 seeds miss a probe once in 24,000 runs.
+
+## Loss timeouts that outlasted their calls
+
+Four of seeds 9100000 to 9199999 failed at 1f80270, each with a call that timed out under survivable faults. None returned a wrong answer.
+
+| seeds | cause | fix |
+|---|---|---|
+| 9125756, 9138794, 9179144 | A single-row write waited 1 s and 2 s for two lost datagrams, and after a refusal 2 s for their answers. Its timeout was 5 s. The third seed was not traced, and passes with the fix. | Each wait is at most a quarter of the remaining time. An eighth repeated too many writes under overload: 83% of the capacity. |
+| 9178014 | A client's first plan spanned a takeover, so its base latency was 0.5 s. The target delay had just been made to follow that, and the loss timeout followed the target: 3.3 s. | The loss timeout ignores the base latency again. The hedge delay in it already covers the path. |
