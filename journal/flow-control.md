@@ -178,3 +178,33 @@ The lone client's loss was mostly LTO. With it on both sides, in three alternati
 | 65,536 | 1,194, 833, 1,277 | 1,187, 1,159, 981 |
 
 A single row takes about 0.1 ms longer. A trace of the system calls showed the same hops, and no cause.
+
+## The scale model at 17fad2f
+
+A tenth of the reference load on one 32-core AMD EPYC VM: 500 symbols/s per server, so a bound of 100 ms, 150,000 rows/s at Zipf 1.1,
+200 updates/s on the same hot rows, and no cache. Every case starts with new clients.
+
+    benchmarks/scale_model.py updates reference caches overload --seconds 7
+
+Each cell is the range of three runs on disk, in which commit 17fad2f alternated with release 0.4.0. Completed rows/s leave out the first 2 s, except at
+290,000, which is a whole trace of 12 s. Calls time out after 5 s. No row was wrong or stale.
+
+| offered rows/s | version | completed, thousands | p50, ms | p99, ms | write p99, ms | failed lookups |
+|---|---|---:|---:|---:|---:|---:|
+| 150,000 | 0.5.0 | 151 | 20 to 21 | 33 to 34 | 115 to 151 | 0 |
+| | 0.4.0 | 151 | 6 to 8 | 42 to 78 | 199 to 469 | 0 |
+| 290,000, 90% of the token roofline | 0.5.0 | 288 | 24 to 26 | 40 to 72 | 197 to 1,229 | 0 |
+| | 0.4.0 | 43 to 45 | timeout | timeout | over 4,500 | about 43,000 |
+| 600,000 | 0.5.0 | 282 to 318 | 3,129 to 3,752 | timeout | 614 to 1,778 | 9,357 to 13,111 |
+| | 0.4.0 | 151 to 218 | over 4,800 | timeout | 1,573 to 2,474 | 28,989 to 46,446 |
+| 800,000, a cache per 8 workers | 0.5.0 | 785 to 848 | 34 to 643 | 840 to 2,376 | 1,188 to 2,540 | 0 |
+| | 0.4.0 | 639 to 728 | 1,729 to 2,146 | 3,015 to 3,555 | 1,278 to 1,532 | 0 to 4 |
+
+The first two loads meet the bound, but 290,000 has collapsed on a VM whose host withheld CPU time. The median includes the wait for a gateway's tick and a
+server's [polling tick](../docs/formats/wire.md#datagrams). The caches start empty.
+
+| CPU time of all processes | 0.5.0 | 0.4.0 |
+|---|---:|---:|
+| Per row at 150,000 rows/s, updates included, µs | 89 to 108 | 134 to 143 |
+| Per update without lookups, ms | 28 to 31 | 42 to 47 |
+| Per idle server, ms/s | 2.2 to 2.3 | 2.6 to 3.0 |

@@ -83,3 +83,36 @@ with clock offsets measured to within 7 ms.
 
 At an MTU of 1,500, 48 servers of `simplex15` on 24 VMs serve 150,000 rows/s with a p99 of 40 ms (37 to 41), at the earlier commit d5abd8d. Version 0.3.0 has
 45 ms (33 to 45), and the floor 24 ms (21 to 26).
+
+## Bound by CPU
+
+No read budget and no cache, uniform ids in a closed loop, on loopback on an idle 32-core AMD EPYC VM. Lookups of 4,096
+ids use 32 workers, and those of 65,536 ids use 16. CPU time is that of the clients and all nodes. The reference is
+480 Valkey 9.1 processes from conda-forge with a pipelined native client, with and without TLS. Rows have 4 KiB, and each worker has
+one lookup in flight. Each cell is the median and range of three alternating passes; ratios are taken within a pass. No row
+was wrong or stale.
+
+    benchmarks/report.py --suite cpu --rows 50000 --trial-seconds 1.5 --repeats 3 --results-directory DIRECTORY
+
+| ids | encrypted | million rows/s | CPU µs per row | Valkey | rows per CPU-second, against Valkey |
+|---:|---|---:|---:|---:|---:|
+| 64 | no | 0.82 (0.80 to 0.85) | 37.6 (35.9 to 37.7) | 49.0 (45.7 to 51.2) | 1.30 (1.27 to 1.36) |
+| 64 | yes | 0.62 (0.62 to 0.68) | 47.7 (44.8 to 48.8) | 72.9 (70.2 to 76.7) | 1.57 (1.53 to 1.57) |
+| 4,096 | no | 3.32 (3.16 to 3.39) | 9.2 (9.0 to 9.6) | 14.0 (13.4 to 15.9) | 1.53 (1.49 to 1.66) |
+| 4,096 | yes | 2.34 (2.29 to 2.40) | 13.0 (12.8 to 13.4) | 24.6 and 25.2, in two passes | 1.83 and 1.97 |
+
+- **Encryption** costs 25 to 30% more CPU time on 64 ids, and 36 to 49% on 4,096.
+- **Repeated ids** are read once by batchstore and each time by the Valkey client. In this small table they are 4% of 4,096 ids.
+- **The MTU matters.** Reads use [UDP](../docs/formats/wire.md#datagrams) only if a server's replies fit in one datagram. That is 15
+  rows of 4 KiB on loopback, 4 at an MTU of 9,000, and 3 at 1,500, so large lookups use TCP on a real network.
+
+## More servers
+
+These figures are from version 0.3.0, without hot copies. With them, [simulation](../docs/scheduler.md#goodput-in-simulated-time) gives 3.9 times at Zipf 1.1.
+The `scaling` suite of the [command above](../docs/performance.md#bound-by-tokens) uses 64 workers, rows of 512 B, no cache or updates, and
+timeouts four times the default. Four times the servers give 4.0 times the goodput on uniform ids, and 3.0 times at Zipf 1.1.
+
+| Goodput, rows/s | 480 servers | 1,920 servers |
+| --- | ---: | ---: |
+| simplex15,simplex15, Zipf 0 | 16,900 (16,900 to 16,900) | 67,300 (67,300 to 67,400) |
+| simplex15,simplex15, Zipf 1.1 | 17,900 (17,700 to 17,900) | 53,300 (53,200 to 53,400) |
