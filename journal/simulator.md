@@ -180,3 +180,10 @@ Four of seeds 9100000 to 9199999 failed at 1f80270, each with a call that timed 
 |---|---|---|
 | 9125756, 9138794, 9179144 | A single-row write waited 1 s and 2 s for two lost datagrams, and after a refusal 2 s for their answers. Its timeout was 5 s. The third seed was not traced, and passes with the fix. | Each wait is at most a quarter of the remaining time. An eighth repeated too many writes under overload: 83% of the capacity. |
 | 9178014 | A client's first plan spanned a takeover, so its base latency was 0.5 s. The target delay had just been made to follow that, and the loss timeout followed the target: 3.3 s. | The loss timeout ignores the base latency again. The hedge delay in it already covers the path. |
+
+Two more failed among the first 40,000 or fewer from 9200000, at 053ea79. Both failed at 1f80270 too.
+
+| seed | cause | fix |
+|---|---|---|
+| 9223288 | A client's first plan spanned a takeover, and was the first estimate of its reads' latency. So each lost hedge cost 1.25 s. | That estimate is at most the target queueing delay. |
+| 9218530 | With `eviction_timeout_ms` below `lag_timeout_ms`, a leader that had lost its input judged all members before it noticed that. With one more server down and one restarted, its successor could not cover three sets of holders. | A leader changes the view only if it has heard a majority within the shorter of both timeouts. |

@@ -172,7 +172,9 @@ bool Leader::needs_new_epoch() const {
 }
 
 void Leader::propose_view() {
-  if (!monitor_.hears_majority(context_.get_timing().lag_timeout) ||
+  // A leader that has lost its input must notice that before any member's timeout expires.
+  const Timing& timing = context_.get_timing();
+  if (!monitor_.hears_majority(std::min(timing.lag_timeout, timing.eviction_timeout)) ||
       writer_.get_phase() != ViewWriter::Phase::kIdle)
     return;
   GroupView view = policy_.choose_view(monitor_.make_membership_input());

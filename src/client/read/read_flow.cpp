@@ -25,7 +25,8 @@ PlanTiming ReadFlow::record_plan(Duration now, const PlanSample& plan) {
   plan_base_.add_sample(now, plan.latency);
   polling_period_ = plan.polling_period;
   has_read_budget_ = plan.round_duration != Duration{};
-  if (read_quantile_ == Duration{}) read_quantile_ = plan.latency;
+  // The first plan may have waited for a takeover.
+  if (read_quantile_ == Duration{}) read_quantile_ = std::min(plan.latency, kTargetQueueDelay);
   const Duration base_latency = plan_base_.get_value() + read_base_.get_value();
   const Duration queue_target =
       std::min(std::max(kTargetQueueDelay, kLatencyBoundRounds * plan.round_duration), plan.timeout / 4);
