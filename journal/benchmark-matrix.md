@@ -148,3 +148,19 @@ writes at the reference rate, so its p99 is that of the slowest two, and varies 
 
 Without other clusters, the customer's load of 12,000 rows/s at Zipf 1.1, with 16 updates/s on the hot rows, has a write p99 of
 21 ms (14 to 25; three runs of 15 s). One run with tenfold updates, at 16,800 rows/s, gave 64 ms.
+
+## Version 0.5.0 on a saturated machine
+
+The `tokens` suite ran once at 1f80270, while simulator seeds at the lowest priority and, at first, three other clusters kept every core busy. So these figures are not in the manual.
+
+| workload | default code: goodput, share of the roofline | `replica3` |
+|---|---|---|
+| Zipf 0 | 15,000, 78% | 19,100, 100% |
+| Zipf 1.1 | 25,700, 98% | 25,900, 99% |
+| Zipf 1.1, batch 8 | 18,900, 91% | 16,800, 81% |
+| Zipf 1.3, batch 1 | 17,400, 91% | 17,200, 90% |
+| Zipf 1.1, updates | 23,400, 89% | 25,700, 98% |
+| p99 of a burst on a cold row, ms | 94 | 510 |
+
+In the first minutes, at a load average of 1,900, five uniform trials had a p99 of over 30 s. Later trials passed at offered rates up to 35% above their goodput, which counts the time until the last
+lookup ends. So a few lookups were seconds late. Whether the machine or the flow controller delayed them is not known, and needs a run on an idle machine.
