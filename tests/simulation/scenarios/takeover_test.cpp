@@ -120,6 +120,17 @@ TEST_F(Takeover, FromALeaderThatHearsNoServerTakesOneTimeoutAndOneLease) {
             (timing.get_takeover_timeout() + timing.lease_duration + 3 * timing.heartbeat_interval) / 1ms);
 }
 
+TEST_F(Takeover, FromALeaderThatHearsNoServerIsPrecededByNoEviction) {
+  start_cluster({.timing = {.lag_timeout = 400ms, .eviction_timeout = 150ms, .lease_duration = 2s}});
+  write_row(WriteKind::kPut, kRow);
+  const Epoch term = cluster_->get_view(0).term;
+  const std::string leader = cluster_->find_leader(0)->get_name();
+  for (const ServerNode& server : cluster_->servers)
+    cluster_->world.links.block_link(server.get_name(), leader);
+  wait_until([&] { return cluster_->get_view(0).term != term; });
+  EXPECT_TRUE(std::ranges::all_of(cluster_->get_view(0).members, &Member::is_active));
+}
+
 TEST_F(Takeover, IsRepeatedIfTheSuccessorCrashesBeforeItsFirstFence) {
   start_cluster({});
   CoordinatorNode& leader = *cluster_->find_leader(0);

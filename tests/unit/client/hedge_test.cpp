@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/read/read_flow.h"
 #include "client/read/suspect_list.h"
 #include "unit/client/scripted_cluster.h"
 
@@ -67,6 +68,12 @@ TEST_F(Hedge, UsesTheReadablePositionsReadIndexAndPinsOfItsPlan) {
     answer_reads(hedges);
     run_for(get_suspicion_duration(Timing{}));
   }
+}
+
+TEST_F(Hedge, DelayIgnoresATakeoverDuringTheFirstPlan) {
+  ReadFlow flow(kMaxBudgetedPlanItems);
+  flow.record_plan(3s, {.latency = 3s, .timeout = 30s});
+  EXPECT_LT(flow.get_hedge_delay(), 500ms);
 }
 
 TEST_F(Hedge, KeepsTheServerExcludedBriefly) {
