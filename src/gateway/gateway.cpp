@@ -1,5 +1,7 @@
 #include "gateway/gateway.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "gateway/group_relay.h"
 #include "node/frame_guard.h"
 #include "protocol/gateway_messages.h"
@@ -57,7 +59,19 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
     const auto entry = std::ranges::lower_bound(served, group);
     if (groups_[group].is_served() == (entry != served.end() && *entry == group)) return;
     groups_[group].is_served() ? served.insert(entry, group) : served.erase(entry);
-    for (const auto& [connection, client] : clients_) client->send_now(health_);
+    for (const auto& [connection, client] : clients_) send_health(*client);
+  }
+
+  void send_health(gateway::ClientSession& client) {
+    health_.other_client_count =
+        preferring_clients_.size() - preferring_clients_.count(client.get_connection());
+    client.send_now(health_);
+  }
+
+  void handle_probe(ConnectionId connection, const GatewayProbe& probe) {
+    preferring_clients_.erase(connection);
+    if (preferring_clients_.size() < probe.client_count_limit) preferring_clients_.insert(connection);
+    send_health(*open_session(connection));
   }
 
   void schedule_send(const gateway::GroupRelay& group) {
@@ -109,8 +123,8 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
         return dispatch_message<ViewRequest>(
             frame, [&](const ViewRequest& request) { return handle_view_request(connection, request); });
       case MessageType::kGatewayProbe:
-        return dispatch_message<GatewayProbe>(frame,
-                                              [&](auto&) { open_session(connection)->send_now(health_); });
+        return dispatch_message<GatewayProbe>(
+            frame, [&](const GatewayProbe& probe) { handle_probe(connection, probe); });
       default:
         return dispatch_message<StatusRequest>(
             frame, [&](auto&) { send_message(context_.network, connection, get_status()); });
@@ -127,6 +141,7 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {
     for (gateway::GroupRelay& group : groups_) group.remove_client(connection);
     clients_.erase(connection);
+    preferring_clients_.erase(connection);
   }
 
   uint32_t index_;
@@ -136,6 +151,7 @@ class GatewayProcess final : public Gateway, private NetworkHandler {
   gateway::TickSchedule ticks_;
   uint64_t flight_ = 0;
   absl::btree_map<ConnectionId, std::shared_ptr<gateway::ClientSession>> clients_;
+  absl::flat_hash_set<ConnectionId> preferring_clients_;  // They rank this gateway first.
   std::deque<gateway::GroupRelay> groups_;
   std::unique_ptr<Timer> send_timer_ = context_.runtime.create_timer([this] { send_requests(); });
   std::unique_ptr<Timer> check_timer_ = context_.runtime.create_timer([this] { check_leaders(); });

@@ -79,12 +79,20 @@ void GatewayLink::run_check() {
   contact_gateways(now);
 }
 
+GatewayProbe GatewayLink::create_probe(const Gateway& gateway) const {
+  const Gateway& first = *ranking_[0];
+  if (&gateway == &first) return {.client_count_limit = UINT32_MAX};
+  const bool may_become_first =
+      !is_ranking_final_ && &gateway == ranking_[1] && first.health && gateway.rank.first == first.rank.first;
+  return {.client_count_limit = may_become_first ? first.health->other_client_count : 0};
+}
+
 void GatewayLink::send_probe(Gateway& gateway) {
   if (gateway.probe_deadline) return;
   gateway.probe_deadline =
       context_.runtime.get_time() + get_timeout() * (gateway.health ? 1 : kTimeoutsPerNewConnection);
   if (gateway.health && !gateway.probe_time) gateway.probe_time = context_.runtime.get_time();
-  gateway.peer.send(GatewayProbe{});
+  gateway.peer.send(create_probe(gateway));
   schedule_check(*gateway.probe_deadline);
 }
 
@@ -130,6 +138,14 @@ void GatewayLink::contact_gateways(Duration now) {
   }
 }
 
+void GatewayLink::finalize_ranking() {
+  if (ranking_[1]->health->other_client_count < create_probe(*ranking_[1]).client_count_limit) {
+    std::swap(ranking_[0]->rank, ranking_[1]->rank);
+    std::swap(ranking_[0], ranking_[1]);
+  }
+  is_ranking_final_ = true;
+}
+
 GatewayLink::Gateway* GatewayLink::find_best_gateway(Duration now) {
   const bool is_current_answering = current_ != nullptr && current_->is_answering();
   Gateway* best = nullptr;
@@ -159,7 +175,10 @@ void GatewayLink::choose_gateway(Duration now) {
       return schedule_check(*fallback_time_);
     BATCHSTORE_PROBE("client.bypassed_gateways");
   }
-  if (current_ != nullptr) current_->return_time = draw_move_time(kMaxMoveDelay);
+  if (current_ != nullptr) {
+    current_->return_time = draw_move_time(kMaxMoveDelay);
+    if (current_ != ranking_[0]) current_->peer.send(GatewayProbe{});  // It stops counting this client.
+  }
   current_ = best;
   uses_leaders_ = best == nullptr;
   ++selection_count_;
@@ -210,6 +229,7 @@ bool GatewayLink::on_peer_frame(PeerLink& peer, Bytes frame) {
     context_.reply_timeout.record_round_trip(context_.runtime.get_time() - *probe_time);
   gateway.health = std::move(health);
   gateway.has_failed = false;
+  if (ranking_.size() > 1 && &gateway == ranking_[1]) finalize_ranking();
   schedule_check(Duration{});
   choose_gateway(context_.runtime.get_time());
   update_routes();

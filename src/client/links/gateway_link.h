@@ -23,6 +23,7 @@ struct PlanRoute {
 
 // Each client ranks the gateways at random, those of its own host first. It uses the first that answers, and
 // keeps a connection to the next. So the clients of a failed gateway spread over all others, and return.
+// It swaps the first two once, if the second has fewer clients.
 class GatewayLink final : private PeerLink::Observer {
  public:
   // Called from the event loop, never inside a call to the link. The handlers return false if the message is
@@ -79,9 +80,11 @@ class GatewayLink final : private PeerLink::Observer {
   void watch_silence();
   void schedule_check(Duration time);
   void run_check();
+  GatewayProbe create_probe(const Gateway& gateway) const;
   void send_probe(Gateway& gateway);
   void check_silence(Duration now);
   void contact_gateways(Duration now);
+  void finalize_ranking();
   Gateway* find_best_gateway(Duration now);
   void choose_gateway(Duration now);
   Duration draw_move_time(Duration delay) const;
@@ -94,6 +97,7 @@ class GatewayLink final : private PeerLink::Observer {
   std::vector<Group*> groups_;
   std::deque<Gateway> gateways_;
   std::vector<Gateway*> ranking_;
+  bool is_ranking_final_ = false;
   Gateway* current_ = nullptr;
   uint64_t selection_count_ = 0;
   bool uses_leaders_ = true;               // If there is no current gateway.

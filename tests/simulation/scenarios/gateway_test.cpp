@@ -88,6 +88,23 @@ TEST_F(Gateways, SpareAStartingReaderMostCoordinators) {
   EXPECT_LE(coordinators.size(), 6);  // Of 16: the first search, and those of one group for the catalog.
 }
 
+// By random choice alone, the expected variance is 2.9.
+TEST_F(Gateways, ShareFewClientsEvenly) {
+  constexpr int kGatewayCount = 32;
+  constexpr int kMeanClientCount = 3;
+  start_gateways(kGatewayCount, size_t{kGatewayCount} * kMeanClientCount);
+  run_load(100ms);
+  std::map<std::string, int> client_counts;
+  for (const auto& [client, gateway] : routes_) ++client_counts[gateway];
+  double variance = 0;
+  for (const GatewayNode& gateway : cluster_->gateways) {
+    const int excess_count = client_counts[gateway.get_name()] - kMeanClientCount;
+    EXPECT_LE(excess_count, 2) << gateway.get_name();
+    variance += static_cast<double>(excess_count * excess_count) / kGatewayCount;
+  }
+  EXPECT_LT(variance, 1.5);
+}
+
 TEST_F(Gateways, AreDiscoveredOnlineAndPreferredOnTheClientsHost) {
   start_gateways(0, 12);
   ClusterConfig config = cluster_->config;
