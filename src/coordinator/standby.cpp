@@ -13,20 +13,23 @@ Standby::Standby(const CoordinatorContext& context,
       on_elected_(std::move(on_elected)),
       timer_(context.environment.runtime.create_timer([this] { run_tick(); })) {
   const auto& coordinators = context.environment.config.coordinators;
-  const auto rank = std::count_if(coordinators.begin(), coordinators.begin() + context.environment.index,
-                                  [&](const NodeConfig& node) { return node.group == context.get_group(); });
-  // Staggered, so that standbys rarely campaign together.
-  const Timing& timing = context.get_timing();
-  rank_delay_ = rank * timing.heartbeat_interval / 2;
-  silence_threshold_ = timing.get_takeover_timeout() + rank_delay_;
+  const auto rank = std::ranges::count(std::span(coordinators).first(context.environment.index),
+                                       context.get_group(), &NodeConfig::group);
+  rank_delay_ = rank * context.get_timing().heartbeat_interval / 2;
+  is_only_standby_ = std::ranges::count(coordinators, context.get_group(), &NodeConfig::group) == 2;
+}
+
+Duration Standby::get_campaign_delay() const {
+  return is_only_standby_ && find_newest_link().probe_reply.leader_stamp.term != 0 ? Duration{} : rank_delay_;
 }
 
 void Standby::handle_leader_closure() {
   if (missing_since_ || !timer_->is_set() || !has_leader_closed()) return;
   BATCHSTORE_PROBE("standby.leader_closed");
+  const Duration campaign_time = context_.get_time() + get_campaign_delay();
   // Counts the interval that rules out a pause of this machine as over.
-  missing_since_ = context_.get_time() + rank_delay_ - context_.get_timing().heartbeat_interval;
-  timer_->set_deadline(context_.get_time() + rank_delay_);
+  missing_since_ = campaign_time - context_.get_timing().heartbeat_interval;
+  timer_->set_deadline(campaign_time);
 }
 
 bool Standby::has_leader_closed() const {
@@ -48,7 +51,7 @@ void Standby::run_tick() {
   monitor_metadata_store();
   // The newest sample is up to one interval old.
   const bool is_suspicious =
-      get_leader_silence() > silence_threshold_ / 2 + interval ||
+      get_leader_silence() > context_.get_timing().get_takeover_timeout() / 2 + interval ||
       count_replies([&](const LeaderProbeReply& reply) { return is_successor_requested(reply); }) != 0;
   timer_->set_deadline(now + (is_suspicious ? interval / 2 : interval));
   missing_since_ = is_leader_missing() ? std::optional(missing_since_.value_or(now)) : std::nullopt;
@@ -108,14 +111,17 @@ bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
 }
 
 // Stamps are compared on the leader's clock, so a server that receives old messages late proves nothing.
-Duration Standby::get_leader_silence() const {
+const ServerLink& Standby::find_newest_link() const {
   const auto get_order = [&](ServerId server) {
     const ServerLink& link = context_.links.get_link(server);
     const LeaderStamp& stamp = link.probe_reply.leader_stamp;
     return std::tuple(link.has_replied, stamp.term, stamp.send_time);
   };
-  const ServerLink& link =
-      context_.links.get_link(std::ranges::max(context_.links.get_servers(), {}, get_order));
+  return context_.links.get_link(std::ranges::max(context_.links.get_servers(), {}, get_order));
+}
+
+Duration Standby::get_leader_silence() const {
+  const ServerLink& link = find_newest_link();
   const LeaderProbeReply& reply = link.probe_reply;
   if (!link.has_replied || reply.leader_stamp.term == 0 || is_successor_requested(reply))
     return Duration::max();
@@ -126,7 +132,8 @@ Duration Standby::get_leader_silence() const {
 // A leader with a saturated link still reaches some server. One that reaches only a minority reports itself
 // as isolated, which counts as silence.
 bool Standby::is_leader_missing() const {
-  const Duration timeout = silence_threshold_ + backoff_.get_delay(context_.get_time());
+  const Duration timeout = context_.get_timing().get_takeover_timeout() + get_campaign_delay() +
+                           backoff_.get_delay(context_.get_time());
   const bool is_silent = get_leader_silence() >= timeout;
   const auto is_missing = [&](const LeaderProbeReply& reply) {
     return (is_silent && reply.leader_silence >= timeout) || is_successor_requested(reply);

@@ -27,6 +27,10 @@ class Standby {
   size_t count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> predicate) const;
   bool is_successor_requested(const LeaderProbeReply& reply) const;
   bool has_leader_closed() const;
+  // Staggers the coordinators that may campaign together.
+  Duration get_campaign_delay() const;
+  // Returns the link whose server has received the leader's newest message.
+  const ServerLink& find_newest_link() const;
   // Returns the time since any server received the leader's newest message, less its takeover_margin.
   Duration get_leader_silence() const;
   bool is_leader_missing() const;
@@ -39,7 +43,7 @@ class Standby {
   absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected_;
   std::unique_ptr<Timer> timer_;
   Duration rank_delay_;
-  Duration silence_threshold_;
+  bool is_only_standby_;  // While the group has a leader.
   TakeoverBackoff backoff_{context_.get_timing().lease_duration};
   MetadataMonitor metadata_monitor_{context_};
   size_t probe_cursor_ = 0;
