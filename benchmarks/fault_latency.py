@@ -27,6 +27,7 @@ class Case:
     leader_signal: signal.Signals | None = None  # Sent halfway through the servers.
     seconds: int = 6
     load_factor: int = 1
+    restarts_cluster: bool = False  # Kills all nodes, and starts them again at once.
 
 
 CASES = {
@@ -39,6 +40,7 @@ CASES = {
     "kill_leader_among_pauses": Case(signal.SIGSTOP, 0.15, signal.SIGKILL),
     "overload": Case(load_factor=3),
     "pause_leader": Case(leader_signal=signal.SIGSTOP),
+    "restart": Case(seconds=8, restarts_cluster=True),
 }
 
 
@@ -67,6 +69,8 @@ class Cluster:
 
 def list_faults(case: Case, status: Result, fault_limit: int) -> list[tuple[float, Result, signal.Signals]]:
     """Returns each fault's offset in seconds, node and signal, in order."""
+    if case.restarts_cluster:
+        return [(0, node, signal.SIGKILL) for node in status["nodes"]]
     nodes = [node for node in status["nodes"] if node.get("group") == 0]
     faults = []
     if case.server_signal:
@@ -117,6 +121,8 @@ def measure_case(cluster: Cluster, case: Case, fault_limit: int) -> str:
             for offset_seconds, node, signal_number in faults:
                 time.sleep(max(0, start_time + FAULT_DELAY_SECONDS + offset_seconds - time.time()))
                 os.kill(node["pid"], signal_number)
+            if case.restarts_cluster:
+                cluster.run_command("up")
             report = json.loads(bench.communicate()[0])
             eviction_count = (
                 count_evictions(cluster.get_status()) - count_evictions(status) if not faults else "-"
@@ -125,7 +131,8 @@ def measure_case(cluster: Cluster, case: Case, fault_limit: int) -> str:
             for _, node, signal_number in faults:
                 if signal_number == signal.SIGSTOP:
                     os.kill(node["pid"], signal.SIGCONT)
-    if killed_names := [node["name"] for _, node, signal_number in faults if signal_number == signal.SIGKILL]:
+    killed_names = [node["name"] for _, node, signal_number in faults if signal_number == signal.SIGKILL]
+    if killed_names and not case.restarts_cluster:
         cluster.run_command("start-node", *killed_names)
     cluster.wait_until_healthy()
     return f"{describe_report(report)} {eviction_count}"
