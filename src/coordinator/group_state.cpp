@@ -119,10 +119,9 @@ bool GroupState::can_open(Duration now) const {
   const auto is_awaited = [](const MemberSession& session) {
     return session.connection != 0 && session.reply.epoch == 0;
   };
-  return now - start_time >= config.timing.lag_timeout ||
-         (recovery.get_uncovered_classes().empty() &&
-          std::cmp_less_equal(std::ranges::count_if(sessions, is_awaited),
-                              classes.get_parameters().fault_limit));
+  return !awaits_first_replies(now) || (recovery.get_uncovered_classes().empty() &&
+                                        std::cmp_less_equal(std::ranges::count_if(sessions, is_awaited),
+                                                            classes.get_parameters().fault_limit));
 }
 
 LogUpdate GroupState::take_log_update(Position position) {

@@ -60,6 +60,9 @@ struct GroupState {
   // Aborts unless the invariants that the leader can see hold.
   void check_invariants() const;
 
+  bool awaits_first_replies(Duration now) const {
+    return phase == LeaderPhase::kFencing && now - start_time < config.timing.lag_timeout;
+  }
   bool can_open(Duration now) const;
   bool is_leading(Duration now) const { return phase == LeaderPhase::kOpen && quorum.has_lease(now); }
   // Returns whether a member's retained deltas or the unstable commits are at their limit.

@@ -19,6 +19,12 @@ bool has_server(const GroupView& view, ServerId server) {
 
 }  // namespace
 
+MembershipPolicy::MembershipPolicy(const GroupState& group)
+    : group_(group), drained_(group.view.drained), positions_(group.view.members.size()) {
+  for (const Position position : group.view.get_lagging_positions())
+    positions_[position].last_lag_time = group.start_time;
+}
+
 void MembershipPolicy::set_drained(ServerId server, bool is_drained) {
   std::erase(drained_, server);
   if (is_drained) drained_.insert(std::ranges::lower_bound(drained_, server), server);
@@ -29,7 +35,9 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   ++view.epoch;
   view.drained = drained_;
   demote_old_disks(view);
-  remove_members(view, input);
+  // Members that have not reported count against the eviction limit. A failed one would become unreachable
+  // instead of out, which stops the writes and roll-forwards of its rows.
+  if (!group_.awaits_first_replies(input.now)) remove_members(view, input);
   for (Position position = 0; position < view.members.size(); ++position) {
     if (view.members[position] == group_.view.members[position]) add_member(view, position, input);
     update_lag_flag(view.members[position], position, input.now);

@@ -15,8 +15,7 @@ struct MembershipInput {
 
 class MembershipPolicy {
  public:
-  explicit MembershipPolicy(const GroupState& group)
-      : group_(group), drained_(group.view.drained), positions_(group.view.members.size()) {}
+  explicit MembershipPolicy(const GroupState& group);
 
   // Returns the installed view with the next epoch and the changes that are due. Call once per heartbeat
   // interval, and write the result if it differs.

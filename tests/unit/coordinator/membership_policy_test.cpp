@@ -36,6 +36,15 @@ TEST_F(MembershipPolicyTest, IgnoresAFailureThatPrecedesTheEviction) {
   EXPECT_EQ(choose_view(make_range(0, 1)).members[0].state, MemberState::kOut);
 }
 
+TEST_F(MembershipPolicyTest, RemovesNoMemberWhileANewLeaderAwaitsItsFirstReplies) {
+  group_.incomplete = make_range(0, 14);
+  const MembershipInput input{
+      .now = group_.start_time, .failed = make_range(0, 1), .silent = make_range(0, 1)};
+  EXPECT_EQ(policy_.choose_view(input).members[0].state, MemberState::kInSync);
+  add_reports(make_range(1, 14));
+  EXPECT_EQ(policy_.choose_view(input).members[0].state, MemberState::kOut);
+}
+
 TEST_F(MembershipPolicyTest, CountsMembersThatLackSymbolsTowardsTheEvictionLimit) {
   add_reports(make_range(0, 14));
   report_progress(make_range(1, 9), {.lacks_symbols = true});
