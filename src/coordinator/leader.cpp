@@ -132,6 +132,7 @@ void Leader::apply_events() {
   send_heartbeats(has_new_view ? group_.active | group_.unreachable : outdated_members);
   commits_.retry_deferred_units(group_);
   confirmer_.release_requests();
+  dispatcher_.resume_planning();
   // Waiting for a tick would lengthen the write pause of a snapshot or restore.
   const Catalog& catalog = context_.catalog.get_catalog();
   if (catalog.generation != group_.tables.get_catalog().generation &&
@@ -350,6 +351,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
     case MessageType::kCommitRequest:
       return dispatch_message<CommitRequest>(frame, [&](auto& request) {
         commits_.handle_request(group_, group_.sessions[*position].connection, std::move(request));
+        dispatcher_.resume_planning();
       });
     case MessageType::kHeartbeatReply:
       return dispatch_message<HeartbeatReply>(frame,

@@ -146,15 +146,25 @@ void PlanDispatcher::enqueue_request(Session& session, std::unique_ptr<Request> 
   waiting_item_count_ += request->task.request.items.size();
   ++session.waiting_count;
   waiting_requests_.push_back(std::move(request));
-  if (round_timer_->is_set()) return;
+  resume_planning();
+}
+
+void PlanDispatcher::resume_planning() {
+  if (round_timer_->is_set() || waiting_requests_.empty()) return;
   round_timer_->set_deadline(round_duration_ *
                              static_cast<int64_t>(plans_.get_round(context_.get_time()) + 1));
+}
+
+// A plan without the closed rows would cost their clients retries and a backoff. These are the recently
+// written rows, so under skew nearly every lookup has one.
+bool PlanDispatcher::can_plan_next_request() const {
+  return !waiting_requests_.empty() && !plans_.awaits_recovery(waiting_requests_.front()->task);
 }
 
 void PlanDispatcher::plan_waiting_requests() {
   planned_tasks_.clear();
   answered_sessions_.clear();
-  for (size_t item_count = 0; item_count < kMaxItemsPerTurn && !waiting_requests_.empty();
+  for (size_t item_count = 0; item_count < kMaxItemsPerTurn && can_plan_next_request();
        waiting_requests_.pop_front()) {
     std::unique_ptr<Request>& request = waiting_requests_.front();
     const std::shared_ptr<Session> session = request->session.lock();
@@ -166,7 +176,7 @@ void PlanDispatcher::plan_waiting_requests() {
     --session->waiting_count;
     session->answers.push_back(std::move(request));
   }
-  if (!waiting_requests_.empty()) round_timer_->set_deadline(Duration{});
+  if (can_plan_next_request()) round_timer_->set_deadline(Duration{});
   if (planned_tasks_.empty()) return;
   const Round round = plans_.plan_tasks(planned_tasks_);
   for (Session* session : answered_sessions_) {

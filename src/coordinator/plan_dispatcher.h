@@ -19,6 +19,8 @@ class PlanDispatcher {
   // Returns false if the frame is malformed.
   bool handle_frame(ConnectionId connection, Bytes frame);
   void remove_connection(ConnectionId connection) { sessions_.erase(connection); }
+  // Call when rows may have opened, and once per heartbeat interval.
+  void resume_planning();
   // Tells every connection that the term is over.
   void end_sessions();
 
@@ -61,6 +63,7 @@ class PlanDispatcher {
   void lose_batch(Session& session, const UnconfirmedBatch& batch);
   void lose_request(Session& session, std::unique_ptr<Request> request);
   void enqueue_request(Session& session, std::unique_ptr<Request> request);
+  bool can_plan_next_request() const;
   void plan_waiting_requests();
   void send_answers(Session& session, Round round);
   void send_batch(Session& session, Round round);

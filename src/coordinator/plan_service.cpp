@@ -114,14 +114,23 @@ Round PlanService::plan_tasks(std::span<PlanTask* const> tasks) {
   return get_round(start_time);
 }
 
+bool PlanService::is_row_closed(TableId table, const PlanItem& item) const {
+  const RowClass row_class = item.pattern * context_.get_parameters().slot_count + item.slot;
+  return item.slot != kNoSlot && group_.recovery.is_closed({item.stripe, table, item.slot}, row_class);
+}
+
+bool PlanService::awaits_recovery(const PlanTask& task) const {
+  return group_.recovery.has_closed_rows() &&
+         context_.get_time() - group_.start_time < context_.get_timing().get_blocking_timeout() &&
+         std::ranges::any_of(task.request.items,
+                             [&](const PlanItem& item) { return is_row_closed(task.request.table, item); });
+}
+
 void PlanService::remove_closed_rows(PlanTask& task) const {
   PlanJob& job = task.job;
   auto grant = job.grants.begin();
   for (size_t index = 0; index < job.set_sizes.size(); ++index) {
-    const PlanItem& item = task.request.items[index];
-    const RowClass row_class = item.pattern * context_.get_parameters().slot_count + item.slot;
-    if (item.slot != kNoSlot &&
-        group_.recovery.is_closed({item.stripe, task.request.table, item.slot}, row_class)) {
+    if (is_row_closed(task.request.table, task.request.items[index])) {
       BATCHSTORE_PROBE("leader.undecided_row_held");
       grant = job.grants.erase(grant, grant + std::exchange(job.set_sizes[index], 0));
       std::erase_if(job.copy_reads, [&](const CopyRead& read) { return read.request == index; });

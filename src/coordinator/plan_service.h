@@ -24,6 +24,8 @@ class PlanService {
 
   // Validates task.request and its cache hits, and sets the other fields. Requires an open term.
   void prepare_task(PlanTask& task);
+  // Returns whether a row of `task` is closed, and the term is so new that it is probably about to open.
+  bool awaits_recovery(const PlanTask& task) const;
   // Each task needs planning. Returns the current round.
   Round plan_tasks(std::span<PlanTask* const> tasks);
   // Sets the body fields of `reply`, and returns the others. Call it in the turn of plan_tasks, if the task
@@ -49,6 +51,7 @@ class PlanService {
  private:
   ReplyCode check_table(TableId table, uint64_t creation_id);
   bool build_job(PlanTask& task) const;
+  bool is_row_closed(TableId table, const PlanItem& item) const;
   void remove_closed_rows(PlanTask& task) const;
 
   const CoordinatorContext& context_;

@@ -18,6 +18,19 @@ class Takeover : public Scenario {
     }
     return slowest;
   }
+
+  // Returns once a new term is open in which kRow is closed. Its roll-forward is held until the hook is
+  // reset.
+  void take_over_with_undecided_row() {
+    start_cluster({});
+    write_row(WriteKind::kPut, kRow);
+    intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
+    start_write(WriteKind::kPut, {kRow}, 1);
+    wait_for_interception();
+    intercept_frames(MessageType::kPrepare, FrameAction::kHold);
+    cluster_->find_leader(0)->crash();
+    wait_for_interception();
+  }
 };
 
 TEST_F(Takeover, FromAStoppingLeaderWaitsForNoLease) {
@@ -68,6 +81,39 @@ TEST_F(Takeover, FromAPausedLeaderWaitsForNoLease) {
   leader->pause();
   EXPECT_LT(measure_slowest_read(1s), 300ms);
   leader->resume();
+}
+
+TEST_F(Takeover, ByTheOnlyStandbyIsNotStaggered) {
+  start_cluster({});
+  for (int count = 0; count < 2; ++count, run_for(1s)) {
+    CoordinatorNode* leader = cluster_->find_leader(0);
+    const Epoch term = cluster_->get_view(0).term;
+    leader->crash();
+    run_for(cluster_->config.timing.heartbeat_interval / 2);
+    EXPECT_GT(cluster_->get_view(0).term, term);
+    leader->start();
+  }
+}
+
+TEST_F(Takeover, PlansALookupAsSoonAsItsRowIsRolledForward) {
+  take_over_with_undecided_row();
+  const PendingCall read = start_read({kRow});
+  run_for(80ms);
+  EXPECT_FALSE(read->has_value());
+  cluster_->set_frame_hook(nullptr);
+  run_for(20ms);
+  EXPECT_TRUE(read->has_value());
+  EXPECT_EQ(get_probe_count("leader.undecided_row_held"), 0);
+}
+
+TEST_F(Takeover, HoldsLookupsBehindAClosedRowOnlyForTheBlockingTimeout) {
+  take_over_with_undecided_row();
+  const PendingCall closed_read = start_read({kRow});
+  run_for(5ms);
+  const PendingCall open_read = start_read({kRow + 1});
+  run_for(cluster_->config.timing.get_blocking_timeout() + cluster_->config.timing.heartbeat_interval);
+  EXPECT_FALSE(closed_read->has_value());
+  EXPECT_TRUE(open_read->has_value());
 }
 
 TEST_F(Takeover, IsFoundByAClientWhoseCatalogRequestsTheOldLeaderAnswers) {
