@@ -138,8 +138,8 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
 }
 
 void MembershipPolicy::delay_return(ServerId server, Duration now) {
-  const Duration min_delay = group_.config.timing.get_settle_timeout() / 2;
-  const Duration max_delay = kMaxReturnDelayFactor * group_.config.timing.get_settle_timeout();
+  const Duration min_delay = group_.config.timing.get_settle_timeout();
+  const Duration max_delay = kMaxReturnDelayFactor * min_delay;
   ReturnBackoff& backoff = backoffs_[server];
   backoff.delay = backoff.return_time < now - max_delay ? min_delay : std::min(2 * backoff.delay, max_delay);
   backoff.return_time = now + backoff.delay;

@@ -6,7 +6,6 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxWaiterCount = 4096;
-constexpr int kPollsPerHeartbeat = 5;
 
 bool has_pending_operation(const Catalog& catalog) {
   return std::ranges::any_of(
@@ -57,7 +56,7 @@ void OperationService::add_waiter(Waiter waiter) {
         leases_.set_remaining_time(table.id, kOperationLeaseDuration);
     }
     waiters_.push_back(std::move(waiter));
-    return schedule_step(context_.get_timing().heartbeat_interval / kPollsPerHeartbeat);
+    return schedule_step(context_.get_timing().get_retry_delay());
   }
   // An earlier leader may have stored the change.
   context_.catalog.refresh_catalog(
@@ -80,7 +79,7 @@ void OperationService::run_step() {
   step_time_ = Duration::max();
   expire_leases();
   const bool is_busy = !waiters_.empty() || has_pending_operation(get_catalog());
-  schedule_step(context_.get_timing().heartbeat_interval / (is_busy ? kPollsPerHeartbeat : 1));
+  schedule_step(is_busy ? context_.get_timing().get_retry_delay() : context_.get_timing().heartbeat_interval);
   // Replacing the connections also ends those that a power loss has left half open.
   if (context_.get_time() - links_time_ > 2 * context_.get_timing().get_settle_timeout()) links_.reset();
   if (is_busy) request_progress();

@@ -223,8 +223,8 @@ void Standby::abandon_campaign(const absl::Status& cause) {
   is_campaigning_ = false;
   // A competing standby gets time to fence the servers, whereas etcd may just be finishing an election.
   const Timing& timing = context_.get_timing();
-  next_campaign_time_ = context_.get_time() +
-                        (absl::IsUnavailable(cause) ? timing.heartbeat_interval : timing.lease_duration / 2);
+  next_campaign_time_ = context_.get_time() + (absl::IsUnavailable(cause) ? timing.heartbeat_interval
+                                                                          : timing.get_takeover_timeout());
 }
 
 }  // namespace batchstore
