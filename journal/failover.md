@@ -70,6 +70,81 @@ A closed connection cannot end a lease, since a reset does not prove that the le
 together. The worst lookup took 1.07, 1.16, 1.26 and 1.71 s. With hedged reads and an election timeout of 250 ms instead of
 1 s, it took 0.46, 0.47, 0.49, 0.51, 0.73, 0.76, 0.77 and 0.83 s. The two changes were not measured separately.
 
+## The gap after a term opens
+
+In 0.5.0 a takeover cost lookups far more than the leader's log showed. The timeline of one paused leader, at f1f1fd6 with 100,000 rows/s, on a VM
+whose host withheld a quarter of the CPU time:
+
+| time, s | event |
+|---|---|
+| 0.27 | The standby leads: 150 ms of silence, 25 of stagger, 50 of confirmation, its polling and etcd. |
+| 0.29 | The term opens, with 18 undecided rows. |
+| 0.3 to 0.4 | 1,154 TCP connections open, 64 per row. Single-row writes use datagrams, but their roll-forwards use streams. |
+| 0.6 to 1.5 | About 10,000 more open, and no lookup completes. |
+| 1.5 to 2.0 | The backlog drains. |
+
+Nearly every lookup has an undecided row, since the hot rows are the written ones. The plan omitted it, and the client retried with a backoff, from the second
+retry on over TLS. Those handshakes competed with the roll-forwards that they waited for.
+
+| option | assessment |
+|---|---|
+| **The leader holds the lookup, during the term's first blocking timeout** | Kept. The queue stays in order, since a gateway's window would hold the later requests anyway. |
+| Commit a delta that enough holders report, without preparing it again | Not built. I4 rests on the new prepare epoch, so it needs the model. |
+| A shorter takeover timeout | Not built. The detection is a seventh of that timeline, and it protects a loaded leader. |
+
+A timeline with servers that pause in turn showed three more waits:
+
+- A new leader's first view cleared all lag flags, so paused servers were primaries again for 0.54 s. It now inherits them.
+- It chose that view before any report, when every member counts as lacking the imported tables. So failed members became unreachable instead of out, which
+  stopped their rows' roll-forwards for 0.2 s.
+- Of two coordinators, the second delayed its campaign by 25 ms although it had no competitor.
+
+`fault_latency.py --rows 50000 --start-delay 2 --cases pause_leader`, in three alternating runs on an idle 32-core VM, in ms. The changes were not measured separately,
+but only the held lookups and the stagger matter in this case.
+
+| build | worst interval's p99 | recovery | slowest write |
+|---|---|---|---|
+| ab9bf50 | 803; 3,719; 1,155 | 800; 3,700; 1,100 | 682; 2,472; 928 |
+| The leader's changes | 651; 586; 537 | 700; 900; 700 | 445; 419; 413 |
+| Also roll-forwards by datagram, and streams only after lost reads | 436; 614; 436 | 500; 600; 500 | 364; 535; 359 |
+
+## A crash of all nodes
+
+The [promise check](promise-check.md) found lookups of 44 to 49 s after one. We suspected the servers' start-up, and then the fallback to TLS after unanswered
+hellos. Both guesses were wrong: of about 105,000 requests on streams in a traced run, 99% were there for their retry count. One run at f1f1fd6 with a call timeout of 60 s:
+
+| time, s | event | cause |
+|---|---|---|
+| 0 to 4 | 480 servers start, and both terms open. | |
+| 4 to 12 | Almost no lookup completes, and about 97,000 TLS connections open. | Each of the 144,000 old sessions fails one read, and any two retries moved a row to TCP. |
+| 12 to 15 | Most of the backlog drains. | |
+| 15 to 30 | The machine is mostly idle, and a few lookups wait. | Their servers had dropped the reads. The hedge delay had reached 5 to 24 s, and a batch kept the peak of its loss timeout, a quarter of the call's. |
+
+The test's timeout is 120 s, so that last wait explains 30 of its seconds.
+
+| `--cases restart`, as above, with a timeout of 30 s | worst interval's p99, s |
+|---|---|
+| ab9bf50 | 19.9; 21.0; 19.9 |
+| Streams only after two unanswered reads, and a loss timeout that falls again | 12.2; 11.7; 10.8 |
+| Also new sessions to all of a group's servers, at a new term after 1 s without plans; discarded | 12.6; 12.6; 9.3 |
+
+## Thresholds and connection classes
+
+The table in `docs/protocol.md` had 6 rows, and omitted about half of the numbers in the code. It now has those that the coordinators use to judge a node: 30, against a target of 25. Of these, 5 are
+settings, 6 define a slow member, 3 the takeover backoff and 2 an idle group. The first rejoin delay and a standby's retry delay became the settle and takeover timeouts.
+
+Six more scheduler constants were set to neutral values in `simulated_goodput`, with one seed each:
+
+| constant | with the neutral value | verdict |
+|---|---|---|
+| Retries at 1.25 times the token rate | At 150% load, 648 rows per round instead of 649, and 10.4 refusals instead of 10.2 | No effect |
+| Least gain of a new copy | 2.4 times the loads with tenfold updates, and 1.3 times in a cold start | Kept |
+| Transit margin of the lag | None in four workloads | Kept, since it equals the 8 rounds for which a polling server leaves reads unread |
+| Largest withheld share; backlog of a group with spare tokens; round trips per version | None, in one workload each on 105 servers | Kept, since that workload may not reach them |
+
+`ServerLinks` and `PeerProber` do not use `PeerLink`. By reading, it would replace about 15 lines of each, and need as many for what it lacks: priority and a first
+frame on each new connection, and a fixed reconnection interval. Most of `ServerLinks` measures the age of unanswered requests.
+
 ## Rebuild rate
 
 Beyond its 3% share, a repair of 64 symbols had to fit within 8 rounds. A direct read waits up to 8 rounds rather than use a
