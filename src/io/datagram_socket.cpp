@@ -110,11 +110,10 @@ void DatagramSocket::on_ready(uint32_t events) {
   const size_t datagram_count = receive_datagrams();
   if (schedule_ == nullptr && !polling_) return;
   const std::optional<Duration> poll_time = choose_poll_time(datagram_count);
-  const bool should_poll = poll_time.has_value();
-  if (should_poll) poll_timer_->set_deadline(*poll_time);
-  if (std::exchange(is_polling_, should_poll) != should_poll) {
-    loop_.set_watched_events(socket_.get(), should_poll ? 0 : uint32_t{EPOLLIN}, *this);
-  }
+  if (poll_time && !is_polling_) loop_.suspend_descriptor(socket_.get());
+  is_polling_ = poll_time || (is_polling_ && !loop_.try_resume_descriptor(socket_.get(), EPOLLIN, *this));
+  if (is_polling_)
+    poll_timer_->set_deadline(poll_time ? *poll_time : loop_.get_time() + kMaxDatagramDeferral);
 }
 
 size_t DatagramSocket::receive_datagrams() {

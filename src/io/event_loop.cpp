@@ -99,13 +99,21 @@ class EpollLoop final : public EventLoop {
     BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, events, &handler));
   }
 
+  void suspend_descriptor(int descriptor) override {
+    BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr) || errno == ENOENT);
+  }
+
+  bool try_resume_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override {
+    return control_descriptor(EPOLL_CTL_ADD, descriptor, events, &handler);
+  }
+
   void prioritize_descriptor(int descriptor, DescriptorHandler& handler) override {
     priority_handlers_[descriptor] = &handler;
   }
 
   void unwatch_descriptor(int descriptor, DescriptorHandler& handler) override {
     priority_handlers_.erase(descriptor);
-    BATCHSTORE_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr));
+    suspend_descriptor(descriptor);
     set_close_on_fork(descriptor, false);
     for (epoll_event& event : ready_events_) {
       if (event.data.ptr == &handler) event.data.ptr = nullptr;

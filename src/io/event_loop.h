@@ -40,6 +40,12 @@ class EventLoop : public Runtime {
   // one descriptor at a time.
   virtual absl::Status watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) = 0;
   virtual void set_watched_events(int descriptor, uint32_t events, DescriptorHandler& handler) = 0;
+  // Takes a watched descriptor out of epoll until it is resumed, so that its senders skip epoll's locks.
+  // Events of the current turn may still be dispatched.
+  virtual void suspend_descriptor(int descriptor) = 0;
+  // Returns false if the kernel is short of memory or epoll watches. The descriptor then stays suspended.
+  [[nodiscard]] virtual bool try_resume_descriptor(int descriptor, uint32_t events,
+                                                   DescriptorHandler& handler) = 0;
   // The input of a watched descriptor is dispatched in every turn from now on. While there is such a
   // descriptor, a turn spends about a millisecond on the others, and leaves the rest to the next turns.
   virtual void prioritize_descriptor(int descriptor, DescriptorHandler& handler) = 0;

@@ -23,6 +23,8 @@ class ReadySource final : public DescriptorHandler {
   }
   ~ReadySource() override { loop_.unwatch_descriptor(descriptor_.get(), *this); }
   void prioritize_input() { loop_.prioritize_descriptor(descriptor_.get(), *this); }
+  void suspend_input() { loop_.suspend_descriptor(descriptor_.get()); }
+  bool try_resume_input() { return loop_.try_resume_descriptor(descriptor_.get(), EPOLLIN, *this); }
   void on_ready(uint32_t /*events*/) override { callback_(); }
 
  private:
@@ -30,6 +32,22 @@ class ReadySource final : public DescriptorHandler {
   Callback callback_;
   FileDescriptor descriptor_{eventfd(1, EFD_CLOEXEC)};
 };
+
+TEST_F(EventLoopTest, SuspendedDescriptorIsNotDispatchedAndCanBeUnwatched) {
+  int call_count = 0;
+  ReadySource source(*loop_, [&] { ++call_count; });
+  const auto run_turn = [&] {
+    loop_->stop();
+    loop_->run();
+  };
+  source.suspend_input();
+  run_turn();
+  EXPECT_EQ(call_count, 0);
+  ASSERT_TRUE(source.try_resume_input());
+  run_turn();
+  EXPECT_EQ(call_count, 1);
+  source.suspend_input();
+}
 
 TEST_F(EventLoopTest, TimerNeverFiresEarly) {
   Duration deadline{};
