@@ -83,3 +83,24 @@ saturates 15 cores. Their profile is flat, and no protocol thread has slow work.
 | Hellos and reads | 4.5 | None |
 
 These changes were not timed separately.
+
+### Where the running client waits
+
+In the 0.7 s from the common start, the running client's threads ran for 123 to 132 ms, and waited for a core for 370 to 474 (`schedstat`). The new clients take 63% of
+the burst's CPU time: 22% on the main thread, largely for parsing `cluster.toml`, 14% in OpenSSL, and 26% on the protocol thread. Page faults are over a quarter of that.
+Servers take 20%, and coordinators and gateways 16%.
+
+| variant, three runs each | slowest lookup, ms |
+|---|---|
+| No change | 267, 276, 212 |
+| Servers under `SCHED_BATCH`, so that a request does not preempt its sender | 178, 249, 131 |
+| The running client in a session of its own; it then waits 20 ms for a core | 105, 90, 144 |
+| A client's file, and OpenSSL initialized before the fork | 232, 185, 270 |
+| ... and a session of its own | 110, 124, 199 |
+| No change, in another series whose third pass was disturbed | 232, 283, 710 |
+| ... time slices of 0.1 ms (`sched_setattr`) for the clients' protocol threads | 251, 259, 521 |
+| ... and for the nodes' | 289, 250, 335 |
+
+**Wrong guess:** that a cheaper start would help. Removing its two largest avoidable parts changed nothing, because hundreds of processes are still runnable in the running
+client's scheduling group. Nothing was kept. With `SCHED_BATCH`, the scale model at 290,000 rows/s had p99s of 56, 51 and 68 ms against 56, 40 and 59. Pacing the coordinators'
+handshakes would spread the burst, but also slow every reconnection after a failure; it was not built.

@@ -71,6 +71,19 @@ The busiest leader took 88% of its core, and the busiest gateway 95% against a m
 
 Without `--warmup-load`, the loads overload the hottest leader for 600 rounds. The backlog peaked at 400 rounds, and the latency was still falling at 1,100.
 
+## Two choices of a gateway
+
+| option | verdict |
+|---|---|
+| A leader assigns gateways in turn | A client first asks a random one of 34 leaders, so the result is random again. |
+| One gateway assigns them | Another handshake per start, all on one node. |
+| Clients keep moving to the emptier of their two gateways | They move together on stale counts, and a fault would move clients that it did not affect. |
+| **A client compares its first two gateways once** | It has both connections anyway. The second gateway compares and counts in one step, so simultaneous starts see each other. |
+
+With `--code simplex15 --servers 510 --gateways 32 --workers 96 --count-cpu` and seeds 1 to 3, the busiest gateway took 22, 23 and 23% of a core at a mean of 18%,
+against 25, 24 and 24% at 17%. Most of that is the ticks' fixed cost. Leaders get 7% more messages, probably because fewer gateways are unused.
+Idle clients count like busy ones.
+
 ## Bursts through gateways
 
 `burst1 --read-budget 5000 --gateways 8` has three round trips of one round each. The last batch's wait for a probe of the term was part of its tail. With probes

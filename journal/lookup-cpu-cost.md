@@ -344,3 +344,60 @@ servers alone used 7,058. It now sums the processes' CPU clocks. The tables abov
 
 Valkey with TLS took 84.5 µs, so the ratio stays at 1.5. **The gain without a budget did not repeat.** Either the single runs above were noise, or the change from
 latency to queue delay lost it: in a closed loop that saturates the machine, the base latency may already include the queue. All three targets are missed.
+
+## Against 0.4.0
+
+Every ratio to Valkey was lower than that of 0.4.0, which another VM had measured. These are encrypted lookups without a budget, in three alternating
+passes on one VM. Its host disturbed the last two.
+
+| | 0.4.0 | b00b29d | b00b29d without gateways |
+|---|---|---|---|
+| 64 ids, µs per row | 59.9, 68.6, 73.0 | 59.4, 71.9, 67.4 | 60.2, 56.9, 58.0 |
+| ... thousand rows/s | 482, 385, 354 | 439, 309, 342 | 426, 471, 475 |
+| 4,096 ids, µs per row | 15.0, 15.2, 15.5 | 15.9, 18.3, 17.1 | |
+| ... thousand rows/s | 1,999, 1,802, 1,746 | 1,655, 1,295, 1,420 | |
+
+On 64 ids the CPU time had not regressed: gateways add 4 µs, and the other processes save as much. On 4,096 ids it had, by 4 to 6% in the calm
+passes here and below. The closed loop's rate was lower on both, because more cores are idle. That cause was not found; without gateways they are idle too.
+
+## Where a row's time goes
+
+A profile of 48 µs per row on 64 ids: servers 45%, clients 43%, gateways 6% and coordinators 5%. The two `sendmsg` calls take 37%, since loopback delivers
+inside them, and receiving 9%. AES-GCM is about 5%, or 7% on a CPU without AVX-512. With warm caches, 4 KiB take 0.4 µs and a key's expansion 0.13. There were
+25 context switches per lookup, of which polling every 8 ms explains 7.
+
+Identical runs differed by 20%. So a scratch build read its options from shared memory, and one load switched among them every 0.4 s, in random order.
+Each variant had 16 slices, and the standard errors are 1 to 2%.
+
+| change | CPU time per row | kept |
+|---|---:|---|
+| Urgency from the mean latency, with polls every 16 ms | -12% | see below |
+| *Each of the following by itself, on top of that:* | | |
+| A polled socket leaves epoll; with an empty event mask, its senders still took epoll's locks | -3% | yes |
+| Clients defer replies for up to 8 ms instead of 4 | -4% | see below |
+| Gateway ticks of 4 ms instead of 1 | -3% | no: it delays every lookup |
+| A client's requests in one `sendmmsg` | -1% | no |
+| Prefetching the channels of received datagrams | 0% | no |
+| ... with 16 datagrams per `recvmmsg` instead of 4 | -2% | no |
+| `UDP_SEGMENT` on single packets, so that the kernel zeroes no 8 KiB buffer | -2% | no: older kernels refuse it without checksum offload |
+| All but the ticks and `UDP_SEGMENT` | -8% | |
+
+With five slices each, these gained nothing: a server's replies in one `sendmmsg`, `sendto` from one buffer, polls aligned to 1 or 8 ms, and gateways that read
+only at their ticks.
+
+**Wrong guesses:** that system calls or the cipher were the cost, and that a saturated cluster defers all its reads. One batch below 16 ms made the next
+immediate, and the plan's delay did not count. The *mean rule* uses the mean of both, less the longest reply deferral. The table's version began to defer at 12 ms instead of 16,
+which cost 75 workers 9% of their rate.
+
+Whole builds without LTO, in three alternating passes. The host disturbed the second heavily, and the third somewhat.
+
+| µs per row | 0.4.0 | before | mean rule, reply deferral of 8 ms, and leaving epoll |
+|---|---|---|---|
+| 300 workers, 64 ids | 45.9, 169, 57.9 | 45.8, 73.2, 56.6 | 41.6, 46.7, 44.1 |
+| ... thousand rows/s | 617, 117, 455 | 558, 267, 407 | 568, 474, 518 |
+| 32 workers, 4,096 ids | 10.8, 22.6, 12.7 | 11.3, 18.6, 13.2 | 10.5, 12.1, 11.7 |
+| ... thousand rows/s | 2,745, 798, 2,080 | 2,340, 1,057, 1,837 | 2,379, 1,871, 1,970 |
+| 75 workers, 64 ids | | 58.9, 97.6, 65.0 | 55.0, 75.4, 66.0 |
+| A lone client's p50, ms | | 1.67, 2.42, 2.14 | 1.38, 2.53, 2.04 |
+
+Valkey with TLS took 72.3 µs in the first pass, so the ratio rose from 1.58 to 1.74. Twice Valkey is 36 µs, of which the kernel's UDP path alone takes about 22.
