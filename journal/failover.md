@@ -137,7 +137,7 @@ Six more scheduler constants were set to neutral values in `simulated_goodput`, 
 
 | constant | with the neutral value | verdict |
 |---|---|---|
-| Retries at 1.25 times the token rate | At 150% load, 648 rows per round instead of 649, and 10.4 refusals instead of 10.2 | No effect |
+| Retries at 1.25 times the token rate | At 150% load, 648 rows per round instead of 649, and 10.4 refusals instead of 10.2 | Deleted |
 | Least gain of a new copy | 2.4 times the loads with tenfold updates, and 1.3 times in a cold start | Kept |
 | Transit margin of the lag | None in four workloads | Kept, since it equals the 8 rounds for which a polling server leaves reads unread |
 | Largest withheld share; backlog of a group with spare tokens; round trips per version | None, in one workload each on 105 servers | Kept, since that workload may not reach them |

@@ -1,4 +1,4 @@
-// Gives refused lookups their retry rounds, in the order of refusal and at a bounded rate. This queues them
+// Gives refused lookups their retry rounds, in the order of refusal and at the token rate. This queues them
 // without holding them, and overload does not multiply the leader's requests. See journal/overload.md.
 #pragma once
 
@@ -10,11 +10,9 @@ namespace batchstore {
 
 class RetryPacer {
  public:
-  // Slightly above the token rate, so that retries alone keep every server busy.
-  static constexpr double kRequestsPerToken = 1.25;
   static constexpr uint32_t kMaxDelayRounds = 1024;
 
-  explicit RetryPacer(uint32_t position_count) : requests_per_round_(kRequestsPerToken * position_count) {}
+  explicit RetryPacer(uint32_t position_count) : requests_per_round_(position_count) {}
 
   // Returns the rounds from `round` until the retry of `job`.
   uint32_t assign_delay(Round round, const PlanJob& job) {

@@ -131,12 +131,12 @@ TEST(OverloadTest, JobThatCannotMeetItsDeadlineIsRefused) {
   EXPECT_TRUE(is_admitted(jobs[1]));
 }
 
-TEST(OverloadTest, RetriesAreSpacedBySlightlyLessThanTheirTokens) {
+TEST(OverloadTest, RetriesAreSpacedByTheirTokens) {
   const auto scheduler = make_backlog(80);
   std::vector jobs(50, scheduler->draw_job(15));
   scheduler->plan_round(1, jobs);
   std::ranges::sort(jobs, {}, &PlanJob::retry_after_rounds);
-  for (size_t index = 20; index < jobs.size(); ++index) EXPECT_EQ(jobs[index].retry_after_rounds, 4 * index);
+  for (size_t index = 20; index < jobs.size(); ++index) EXPECT_EQ(jobs[index].retry_after_rounds, 5 * index);
 }
 
 // With 32 groups, a lookup of 64 ids has about two rows in each.
