@@ -108,18 +108,6 @@ TEST_F(StaggeredFailure, ANewLeaderServesReadsWithoutTheSilentMembers) {
   run_for(kFaultInterval * kFaultCount);
 }
 
-TEST_F(StaggeredFailure, ANewLeaderMakesNoLaggingMemberAPrimary) {
-  const auto count_lagging = [&] { return cluster_->get_view(0).get_lagging_positions().size(); };
-  schedule_faults(&Node::pause, 0ms);
-  wait_until([&] { return count_lagging() == kFaultCount; });
-  const PositionSet paused = cluster_->get_view(0).get_lagging_positions();
-  cluster_->find_leader(0)->crash();
-  for (int step = 0; step < 100; ++step, run_for(5ms)) {
-    const GroupView view = cluster_->get_view(0);
-    ASSERT_EQ(view.get_positions(MemberState::kInSync) & paused, view.get_lagging_positions());
-  }
-}
-
 TEST_F(StaggeredFailure, TwiceFSilentMembersDelayNoLookupBySeconds) {
   for (ServerId index = 0; index < 2 * kFaultCount; ++index) {
     ServerNode& server = cluster_->servers[index * 17 % cluster_->servers.size()];

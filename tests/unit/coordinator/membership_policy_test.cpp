@@ -78,6 +78,14 @@ TEST_F(MembershipPolicyTest, TakesThePrimariesAndTheWitnessRoleOfALaggingMember)
   EXPECT_EQ(view.witnesses.size(), 5);
 }
 
+TEST_F(MembershipPolicyTest, KeepsAnInheritedLagFlagForTheSettleTimeout) {
+  group_.view.members[0].is_lagging = true;
+  MembershipPolicy policy(group_);
+  const Duration end_time = group_.start_time + config_.timing.get_settle_timeout();
+  EXPECT_TRUE(policy.choose_view({.now = end_time - Duration(1)}).members[0].is_lagging);
+  EXPECT_FALSE(policy.choose_view({.now = end_time}).members[0].is_lagging);
+}
+
 TEST_F(MembershipPolicyTest, KeepsTheWitnessesUntilThePredecessorIsDeposed) {
   add_reports(make_range(5, 14), {.remaining_lease = kNow});
   group_.responsive = make_range(5, 14);
