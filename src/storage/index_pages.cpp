@@ -33,7 +33,7 @@ void IndexPages::read_page(const TableIndex& table, uint64_t bucket, PageCache p
       });
 }
 
-void IndexPages::update_entries(const SlotRun& run, size_t entry_bytes) {
+void IndexPages::update_entries(const SlotAddress& run, size_t entry_bytes) {
   const MutableBytes page = cache_.find_value(run.table.shape.id, run.get_bucket_key().second, false);
   if (page.empty()) return;
   std::ranges::copy(Bytes(run.entries).last(entry_bytes),

@@ -22,7 +22,7 @@ class IndexPages {
 
   // These keep the cache current.
   // Takes only the last `entry_bytes` of the run's entries, since later writes may have replaced the others.
-  void update_entries(const SlotRun& run, size_t entry_bytes);
+  void update_entries(const SlotAddress& run, size_t entry_bytes);
   void replace_page(TableId table, const MovedPage& moved);
   void erase_page(TableId table, uint64_t bucket) { cache_.erase_value(table, bucket); }
   void erase_table(TableId table) { cache_.erase_table(table); }

@@ -102,11 +102,11 @@ class Replayer {
       replay_record_(plain->record);
     } else if (const auto* move = std::get_if<MovePageEntry>(&entry)) {
       if (const TableIndex* table = find_intact_table(move->table))
-        last_batch_writes_.pages.push_back(table->make_moved_page(*move));
+        last_batch_writes_.add_page(table->make_moved_page(*move));
     } else if (const auto* write = std::get_if<WriteSymbolEntry>(&entry)) {
       BATCHSTORE_PROBE("storage.replayed_symbol");
       if (const TableIndex* table = find_intact_table(write->table))
-        last_batch_writes_.runs.push_back(table->make_run(*write));
+        last_batch_writes_.add_slot(table->make_slot_address(*write), *write);
       if (!write->record.empty()) replay_record_(write->record);
     } else if (const auto* required = std::get_if<RequireCheckpointEntry>(&entry)) {
       if (required->generation > checkpoint_generation_) {
@@ -139,7 +139,7 @@ class Replayer {
   absl::btree_map<uint64_t, std::string> missing_files_;  // One name for each table instance.
   uint64_t checkpoint_generation_ = 0;
   BatchLocation last_batch_;
-  WriteBatch last_batch_writes_;
+  LoggedBatch last_batch_writes_;
 };
 
 }  // namespace

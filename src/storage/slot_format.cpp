@@ -1,6 +1,9 @@
 #include "storage/slot_format.h"
 
+#include <cstring>
+
 #include "common/bytes.h"
+#include "common/check.h"
 #include "storage/file_names.h"
 
 namespace batchstore::storage {
@@ -29,11 +32,11 @@ FileLocation locate_packed_offset(uint64_t instance, uint64_t offset) {
   return {{instance, kPackedSegmentFlag | offset / kMaxSegmentBytes}, offset % kMaxSegmentBytes};
 }
 
-void append_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, Buffer& slots) {
+void encode_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, MutableBytes slot) {
   const SlotHeader header{compute_slot_checksum(identity, tag, symbol), tag};
-  const Bytes header_bytes = std::as_bytes(std::span(&header, 1));
-  slots.insert(slots.end(), header_bytes.begin(), header_bytes.end());
-  slots.insert(slots.end(), symbol.begin(), symbol.end());
+  BATCHSTORE_CHECK(slot.size() == sizeof header + symbol.size());
+  std::memcpy(slot.data(), &header, sizeof header);
+  std::memmove(&slot[sizeof header], symbol.data(), symbol.size());
 }
 
 std::optional<uint64_t> verify_slot(const SlotIdentity& identity, Bytes slot) {

@@ -44,19 +44,18 @@ FileLocation locate_dense_page(const CreateTableEntry& table, uint64_t bucket);
 FileLocation locate_dense_slot(const CreateTableEntry& table, StripeId stripe);
 FileLocation locate_packed_offset(uint64_t instance, uint64_t offset);
 
-void append_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, Buffer& slots);
-// Returns the slot's tag, or nullopt unless append_slot made `slot` with `identity`.
+// `symbol` may be the one that `slot` holds.
+void encode_slot(const SlotIdentity& identity, uint64_t tag, Bytes symbol, MutableBytes slot);
+// Returns the slot's tag, or nullopt unless encode_slot made `slot` with `identity`.
 std::optional<uint64_t> verify_slot(const SlotIdentity& identity, Bytes slot);
 
 // Encoded entries of an index page. One of them needs no allocation.
 using EntryBuffer = absl::InlinedVector<std::byte, 16>;
 
-// The index entries and slots of consecutive stripes of one bucket, as they are written to the file.
-struct SlotRun {
+// The index entries of consecutive stripes of one bucket, and where they and the slots are written.
+struct SlotAddress {
   InstanceKey get_key() const { return {table.instance, first_stripe}; }
   InstanceKey get_bucket_key() const { return {table.instance, first_stripe / table.shape.bucket_stripes}; }
-  StripeId get_end_stripe() const { return first_stripe + slots.size() / get_slot_bytes(table.shape); }
-  Bytes get_slot(StripeId stripe) const;
 
   CreateTableEntry table;
   StripeId first_stripe = 0;
@@ -64,6 +63,13 @@ struct SlotRun {
   size_t offset_in_page = 0;  // Of `entries`.
   EntryBuffer entries;
   FileLocation slot_location;
+};
+
+// Imported slots, as they are written to the file.
+struct SlotRun : SlotAddress {
+  StripeId get_end_stripe() const { return first_stripe + slots.size() / get_slot_bytes(table.shape); }
+  Bytes get_slot(StripeId stripe) const;
+
   Buffer slots;
 };
 
@@ -74,10 +80,7 @@ struct MovedPage {
   Buffer page;
 };
 
-// Writes to the symbol files. The pages are written first, since the runs change their entries.
-struct WriteBatch {
-  std::vector<std::shared_ptr<const MovedPage>> pages;
-  std::vector<std::shared_ptr<const SlotRun>> runs;
-};
+// Approximates the bookkeeping of a buffered slot, run or page, which outweighs a small slot.
+inline constexpr uint64_t kBufferedWriteOverheadBytes = 352;
 
 }  // namespace batchstore::storage

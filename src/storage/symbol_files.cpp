@@ -38,17 +38,16 @@ absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output
   return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
 }
 
-absl::Status SymbolFiles::write_logged_batch(const WriteBatch& batch) {
+absl::Status SymbolFiles::write_logged_batch(const LoggedBatch& batch) {
   std::vector<Extent> extents;
-  std::vector<Extent> entries;
-  for (const auto& moved : batch.pages) extents.push_back({moved->location, moved->page});
-  for (const auto& run : batch.runs) {
-    extents.push_back({run->slot_location, run->slots});
-    entries.push_back({run->page_location + run->offset_in_page, run->entries});
-    logged_bytes_since_writeback_ += run->slots.size();
+  extents.reserve(batch.get_pages().size() + 2 * batch.get_slots().size());
+  for (const MovedPage& moved : batch.get_pages()) extents.push_back({moved.location, moved.page});
+  for (const LoggedBatch::Slot& slot : batch.get_slots()) {
+    extents.push_back({slot.page_location + slot.offset_in_page, slot.entry});
+    extents.push_back({slot.location, slot.content});
+    logged_bytes_since_writeback_ += slot.content.size();
   }
   BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(extents)));
-  BATCHSTORE_RETURN_IF_ERROR(write_extents(std::move(entries)));
   if (logged_bytes_since_writeback_ < kLoggedWritebackBytes) return absl::OkStatus();
   logged_bytes_since_writeback_ = 0;
   for (const InstanceKey& segment : unsynced_segments_) {
@@ -57,8 +56,8 @@ absl::Status SymbolFiles::write_logged_batch(const WriteBatch& batch) {
   return absl::OkStatus();
 }
 
-absl::Status SymbolFiles::write_imported_batch(const WriteBatch& batch) {
-  for (const auto& run : batch.runs) {
+absl::Status SymbolFiles::write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs) {
+  for (const auto& run : runs) {
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(run->slot_location.segment));
     BATCHSTORE_RETURN_IF_ERROR(file->write(run->page_location.offset + run->offset_in_page, run->entries));
     BATCHSTORE_RETURN_IF_ERROR(file->write(run->slot_location.offset, run->slots));
@@ -78,18 +77,18 @@ absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
   for (auto first = extents.begin(); first != extents.end();) {
     const FileLocation start = first->location;
     uint64_t size = 0;
-    bool has_gap = false;
+    uint64_t last_gap_end = 0;  // The extents after it may be beyond the end of the file.
     auto end = first;
     for (; end != extents.end() && end->location < start + (size + kBlockBytes) && size < kMaxMergedBytes;
          ++end) {
-      has_gap |= start + size < end->location;
+      if (start + size < end->location) last_gap_end = end->location.offset - start.offset;
       size = std::max<uint64_t>(size, end->location.offset - start.offset + end->data.size());
     }
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(start.segment));
     const std::span group(std::exchange(first, end), end);
     if (merged.size() < size) merged.resize(size);
     const MutableBytes range = MutableBytes(merged).first(size);
-    if (group.size() > 1 && (!has_gap || file->try_read(start.offset, range))) {
+    if (group.size() > 1 && (last_gap_end == 0 || file->try_read(start.offset, range.first(last_gap_end)))) {
       for (const Extent& extent : group)
         std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
       BATCHSTORE_RETURN_IF_ERROR(directory_.write_file(*file, start.offset, range));

@@ -6,7 +6,7 @@
 
 #include <mutex>
 
-#include "storage/slot_format.h"
+#include "storage/logged_batch.h"
 #include "storage/store_directory.h"
 
 namespace batchstore::storage {
@@ -28,9 +28,9 @@ class SymbolFiles {
   absl::Status read(const FileLocation& location, MutableBytes output, PageCache page_cache);
 
   // These block, and only one of them may run at a time.
-  absl::Status write_logged_batch(const WriteBatch& batch);
+  absl::Status write_logged_batch(const LoggedBatch& batch);
   // Fails with ResourceExhausted if the disk is full, and leaves the reserve to other writes.
-  absl::Status write_imported_batch(const WriteBatch& batch);
+  absl::Status write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs);
   // Makes the content of all files durable.
   absl::Status sync_files();
   // Removes the files whose names start with `name_prefix`.
@@ -45,7 +45,7 @@ class SymbolFiles {
   absl::StatusOr<std::shared_ptr<File>> open_file(const InstanceKey& segment, OpenMode mode);
   absl::StatusOr<std::shared_ptr<File>> open_for_write(const InstanceKey& segment);
   // Writes extents that are less than a block apart with one call, which dirties no further block. Of two
-  // extents at one location, the later one wins.
+  // overlapping extents, the one at the higher location wins, or else the later one.
   absl::Status write_extents(std::vector<Extent> extents);
   void schedule_import_writeback(const SlotRun& run);
 

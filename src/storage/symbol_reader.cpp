@@ -55,15 +55,15 @@ void SymbolReader::continue_with_page(const TableIndex& table, SymbolRead read, 
 
 auto SymbolReader::make_slot_callback(const TableIndex& table, SymbolRead read) {
   return [this, &table, read = std::move(read)](std::optional<Bytes> slot) mutable {
-    if (!slot || buffer_.find_run(table.get_instance(), read.stripe) != nullptr)
+    if (!slot || !buffer_.find_slot(table.get_definition(), read.stripe).empty())
       return restart_read(std::move(read));
     deliver_slot(table, read, *slot);
   };
 }
 
 void SymbolReader::read_slot(const TableIndex& table, SymbolRead read) {
-  if (const SlotRun* run = buffer_.find_run(table.get_instance(), read.stripe)) {
-    return deliver_slot(table, read, run->get_slot(read.stripe));
+  if (const Bytes slot = buffer_.find_slot(table.get_definition(), read.stripe); !slot.empty()) {
+    return deliver_slot(table, read, slot);
   }
   const BackgroundReads::Range range{table, table.get_bucket(read.stripe),
                                      table.locate_slot(read.stripe, read.entry.value_or(IndexEntry{})),

@@ -43,9 +43,9 @@ void SymbolWriter::write_symbol(const TableIndex& table, StripeId stripe, uint64
   entry.is_original = page.empty() && policies_[entry.table].writes_originals && !table.is_present(stripe) &&
                       !table.get_summary(bucket).is_packed();
   commit_entry(entry);
-  std::shared_ptr<SlotRun> run = table.make_run(entry);
-  pages_.update_entries(*run, run->entries.size());
-  buffer_.add_logged_slot(std::move(run));
+  const SlotAddress address = table.make_slot_address(entry);
+  pages_.update_entries(address, address.entries.size());
+  buffer_.add_logged_slot(address, entry);
   if (const MutableBytes cached = cache_.find_value(entry.table, stripe, false); !cached.empty()) {
     std::memmove(cached.data(), symbol.data(), symbol.size());  // `symbol` may alias the cache.
   }
@@ -85,8 +85,8 @@ void SymbolWriter::grow_page(const TableIndex& table, uint64_t bucket) {
       std::clamp(2 * page.size(), kPackedEntryBytes, table.get_shape().bucket_stripes * kPackedEntryBytes));
   const MovePageEntry entry{table.get_shape().id, bucket, table.find_packed_space(page.size()), page};
   commit_entry(entry);
-  std::shared_ptr<MovedPage> moved = table.make_moved_page(entry);
-  pages_.replace_page(entry.table, *moved);
+  MovedPage moved = table.make_moved_page(entry);
+  pages_.replace_page(entry.table, moved);
   buffer_.add_moved_page(std::move(moved));
 }
 
@@ -119,7 +119,7 @@ void SymbolWriter::import_absent_symbols(TableIndex& table, StripeId first_strip
   const IndexEntry first_entry{.page_index = static_cast<uint8_t>(table.get_index_in_bucket(first_stripe))};
   table.add_imported_symbols(first_stripe, tags, are_originals);
   pages_.update_entries(
-      buffer_.add_imported_slots(table.start_run(first_stripe, first_entry), are_originals, tags, symbols),
+      buffer_.add_imported_slots(table.locate_run(first_stripe, first_entry), are_originals, tags, symbols),
       tags.size_bytes());
   checkpointer_.count_imported_bytes(symbols.size());
 }

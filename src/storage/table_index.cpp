@@ -102,7 +102,7 @@ IndexEntry TableIndex::find_entry(StripeId stripe, Bytes page) const {
                                                      : decode_dense_entry(page, stripe_index);
 }
 
-SlotRun TableIndex::start_run(StripeId stripe, const IndexEntry& entry) const {
+SlotAddress TableIndex::locate_run(StripeId stripe, const IndexEntry& entry) const {
   return {.table = definition_,
           .first_stripe = stripe,
           .page_location = locate_page(get_bucket(stripe)),
@@ -110,22 +110,18 @@ SlotRun TableIndex::start_run(StripeId stripe, const IndexEntry& entry) const {
           .slot_location = locate_slot(stripe, entry)};
 }
 
-std::shared_ptr<SlotRun> TableIndex::make_run(const WriteSymbolEntry& entry) const {
-  auto run = std::make_shared<SlotRun>(start_run(entry.stripe, entry.index_entry));
+SlotAddress TableIndex::make_slot_address(const WriteSymbolEntry& entry) const {
+  SlotAddress address = locate_run(entry.stripe, entry.index_entry);
   if (get_summary(get_bucket(entry.stripe)).is_packed()) {
-    append_packed_entry(entry.index_entry, get_index_in_bucket(entry.stripe), run->entries);
+    append_packed_entry(entry.index_entry, get_index_in_bucket(entry.stripe), address.entries);
   } else {
-    append_dense_entry(entry.index_entry.tag, run->entries);
+    append_dense_entry(entry.index_entry.tag, address.entries);
   }
-  run->slots.reserve(get_slot_bytes(get_shape()));
-  append_slot({get_instance(), entry.stripe, entry.is_original}, entry.index_entry.tag, entry.symbol,
-              run->slots);
-  return run;
+  return address;
 }
 
-std::shared_ptr<MovedPage> TableIndex::make_moved_page(const MovePageEntry& entry) const {
-  return std::make_shared<MovedPage>(MovedPage{
-      {get_instance(), entry.bucket}, locate_page(entry.bucket), {entry.page.begin(), entry.page.end()}});
+MovedPage TableIndex::make_moved_page(const MovePageEntry& entry) const {
+  return {{get_instance(), entry.bucket}, locate_page(entry.bucket), {entry.page.begin(), entry.page.end()}};
 }
 
 bool TableIndex::apply_entry(const WriteSymbolEntry& entry) {

@@ -51,11 +51,11 @@ class TableIndex {
   // Requires has_tag(stripe) and a verified page.
   IndexEntry find_entry(StripeId stripe, Bytes page) const;
 
-  // Returns an empty run that starts with the symbol that `entry` describes.
-  SlotRun start_run(StripeId stripe, const IndexEntry& entry) const;
+  // Returns an address without entries, which starts with the symbol that `entry` describes.
+  SlotAddress locate_run(StripeId stripe, const IndexEntry& entry) const;
   // These return what an applied entry writes to the symbol files.
-  std::shared_ptr<SlotRun> make_run(const WriteSymbolEntry& entry) const;
-  std::shared_ptr<MovedPage> make_moved_page(const MovePageEntry& entry) const;
+  SlotAddress make_slot_address(const WriteSymbolEntry& entry) const;
+  MovedPage make_moved_page(const MovePageEntry& entry) const;
 
   // These return false, and change nothing, if `entry` is invalid for this table.
   bool apply_entry(const WriteSymbolEntry& entry);

@@ -15,12 +15,12 @@ class WriteBuffer {
               uint64_t flush_bytes, FailureHandler on_failure);
 
   // Adds one slot, which is written in place only after all log entries so far are durable.
-  void add_logged_slot(std::shared_ptr<const SlotRun> run);
+  void add_logged_slot(const SlotAddress& address, const WriteSymbolEntry& write);
   // Adds a packed bucket's new index page, which is written like a logged slot.
-  void add_moved_page(std::shared_ptr<const MovedPage> moved);
+  void add_moved_page(MovedPage moved);
   // Adds the slots of absent symbols of a dense bucket, which need no log entry because no image can be torn.
-  // `start` is the empty run that they begin. Returns the run that holds them.
-  const SlotRun& add_imported_slots(SlotRun start, bool are_originals, std::span<const uint64_t> tags,
+  // `start` is where they begin, and has no entries. Returns the run that holds them.
+  const SlotRun& add_imported_slots(SlotAddress start, bool are_originals, std::span<const uint64_t> tags,
                                     Bytes symbols);
   // Calls `on_written`, never inline, once all imported slots so far are in their files.
   void wait_for_imports(Callback on_written);
@@ -32,13 +32,13 @@ class WriteBuffer {
   // Writes nothing more. The buffered slots stay readable.
   void stop() { is_stopped_ = true; }
 
-  // Returns the run with the newest slot of a stripe, or nullptr if that slot is in its file.
-  const SlotRun* find_run(uint64_t instance, StripeId stripe) const;
-  bool has_moved_page(const InstanceKey& bucket) const { return moved_pages_.contains(bucket); }
+  // Returns the newest slot of a stripe, or no bytes if that slot is in its file.
+  Bytes find_slot(const CreateTableEntry& table, StripeId stripe) const;
+  bool has_moved_page(const InstanceKey& bucket) const;
   // Replaces the parts of a bucket's index page, which is at `location`, that are newer than the file's.
   void overlay_page(const CreateTableEntry& table, uint64_t bucket, const FileLocation& location,
                     MutableBytes page) const;
-  uint64_t get_buffered_bytes() const { return buffered_bytes_; }
+  uint64_t get_buffered_bytes() const { return buffered_bytes_ + logged_batches_.back()->get_memory_bytes(); }
   bool lacks_space() const { return jobs_.lacks_space(); }
 
   // These bracket a background read from `bucket`. end_read takes the result of begin_read, and returns
@@ -50,7 +50,6 @@ class WriteBuffer {
   std::function<void(const SlotRun&)> on_import_discarded;
 
  private:
-  using RunMap = absl::btree_map<InstanceKey, std::shared_ptr<const SlotRun>>;
   struct BucketReaders {
     uint64_t reader_count = 0;
     uint64_t version = 0;
@@ -58,8 +57,8 @@ class WriteBuffer {
 
   void flush_logged_slots();
   void submit_imports();
-  void release_batch(const WriteBatch& batch, RunMap& owner);
-  void invalidate_reads(const InstanceKey& bucket);
+  void release_oldest_batch();
+  void release_imported_run(const SlotRun& run);
 
   Runtime& runtime_;
   SymbolFiles& symbol_files_;
@@ -67,18 +66,14 @@ class WriteBuffer {
   const uint64_t flush_bytes_;
   JobSequence jobs_;
 
-  RunMap logged_runs_;  // The newest slot of each stripe. Takes precedence over imported_runs_.
-  // The subset of logged_runs_ that no flush has taken yet. SymbolFiles sorts them.
-  absl::flat_hash_map<InstanceKey, std::shared_ptr<const SlotRun>> unflushed_runs_;
-  RunMap imported_runs_;
-  absl::flat_hash_map<InstanceKey, std::shared_ptr<const MovedPage>>
-      moved_pages_;  // The newest of each bucket.
-  std::vector<std::shared_ptr<const MovedPage>> unflushed_pages_;
+  // Oldest first. The last one takes new slots, and the others are being flushed. They take precedence over
+  // imported_runs_.
+  std::vector<std::shared_ptr<LoggedBatch>> logged_batches_{std::make_shared<LoggedBatch>()};
+  absl::btree_map<InstanceKey, std::shared_ptr<const SlotRun>> imported_runs_;
   std::vector<std::shared_ptr<SlotRun>> unsubmitted_imports_;
   std::vector<Callback> import_waiters_;
   absl::flat_hash_map<InstanceKey, BucketReaders> readers_;
-  uint64_t unflushed_bytes_ = 0;
-  uint64_t buffered_bytes_ = 0;
+  uint64_t buffered_bytes_ = 0;  // Without the last of logged_batches_.
   size_t import_job_count_ = 0;
   bool is_stopped_ = false;
   std::unique_ptr<Timer> flush_timer_;
