@@ -8,13 +8,13 @@
 namespace batchstore {
 namespace {
 
-// Of one call of prefetch_rows. The memory of more rows would not stay in the CPU's cache.
-constexpr size_t kMaxPrefetchedRows = 1024;
 constexpr size_t kMaxPrefetchedDeltas = 4;  // Per row.
 
 template <typename Element>
 [[gnu::always_inline]] inline void prefetch_elements(const Element* elements, size_t count) {
-  prefetch_bytes(std::as_bytes(std::span(elements, count)));
+  const Bytes bytes = std::as_bytes(std::span(elements, count));
+  prefetch_bytes(bytes);
+  if (!bytes.empty()) prefetch_bytes(bytes.last(1));  // An unaligned range spans one more cache line.
 }
 
 uint64_t count_bytes(const DeltaChain& chain) {
@@ -59,13 +59,18 @@ void DeltaLedger::prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_
   if (row_count < 2) return;
   row_count = std::min(row_count, kMaxPrefetchedRows);
   for (size_t index = 0; index < row_count; ++index) stripes_.prefetch(get_stripe_key(get_row(index)));
-  absl::InlinedVector<const DeltaChain*, 256> chains;
+  // This pass has only predictable branches, because the map prefetches few of the slots that it needs.
+  absl::InlinedVector<std::pair<const StripeDeltas*, uint32_t>, kMaxPrefetchedRows> found_rows;
   for (size_t index = 0; index < row_count; ++index) {
     const RowKey row = get_row(index);
     const auto stripe = stripes_.find(get_stripe_key(row));
-    if (stripe == stripes_.end()) continue;
-    for (const auto& [slot, chain_index] : stripe->second.rows) {
-      if (row.slot == slot || row.slot == kEverySlot)
+    if (stripe != stripes_.end())
+      prefetch_elements(found_rows.emplace_back(&stripe->second, row.slot).first, 1);
+  }
+  absl::InlinedVector<const DeltaChain*, kMaxPrefetchedRows> chains;
+  for (const auto& [stripe, row_slot] : found_rows) {
+    for (const auto& [slot, chain_index] : stripe->rows) {
+      if (row_slot == slot || row_slot == kEverySlot)
         prefetch_elements(chains.emplace_back(&chains_[chain_index].chain), 1);
     }
   }
@@ -75,7 +80,7 @@ void DeltaLedger::prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_
   for (const DeltaChain* chain : chains) {
     for (const Delta& delta :
          std::span(chain->deltas).first(std::min(chain->deltas.size(), kMaxPrefetchedDeltas)))
-      prefetch_elements(delta.bytes.begin(), std::min(delta.bytes.size(), 4 * kCacheLineBytes));
+      prefetch_elements(delta.bytes.begin(), std::min(delta.bytes.size(), 9 * kCacheLineBytes));
   }
 }
 
@@ -165,15 +170,19 @@ void DeltaLedger::mark_committed(const CommitEntry& entry) {
   modify_delta(id, [&](DeltaChain& chain) { chain.mark_committed(entry); });
 }
 
+void DeltaLedger::prefetch_commits(CommitSet::const_iterator commit, CommitIndex last_index) const {
+  absl::InlinedVector<RowKey, kMaxPrefetchedRows> rows;
+  for (; commit != unstable_commits_.end() && commit->first <= last_index && rows.size() < kMaxPrefetchedRows;
+       ++commit)
+    rows.push_back(commit->second.row);
+  prefetch_rows(rows.size(), [&](size_t index) { return rows[index]; });
+}
+
 void DeltaLedger::mark_stable(CommitIndex index, Duration now, RowPredicate is_blocked) {
-  absl::InlinedVector<RowKey, 64> rows;
-  for (const auto& [commit_index, id] : unstable_commits_) {
-    if (commit_index > index || rows.size() == kMaxPrefetchedRows) break;
-    rows.push_back(id.row);
-  }
-  prefetch_rows(rows.size(), [&](size_t rank) { return rows[rank]; });
+  size_t visited_count = 0;
   for (auto commit = unstable_commits_.begin();
        commit != unstable_commits_.end() && commit->first <= index;) {
+    if (visited_count++ % kMaxPrefetchedRows == 0) prefetch_commits(commit, index);
     const DeltaId id = commit->second;
     if (is_blocked(id.row)) {
       BATCHSTORE_PROBE("delta.kept_for_unreachable_holder");

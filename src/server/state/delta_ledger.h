@@ -56,6 +56,8 @@ class DeltaLedger {
   // overlap. The slot kEverySlot stands for a stripe's rows, with their deltas' bytes.
   void prefetch_rows(size_t row_count, absl::FunctionRef<RowKey(size_t)> get_row) const;
   static constexpr uint32_t kEverySlot = kMaxSlots;
+  // prefetch_rows ignores further rows, whose memory would not stay in the CPU's cache.
+  static constexpr size_t kMaxPrefetchedRows = 512;
   const CommitSet& get_missing_commits() const { return missing_commits_; }
   bool has_missing_delta(const RowKey& row) const;
   // Returns the highest index of a delta that has been erased after its fold.
@@ -92,6 +94,7 @@ class DeltaLedger {
   };
 
   const DeltaChain* find_chain(const RowKey& row) const;
+  void prefetch_commits(CommitSet::const_iterator commit, CommitIndex last_index) const;
   uint32_t allocate_chain(const RowKey& row);
   void release_chain(uint32_t index);
   // Runs `modify` on the row's chain, keeping retained_bytes_ exact and leaving no empty chain. Then erases

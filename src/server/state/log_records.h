@@ -143,4 +143,11 @@ Buffer encode_record(const Record& record) {
   return wire::encode(Record::kType, record);
 }
 
+// Reuses the memory of `output`.
+template <typename Record>
+void encode_record(const Record& record, Buffer& output) {
+  output.resize(wire::get_encoded_size(Record::kType, record));
+  wire::encode_into(output.data(), Record::kType, record);
+}
+
 }  // namespace batchstore

@@ -135,7 +135,8 @@ void Replica::write_symbol(const TableEntry& table, StripeId stripe, Bytes symbo
   for (size_t slot = 0; slot < environment_.layout->get_parameters().slot_count; ++slot) {
     record.versions.push_back(get_slot_version(table, symbol, slot));
   }
-  store_->write_symbol(table.spec.id, stripe, get_symbol_tag(table, symbol), symbol, encode_record(record));
+  encode_record(record, absorb_record_);
+  store_->write_symbol(table.spec.id, stripe, get_symbol_tag(table, symbol), symbol, absorb_record_);
   state_->apply_record(record);
 }
 

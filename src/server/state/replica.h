@@ -84,6 +84,7 @@ class Replica : private StoreObserver {
   std::unique_ptr<SymbolStore> store_;
   std::unique_ptr<Timer> progress_timer_;
   std::deque<Sync> syncs_;  // Unfinished.
+  Buffer absorb_record_;    // Keeps its memory between calls of write_symbol.
   Duration sync_latency_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;

@@ -5,6 +5,9 @@
 namespace batchstore {
 namespace {
 
+// Bounds the temporary memory of a checkpoint.
+constexpr size_t kMaxHistoryRecordEntries = 1024;
+
 template <typename Record>
 bool replay_if_type(ReplicaState& state, Bytes encoded) {
   Record record;
@@ -129,15 +132,22 @@ bool ReplicaState::is_folded_state_delta(const DeltaId& id) const {
   return (parent == nullptr || parent->is_stable()) && ledger_.get_history().contains_delta(parent_id);
 }
 
-void ReplicaState::apply_record(const ProgressRecord& record) {
-  ledger_.prefetch_rows(record.commits.size(), [&](size_t index) { return record.commits[index].row; });
-  for (const auto& [row, base_version, version, index] : record.commits) {
+void ReplicaState::apply_commits(std::span<const ProgressRecord::Commit> commits) {
+  ledger_.prefetch_rows(commits.size(), [&](size_t index) { return commits[index].row; });
+  for (const auto& [row, base_version, version, index] : commits) {
     // A heartbeat can repeat an entry whose delta has been folded since. It must not become missing below the
     // reported durable index. Only a rejoin discards what entries have announced.
     if (index <= applied_index_ && get_stamp_epoch(index) >= member_.joined_epoch) continue;
     if (is_folded_state_delta({row, version})) continue;
     ledger_.mark_committed({.row = row, .base_version = base_version, .version = version, .index = index});
   }
+}
+
+void ReplicaState::apply_record(const ProgressRecord& record) {
+  const std::span commits(record.commits);
+  for (size_t offset = 0; offset < commits.size(); offset += DeltaLedger::kMaxPrefetchedRows)
+    apply_commits(
+        commits.subspan(offset, std::min(commits.size() - offset, DeltaLedger::kMaxPrefetchedRows)));
   applied_index_ = std::max(applied_index_, record.applied_index);
   stable_index_ = std::max(stable_index_, record.stable_index);
   if (get_stamp_epoch(record.stable_index) < stability_epoch_) return;
@@ -185,14 +195,20 @@ RecordSource ReplicaState::capture_records() const {
           history_ring = history.get_ring(), chains = ledger_.get_chains()](RecordSink emit_record) {
     for (const Buffer& record : small_records) emit_record(record);
     if (small_records.size() <= 1) return;  // The server has no view yet.
-    emit_record(encode_record(HistoryRecord{truncated_index, history_ring.list_entries()}));
+    Buffer encoded;
+    const auto emit_encoded = [&]<typename Record>(const Record& record) {
+      encode_record(record, encoded);
+      emit_record(encoded);
+    };
+    for (size_t offset = 0; offset <= history_ring.size(); offset += kMaxHistoryRecordEntries)
+      emit_encoded(
+          HistoryRecord{truncated_index, history_ring.list_entries(offset, kMaxHistoryRecordEntries)});
     for (size_t index = 0; index < chains.size(); ++index) {
       const auto& [row, chain] = chains[index];
       for (const Delta& delta : chain.deltas) {
-        emit_record(
-            encode_record(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
-                                      delta.anchor_table, delta.commit_state, delta.absorption,
-                                      delta.first_index, delta.last_index, delta.bytes, delta.writes}));
+        emit_encoded(DeltaRecord{row, delta.base_version, delta.version, delta.prepare_epoch,
+                                 delta.anchor_table, delta.commit_state, delta.absorption, delta.first_index,
+                                 delta.last_index, delta.bytes, delta.writes});
       }
     }
   };

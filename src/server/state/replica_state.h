@@ -76,6 +76,7 @@ class ReplicaState {
   // Emits the records of a checkpoint that precede the write history and the deltas.
   void emit_small_records(RecordSink emit_record) const;
   void apply_restores(const GroupView& previous, bool has_rejoined);
+  void apply_commits(std::span<const ProgressRecord::Commit> commits);
   bool is_folded_state_delta(const DeltaId& id) const;
 
   const ServerEnvironment& environment_;

@@ -43,6 +43,11 @@ Duration FoldWorker::get_congestion_delay() const {
 
 void FoldWorker::start_folds() {
   if (due_stripes_.empty()) {
+    // Under load, fewer and larger sweeps make the folded slots dense enough to share writes.
+    if (get_retained_fraction() >= kShortRetentionFraction && !is_urgent() &&
+        context_.get_time() < due_time_ + context_.get_timing().delta_retention / 2) {
+      return;
+    }
     const Duration latest_queue_time =
         is_urgent() ? get_fold_horizon(true) : get_fold_horizon(false) - get_congestion_delay();
     while (const std::optional<StripeKey> stripe =

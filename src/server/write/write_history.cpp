@@ -5,14 +5,18 @@
 namespace batchstore {
 namespace {
 
+// Nodes are linked in groups, whose cache misses overlap.
+constexpr size_t kMaxUnlinkedNodes = 16;
+
 uint64_t hash_delta(const RowKey& row, Version version) { return mix_bits(mix_bits(row.stripe) + version); }
 
 }  // namespace
 
-std::vector<WriteHistory::Entry> WriteHistory::Ring::list_entries() const {
+std::vector<WriteHistory::Entry> WriteHistory::Ring::list_entries(size_t skip_count, size_t max_count) const {
   std::vector<Entry> entries;
-  entries.reserve(size());
-  for (uint64_t number = added_count - size() + 1; number <= added_count; ++number)
+  entries.reserve(std::min(size(), max_count));
+  for (uint64_t number = added_count - size() + 1 + skip_count;
+       number <= added_count && entries.size() < max_count; ++number)
     entries.push_back(get_node(number).entry);
   return entries;
 }
@@ -23,9 +27,12 @@ void WriteHistory::add_entry(const Entry& entry) {
     BATCHSTORE_PROBE("history.entry_forgotten");
     truncate_through(replaced.index);
   }
-  if (ring_.size() <= buckets_.size()) return link_node(ring_.added_count);
-  buckets_.assign(std::bit_ceil(ring_.size()), {});
-  for (uint64_t number = 1; number <= ring_.added_count; ++number) link_node(number);
+  if (ring_.added_count - linked_count_ < std::min(kMaxUnlinkedNodes, ring_.capacity)) return;
+  if (ring_.size() > buckets_.size()) {
+    buckets_.assign(std::bit_ceil(ring_.size()), {});
+    linked_count_ = ring_.added_count - ring_.size();
+  }
+  while (linked_count_ < ring_.added_count) link_node(++linked_count_);
 }
 
 void WriteHistory::link_node(uint64_t number) {
@@ -40,6 +47,9 @@ void WriteHistory::link_node(uint64_t number) {
 
 // A link that is 2^32 entries old names an unrelated entry, which only lengthens its chain.
 const WriteHistory::Entry* WriteHistory::find_entry(HashIndex index, uint64_t hash, auto is_match) const {
+  for (uint64_t number = ring_.added_count; number > linked_count_; --number) {
+    if (const Entry& entry = ring_.get_node(number).entry; is_match(entry)) return &entry;
+  }
   if (buckets_.empty()) return nullptr;
   uint32_t link = buckets_[hash & (buckets_.size() - 1)][index];
   for (uint32_t min_age = 0;;) {
@@ -67,6 +77,7 @@ bool WriteHistory::contains_delta(const DeltaId& id) const {
 
 void WriteHistory::clear_entries() {
   ring_ = {.capacity = ring_.capacity};
+  linked_count_ = 0;
   buckets_.clear();
 }
 

@@ -32,8 +32,8 @@ class WriteHistory {
     size_t size() const { return std::min<uint64_t>(added_count, capacity); }
     const Node& get_node(uint64_t number) const { return nodes[(number - 1) % capacity]; }
     Node& edit_node(uint64_t number) { return nodes.edit_element((number - 1) % capacity); }
-    // Returns the oldest first.
-    std::vector<Entry> list_entries() const;
+    // Returns up to `max_count` entries after the `skip_count` oldest, oldest first.
+    std::vector<Entry> list_entries(size_t skip_count = 0, size_t max_count = SIZE_MAX) const;
 
     size_t capacity = 0;
     uint64_t added_count = 0;
@@ -61,6 +61,7 @@ class WriteHistory {
   const Entry* find_entry(HashIndex index, uint64_t hash, auto is_match) const;
 
   Ring ring_;
+  uint64_t linked_count_ = 0;  // Later nodes are in no index yet.
   CommitIndex truncated_index_ = 0;
   std::vector<Links> buckets_;  // A power of two, and at least as many as the ring has nodes.
 };

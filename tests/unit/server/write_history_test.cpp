@@ -26,6 +26,17 @@ TEST(WriteHistory, HoldsExactlyTheNewestEntries) {
   }
 }
 
+TEST(WriteHistory, ListsEachEntryInExactlyOnePart) {
+  WriteHistory history(600);
+  for (uint64_t id = 1; id <= 700; ++id) history.add_entry({.write = {id, id}, .index = id});
+  uint64_t expected_index = 101;
+  for (size_t offset = 0; offset < 1024; offset += 256) {
+    for (const WriteHistory::Entry& entry : history.get_ring().list_entries(offset, 256))
+      ASSERT_EQ(entry.index, expected_index++);
+  }
+  EXPECT_EQ(expected_index, 701);
+}
+
 TEST(WriteHistory, ACopyOfTheRingKeepsItsEntries) {
   WriteHistory history(600);
   for (uint64_t id = 1; id <= 700; ++id) history.add_entry({.write = {id, id}, .index = id});
