@@ -96,4 +96,50 @@ These ran side by side, where the disk hid any gain. Their µs per row put and a
 | Also glibc's huge pages | 301 | 326 | No gain shown |
 | Also a `tcache_count` of 2,000 instead | 307 | 345 | No gain shown |
 
-50,000 rows/s would need folds that log no image, which changes the store's format.
+The guess that 50,000 rows/s would need folds that log no image was wrong for the faster VM below.
+
+## Huge pages, sweeps and flat write batches
+
+50,000 rows/s on 8 cores leave 10 µs per row and holder, and a closed loop keeps 10 to 20% of the cores idle. A call still passes 110 MB to write calls, which is 1.3 GB/s
+at that rate, and this disk has taken 1.7. So the disk's limit is about 60,000 rows/s. The profile was flat, and most of its largest functions waited for memory.
+
+Single runs of 4 to 5 s of puts on `simplex7,simplex7`, without LTO, with the nodes' CPU time per call of 4,096 rows. Each row includes those above it.
+
+| change | rows/s | user + system, ms | page faults | write calls |
+|---|---|---|---|---|
+| None | 35,500 | 480 + 276 | 4,200 | 10,300 |
+| `LoggedBatch` instead of two allocations and two map entries per slot; slots and index entries in one pass | 35,700; 36,800 | 448 + 266; 456 + 272 | 3,800; 3,300 | 9,400; 8,900 |
+| A heap that is not trimmed | 37,900 | 445 + 251 | 2,600 | 9,000 |
+| Huge pages for it: 63 MB resident per server instead of 54 | 38,200 | 408 + 277 | 1,600 | 8,900 |
+| Prefetches for all commits of a heartbeat, not the first 1,024; request ids linked in groups | 43,600 | 377 + 235 | 1,400 | 5,600 |
+| Checkpoints encode the write history in parts, into one buffer | 49,100 | 371 + 191 | 400 | 1,400 |
+
+The last two rows overstate their changes. The rate was bistable: from about 45,000 rows/s the retained deltas reach half their limit, all stripes are then folded in one
+sorted sweep, and neighboring slots share writes. So a loaded server now starts a sweep only twice per `delta_retention`. On 6 cores that gave 36,700 rows/s instead
+of 33,200, and 1,600 write calls instead of 9,900. It can help only where a sweep covers much of a table, as with these 100,000 rows.
+
+Flushing 4 MiB of slots instead of 1 saved the same calls, but gave 32,900, and was not kept. A separate prefetch pass for the hash map's slots, where half of
+`prefetch_rows` waited, was measured only with the rest.
+
+Three alternating runs of `benchmarks/bulk_writes.py` for 2.5 to 4 s on 8 cores of an idle VM, with LTO, in thousand rows/s. The first run of ab9bf50 had a fresh VM's memory.
+
+| | ab9bf50 | with these changes | µs per row put: before; after |
+|---|---|---|---|
+| `simplex7,simplex7` put | 18.9; 51.3; 47.1 | 53.6; 50.1; 55.9 | 147 to 204; 124 to 138 |
+| `simplex7,simplex7` add | 22.8; 48.5; 43.5 | 54.2; 49.7; 56.5 | |
+| `replica3` put | 126; 119; 113 | 133; 119; 129 | 56 to 58; 48 to 52 |
+| `replica3` add | 116; 121; 116 | 137; 119; 132 | |
+| Valkey put | | 102; 112; 103 | 12 to 13 |
+| Lookup p99 of a cold start at 290,000 rows/s, ms | 140; 54; 41 | 41; 49; 41 | |
+
+One figure got worse: the slowest `replica3` put took 87 to 128 ms instead of 54 to 60. The adds that follow did not show it, so the first touch of huge pages is suspected.
+
+On a slower VM, without LTO, alternately for 1.5 to 3 s. Version 0.3.0 had a table of 20,000 rows.
+
+| put, thousand rows/s | rival | with these changes |
+|---|---|---|
+| `simplex7,simplex7` | 0.3.0: 6.5; 5.7; 5.4 | 44.9; 44.2; 45.5 |
+| `replica3` | 0.4.0: 66; 56; 63. Valkey: 77; 82; 73 | 86; 73; 79 |
+
+So the code reaches 50,000 rows/s on the faster VM, but is 7.9 times 0.3.0 on one machine, not ten. `replica3` has not regressed, and is 1.0 to 1.25 times Valkey.
+Twice Valkey leaves 39 µs per row on 8 fully busy cores. On 49 servers a call causes 2,200 context switches, and the kernel has 45% of the CPU time.

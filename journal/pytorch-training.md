@@ -135,3 +135,33 @@ From a profile of the servers with `replica3`, on a busy machine, where they too
 
 Wake-ups have 18%, sending 16% and the allocator 8%. A step of 75 ms on 8 shared cores leaves the servers about 200 ms, so no sum of these leads reaches it.
 One run of 25 steps afterwards, on a slower day, gave 71 ms locally, 198 with `replica3` (2.8x) and 514 with the code (7.3x).
+
+## The step with huge pages and fold sweeps
+
+Three runs of 30 steps on 8 cores of an idle VM, with LTO and the [cheaper bulk writes](bulk-writes.md#huge-pages-sweeps-and-flat-write-batches). All three targets are missed.
+
+| Tables | ms per step | With prefetch and `asynchronous` |
+|---|---|---|
+| Local | 47; 54; 53 | |
+| Valkey | 113; 116; 126 | |
+| `replica3` | 160; 155; 161 | 196; 200; 194 |
+| `simplex7,simplex7` | 298; 298; 306 | 351; 272; 296 |
+
+One run on a slower VM, by phase, in ms:
+
+| Tables | Wait for rows | Rest of the forward pass | Backward pass | Tables' step | Dense step |
+|---|---:|---:|---:|---:|---:|
+| Local | | 16 | 26 | 13 | 0.6 |
+| `replica3` | 36 | 37 | 48 | 46 | 13 |
+
+The dense step is the same code in both, so the servers' background work probably delays torch's parallel regions. With `OMP_WAIT_POLICY=PASSIVE` it took 3 ms,
+but the whole step 235. Without torch, the lookup of 26 tables takes 28 ms and their update 33, and the client's process uses 31 ms of CPU time.
+So the lookup alone takes the 26 ms that 1.5x leaves.
+
+The losses were compared again, with one thread:
+
+| Largest difference | 50 steps | 100 | 150 | 200 |
+|---|---|---|---|---|
+| batchstore and torch | 7e-7 | 3e-6 | 7e-4 | 1.3e-3 |
+| torch, and torch with each initial element larger by one unit in the last place | 3e-7 | 6e-6 | 2e-4 | 6.5e-4 |
+| batchstore, and local tables with Adagrad in NumPy | 0 | 0 | 0 | 0 |

@@ -40,3 +40,12 @@ symbols per server.
 A reply could name the peer's next used bucket, so that the scan skips ahead. With scattered rows that is still one round
 trip per used bucket. Instead the server first asks one recovery set per pattern for lists of up to 4,096 used buckets. A
 bucket that is empty at all of them, deltas included, is zero at this position too.
+
+## Disk space at version 0.5.0
+
+One put of 10,000 scattered rows into a table of 2 billion, on 49 servers with 16 holders per row, in multiples of holders x symbol bytes:
+
+| row bytes | at once | after 5 s | after 15 s, when the idle logs are compacted |
+|---:|---:|---:|---:|
+| 256 | 1.23 | 3.65 | 1.44 |
+| 512 | 1.16 | 3.79 | 1.26 |

@@ -185,3 +185,15 @@ Merging cannot remove that. At Zipf 1.1 most updates go to rows with no other wr
 | None | 94; 158 | 0.9; 1.7 |
 | A row's next batch waits twice the excess latency of the last, up to 0.5 s: 12% fewer PREPAREs | 85; 111 | 1.1; 1.7 |
 | Folds never wait for congestion: 25 MB/s of checkpoints instead of 83 | 122; 100 | 2.3; 4.0 |
+
+## Paused holders
+
+`benchmarks/stalled_holders.py --seconds 6` at version 0.5.0, with 225 servers on disk and no lookups. Each of the alternating periods has about 230 puts to one row,
+and includes the pause and the eviction timeout.
+
+| paused holders of 64 | p50, ms | p99, ms |
+|---:|---|---|
+| 0 | 5.7; 5.8; 5.8 | 14.6; 9.5; 7.9 |
+| 12 | 4.8; 5.2; 5.3 | 10.6; 8.1; 7.4 |
+
+An earlier trial of 3 s on a busy machine had p99s of 8.9 and 24.3 ms.
