@@ -30,13 +30,19 @@ void FailureDetector::record_reply(Position position, Duration round_trip, Durat
 
 void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
   const Timing& timing = config_.timing;
+  const LayoutParameters& parameters = classes_.get_parameters();
+  const size_t max_failed_count = std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
+  std::vector<Duration> peaks;
   std::vector<Duration> samples;
   for (const MemberDelay& delay : delays) {
     const Record& record = records_[delay.position];
-    samples.push_back(std::max(record.peak_delay.get_peak(), record.stall));
+    peaks.push_back(record.peak_delay.get_peak());
+    samples.push_back(std::max(peaks.back(), record.stall));
   }
-  timeout_margin_ = compute_timeout_margin(select_delay(samples, delays.size() / 2), timing.lag_timeout,
-                                           timing.eviction_timeout);
+  // A stall that has not ended counts as load only if most members have one.
+  const Duration healthy_delay =
+      std::max(select_delay(std::move(peaks), max_failed_count), select_delay(samples, delays.size() / 2));
+  timeout_margin_ = compute_timeout_margin(healthy_delay, timing.lag_timeout, timing.eviction_timeout);
 
   // More members than expected may have failed, so outstanding delays defer no removal beyond the eviction
   // timeout.
@@ -48,8 +54,6 @@ void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
       samples.push_back(std::max(peak.get_peak(), std::min(delay.get_longest(), max_outstanding_delay)));
     peak.decay_peak();
   }
-  const LayoutParameters& parameters = classes_.get_parameters();
-  const size_t max_failed_count = std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
   min_failure_delay_ = kFailureDelayFactor * select_delay(samples, max_failed_count);
 }
 
@@ -78,9 +82,11 @@ MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> del
   const PositionSet blocking = find_blocking_members(failures.lagging, work);
   for (const MemberDelay& delay : delays) {
     const bool is_blocking = blocking.contains(delay.position);
-    const Duration timeout = (is_blocking ? std::min(timing.get_blocking_timeout(), timing.eviction_timeout)
-                                          : timing.eviction_timeout) +
-                             timeout_margin_;
+    // An eviction that no write waits for would only add a catch-up to the load.
+    const Duration timeout =
+        is_blocking ? std::min(timing.get_blocking_timeout(), timing.eviction_timeout) + timeout_margin_
+                    : timing.eviction_timeout +
+                          std::min(kFailureDelayFactor * timeout_margin_, timing.eviction_timeout);
     if (delay.get_longest() <= timeout && !(is_blocking && delay.is_stopping)) continue;
     // Load closes no connection.
     if (delay.is_connected && !delay.is_stopping && delay.get_longest() <= min_failure_delay_) {

@@ -41,8 +41,8 @@ class FailureDetector {
   void reset_position(Position position) { records_[position] = {}; }
   // Call once per heartbeat interval, with the active members.
   MemberFailures detect_failures(std::span<const MemberDelay> delays, const WaitingWork& work);
-  // What the last detection added to every timeout, from the median member's peak delay. A load that slows
-  // most members is no failure of any.
+  // What the last detection added to every timeout, from the peak delay of the slowest member that must be
+  // healthy. Load spreads the delays widely, and each lagging member costs the whole group two views.
   Duration get_timeout_margin() const { return timeout_margin_; }
   // The last detection removed no connected member with a shorter delay. It follows the slowest member that
   // must be healthy, so a load that slows more members than can fail removes none.

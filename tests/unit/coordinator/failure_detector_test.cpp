@@ -77,5 +77,16 @@ TEST_F(FailureDetectorTest, ExtendsAllTimeoutsWhileMostMembersHaveBeenSlow) {
   EXPECT_EQ(detect_failures(3, {.silence = 300ms}).failed.size(), 3);
 }
 
+TEST_F(FailureDetectorTest, ExtendsAllTimeoutsAfterMoreMembersWereSlowThanCanFail) {
+  for (Position position = 0; position < 5; ++position) detector_.record_reply(position, 100ms, 0ms);
+  EXPECT_EQ(detect_failures(1, {.silence = 101ms}).lagging, make_range(0, 1));
+  detector_.record_reply(5, 100ms, 0ms);
+  EXPECT_TRUE(detect_failures(1, {.silence = 350ms}).lagging.empty());
+  const MemberFailures failures = detect_failures(1, {.silence = 3s});
+  EXPECT_EQ(failures.lagging, make_range(0, 1));
+  EXPECT_TRUE(failures.failed.empty());
+  EXPECT_EQ(detect_failures(1, {.silence = 3200ms}).failed, make_range(0, 1));
+}
+
 }  // namespace
 }  // namespace batchstore
