@@ -371,10 +371,10 @@ Each variant had 16 slices, and the standard errors are 1 to 2%.
 
 | change | CPU time per row | kept |
 |---|---:|---|
-| Urgency from the mean latency, with polls every 16 ms | -12% | see below |
+| Urgency from the mean latency, with polls every 16 ms | -12% | yes |
 | *Each of the following by itself, on top of that:* | | |
 | A polled socket leaves epoll; with an empty event mask, its senders still took epoll's locks | -3% | yes |
-| Clients defer replies for up to 8 ms instead of 4 | -4% | see below |
+| Clients defer replies for up to 8 ms instead of 4 | -4% | yes |
 | Gateway ticks of 4 ms instead of 1 | -3% | no: it delays every lookup |
 | A client's requests in one `sendmmsg` | -1% | no |
 | Prefetching the channels of received datagrams | 0% | no |

@@ -65,6 +65,7 @@ void ReadFlow::record_batch(const PlanTiming& timing) {
   window_.record_completion(timing.row_count, std::min(factor, timing.max_window_factor));
   if (timing.read_count == 0) return;
   last_batch_ = latency;
+  plan_delay_mean_ += (timing.plan_queue_delay - plan_delay_mean_) / 8;
   batch_mean_ += (latency - batch_mean_) / 8;
 }
 
@@ -74,11 +75,13 @@ Duration ReadFlow::get_hedge_delay() const {
 }
 
 Urgency ReadFlow::get_urgency() const {
-  // With a budget, a deferred read would miss its round. The factor keeps deferrals from sustaining
-  // themselves.
-  return !has_read_budget_ && std::min(batch_mean_, last_batch_) >= 2 * kMaxDatagramDeferral
-             ? Urgency::kDeferrable
-             : Urgency::kImmediate;
+  if (has_read_budget_) return Urgency::kImmediate;  // A deferred read would miss its round.
+  // A much faster batch shows that the load has ended. The longest reply deferral is subtracted, so that
+  // deferrals cannot sustain themselves.
+  const Duration latency =
+      std::min(plan_delay_mean_ + batch_mean_, kQueueDelayFactor * last_batch_) - kMaxDatagramDeferral;
+  if (latency >= kMaxBatchDeferral) return Urgency::kBatched;
+  return latency >= kMaxDatagramDeferral ? Urgency::kDeferrable : Urgency::kImmediate;
 }
 
 // A client with more rows in flight may be bound by its own CPU time, and a sleep would cost it throughput.
@@ -86,6 +89,8 @@ Duration ReadFlow::get_reply_deferral() const {
   const Duration max_deferral = kMaxDatagramDeferral / 2;
   const Duration queue_delay = std::min(batch_mean_, last_batch_) - read_base_.get_value();
   if (queue_delay < max_deferral || window_.get_open_cost() > kMaxFramesPerSend) return {};
+  if (get_urgency() == Urgency::kBatched)
+    return std::min((plan_delay_mean_ + queue_delay) / 4, kMaxDatagramDeferral);
   return std::min(queue_delay / 4, max_deferral);
 }
 

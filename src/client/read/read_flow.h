@@ -45,7 +45,7 @@ class ReadFlow {
 
   // Returns how long after its round a read is late.
   Duration get_hedge_delay() const;
-  // Returns kDeferrable if a deferral is short beside the present latency.
+  // Returns the urgency with the longest deferral that the present latency exceeds.
   Urgency get_urgency() const;
   // Returns how long further replies may stay unread after one has arrived, so that they share a wake-up.
   Duration get_reply_deferral() const;
@@ -62,6 +62,7 @@ class ReadFlow {
   Duration polling_period_{};
   bool has_read_budget_ = false;
   Duration read_quantile_{};  // 0 before the first plan.
+  Duration plan_delay_mean_{};
   Duration batch_mean_{};
   Duration last_batch_{};
 };

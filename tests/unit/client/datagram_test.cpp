@@ -129,7 +129,7 @@ TEST_F(DatagramRead, IsDeferrableOnlyWhileLookupsAreSlow) {
   answer_reads({slow});
   const auto deferred = request_row();
   EXPECT_EQ(network_.last_urgency, Urgency::kDeferrable);
-  run_for(kMaxDatagramDeferral);
+  run_for(kMaxDatagramDeferral / 4);
   answer_reads({deferred});
   request_row();
   EXPECT_EQ(network_.last_urgency, Urgency::kImmediate);

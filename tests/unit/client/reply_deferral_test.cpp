@@ -30,7 +30,7 @@ TEST_F(ReplyDeferralTest, NetworkLatencyCausesNone) {
 
 TEST_F(ReplyDeferralTest, IsBoundedAndEndsWithTheQueue) {
   build_queue();
-  EXPECT_EQ(complete_batch(100), 4);
+  EXPECT_EQ(complete_batch(100), 8);
   EXPECT_EQ(complete_batch(9), 2);
   EXPECT_EQ(complete_batch(3), 0);
 }
@@ -39,6 +39,15 @@ TEST_F(ReplyDeferralTest, ClientWithManyRowsInFlightHasNone) {
   build_queue();
   flow_.get_window().add_open_cost(1000);
   EXPECT_EQ(complete_batch(100), 0);
+}
+
+TEST_F(ReplyDeferralTest, UrgencyFollowsTheMeanLatency) {
+  for (const auto& [latency_ms, urgency] :
+       {std::pair{30, Urgency::kBatched}, {20, Urgency::kDeferrable}, {12, Urgency::kImmediate}}) {
+    for (int count = 0; count < 50; ++count) complete_batch(latency_ms);
+    complete_batch(latency_ms / 2);
+    EXPECT_EQ(flow_.get_urgency(), urgency) << latency_ms;
+  }
 }
 
 }  // namespace
