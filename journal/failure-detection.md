@@ -13,7 +13,7 @@ A delay is evidence only if it is four times that of a node that must be healthy
 
 | decision | reference | why it must be healthy |
 |---|---|---|
-| A member lags | The median member | Otherwise the leader has no majority, and writes no view. |
+| A member lags | The median member, [later](#lag-flags-under-cpu-overload) the same as for an eviction | Otherwise the leader has no majority, and writes no view. |
 | A member is evicted | The slowest after the first max(f, n / 8) | No more fail at once. |
 | The leader is replaced | Its own pauses, which it survived | Each heartbeat announces the margin. |
 
@@ -70,3 +70,31 @@ causes no silence, and would only have slowed every takeover under load.
 A standby also probed all servers, 40 times a second, whenever one sampled server was late. It now does so only when all samples are.
 
 The saturated link was reproduced only in the simulator, by connections that stall in turn.
+
+## Lag flags under CPU overload
+
+The scale model's 480 servers and 300 workers were confined to 8 cores, on a tmpfs. Without updates they completed about 170,000 of 300,000 rows/s. With 200 updates/s,
+a load of 80,000 held for 3 s and then fell to 22,000 to 50,000. The leaders' logs showed about five views per second, nearly all for lag flags.
+
+The kernel had over 100 runnable threads on one core and 4 on another, so a few servers waited 0.6 s for each time slice while the median waited 0.1 s.
+Four times the median therefore always flagged somebody. Each flag costs two views, which every member logs and every writer fetches, and moves primaries that have no links yet.
+
+The lag timeout now follows the same member as an eviction, from its ended delays. A stall that has not ended still counts only at the median; without that,
+more than f hung disks excused themselves, which a unit test caught. Thousand rows/s of 200,000 offered, in seconds 2 to 10, three alternating runs on an idle VM.
+The experiment's rule also counted outstanding delays:
+
+| client | lag against the median | against the eviction's reference |
+|---|---|---|
+| Unchanged (**kept**) | 71, 130, 116 | 177, 172, 166 |
+| Newest lookup first while one is overdue | 106, 132, 169 | 149, 159, 192 |
+| A late write fetches no view | 115, 171, 169 | 152, 159, 168 |
+| No hedges, a longer loss timeout, and no closing of silent links | 130, 136, 110 | 134, 179, 183 |
+| Lag flags in those four loads | 309, 363, 391 | 34, 20, 26 |
+| Evictions in them | 9, 0, 1 | 7, 4, 11 |
+
+One traced eviction was of a server that had been silent for 2 s. So an eviction that no write waits for now gets four times the margin.
+
+**Wrong guess:** that the delta fetcher, which asks another holder every 50 ms, multiplied the load. Counters of every message type showed under 150 fetches per second.
+
+**Not solved:** on 5 cores, of which the host withheld a fifth, the same load fell to 0 rows/s with every variant that ran. Heartbeats and the updates' 64 holders then take about all the CPU time,
+and lookups that start time out. Without updates, 4 cores completed 75,000 rows/s.

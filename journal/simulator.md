@@ -187,3 +187,6 @@ Two more failed among the first 40,000 or fewer from 9200000, at 053ea79. Both f
 |---|---|---|
 | 9223288 | A client's first plan spanned a takeover, and was the first estimate of its reads' latency. So each lost hedge cost 1.25 s. | That estimate is at most the target queueing delay. |
 | 9218530 | With `eviction_timeout_ms` below `lag_timeout_ms`, a leader that had lost its input judged all members before it noticed that. With one more server down and one restarted, its successor could not cover three sets of holders. | A leader changes the view only if it has heard a majority within the shorter of both timeouts. |
+
+Seed 9309322 was a fault of the check. After space is freed, it repeats a write that a full disk refused, since servers measure their space once per second. It did not when an earlier attempt
+of that write had met a failed connection, which makes the refusal an unknown outcome. The repetition must succeed, as before.
