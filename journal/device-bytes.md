@@ -31,3 +31,8 @@ checkpoints. Without a journal, a sync also writes the inode's block, so the PRE
 
 Padding to the logical sector was unsafe. A device with 4 KiB physical sectors rewrites the end of the previous batch, and a power loss may destroy that whole sector,
 with acknowledged records, on all holders at once. Batches now use 512 bytes only if sysfs reports that physical size, so the gain above applies only to such devices.
+
+## Version 0.5.0
+
+One shorter run on ext4 with 512-byte sectors, of 60 s after 40 s of warm-up, gave 292 KB per update for 336c6ad and 247 KB now, or 16% less. The logs
+were probably still being filled with zeros.
