@@ -40,7 +40,7 @@ void ReadRetrier::delay_plan(ReadBatch& batch, const RetryState& retry, Duration
 }
 
 void ReadRetrier::repeat_lost_plan(ReadBatch& batch) {
-  const RetryState retry = compute_retry_state(batch.get_retry_state(), ReadFailure::kLost);
+  const RetryState retry = compute_retry_state(batch.get_retry_state(), ReadFailure::kPlanLost);
   delay_plan(batch, retry, draw_retry_time(batch, retry, retry.retry_count == 1));
 }
 

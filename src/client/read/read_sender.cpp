@@ -92,9 +92,9 @@ void ReadSender::flush_request(ReadBatch& batch, ServerId server, const Options&
   const size_t reply_bytes =
       std::max(kFrameOverheadBytes + kSymbolReplyHeadBytes + batch.get_options().reply_bytes, kMinReplyCost);
   const size_t outstanding_bytes = (path.outstanding_count + request_reads_.size()) * reply_bytes;
-  // The first retry costs no more than the first attempt. Later ones must not be lost in the same way.
+  // Only repeated losses justify a stream. After an outage, all clients would open one to every server.
   request_.is_datagram =
-      options.allows_datagrams && batch.get_retry_state().retry_count <= 1 &&
+      options.allows_datagrams && batch.get_retry_state().unanswered_count <= 1 &&
       outstanding_bytes <= context_.config.limits.datagram_bytes &&
       context_.network.has_room_for_reply(link.get_connection(), reply_bytes, outstanding_bytes);
   // The leader made the plan after the request left, so both bounds are later than this client's.

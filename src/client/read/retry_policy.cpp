@@ -20,6 +20,9 @@ RetryState compute_retry_state(RetryState previous, ReadFailure failure, ReadSou
   switch (failure) {
     case ReadFailure::kLost:
     case ReadFailure::kLate:
+      ++retry.unanswered_count;
+      [[fallthrough]];
+    case ReadFailure::kPlanLost:
       retry.cause = RetryCause::kTransient;
       break;
     case ReadFailure::kBusy:

@@ -20,7 +20,8 @@ struct RetryState {
   bool has_failed_verification = false;
   RetryCause cause = RetryCause::kNone;
   uint32_t retry_count = 0;
-  uint32_t refusal_count = 0;  // Of a lookup's plan requests, which retry_count omits.
+  uint32_t unanswered_count = 0;  // The retries after a lost or late read.
+  uint32_t refusal_count = 0;     // Of a lookup's plan requests, which retry_count omits.
   bool operator==(const RetryState&) const = default;
 };
 
@@ -33,7 +34,8 @@ struct ReadSource {
 };
 
 enum class ReadFailure : uint8_t {
-  kLost,                     // The plan or a datagram was lost, or the plan cannot be used.
+  kPlanLost,                 // Or it cannot be used.
+  kLost,                     // A datagram was lost.
   kLate,                     // The source is a suspect.
   kBusy,                     // The source answered kBusy.
   kGrantRefused,             // The source answered kRetry.

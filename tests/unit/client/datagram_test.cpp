@@ -50,6 +50,15 @@ TEST_F(DatagramRead, IsRepeatedAfterItsLifetimeIfNoHedgeCanReplaceIt) {
   expect_rows(calls_.back());
 }
 
+TEST_F(DatagramRead, OpensNoStreamAfterFailuresOtherThanLosses) {
+  Sent<ReadRequest> read = request_row();
+  for (int count = 0; count < 4; ++count) {
+    network_.deliver_message(read.connection, SymbolReply{read.message.items.at(0).tag, ReplyCode::kBusy});
+    read = answer_plan(take_message<PlanRequest>(500ms)).at(0);
+    EXPECT_TRUE(read.message.is_datagram);
+  }
+}
+
 class PlansArriveTogether : public DatagramRead {
  protected:
   // Answers the plans of two lookups of one row in one turn. The second pins the row.
