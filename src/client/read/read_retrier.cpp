@@ -24,6 +24,15 @@ Duration compute_loss_timeout(const ReadBatch& batch) {
   return apply_backoff(batch, get_hedge_delay(batch) + batch.plan.timing.loss_margin);
 }
 
+// Exceeds the reads' lifetime only while other reads are slow. Their servers have dropped them by then, so
+// the peak latency of an overload that has ended must not delay the retry.
+Duration get_loss_timeout(const ReadBatch& batch) {
+  return std::max(batch.plan.loss_timeout, compute_loss_timeout(batch));
+}
+
+// The hedge delay may fall while a batch waits.
+Duration limit_check_delay(Duration delay) { return std::min(delay, kRetryBackoff.max_delay); }
+
 }  // namespace
 
 Duration ReadRetrier::draw_retry_time(const ReadBatch& batch, const RetryState& retry,
@@ -90,7 +99,8 @@ void ReadRetrier::retry_attempt(ReadBatch& batch, ReadAttempt& attempt, ReadFail
 void ReadRetrier::watch_reads(ReadBatch& batch) {
   batch.plan.loss_timeout = compute_loss_timeout(batch);
   // The lookup awaits the last round anyway, so an earlier hedge would gain nothing.
-  batch.set_timer(std::max(batch.plan.arrival_time + get_hedge_delay(batch), batch.plan.last_round_time));
+  batch.set_timer(std::max(batch.plan.arrival_time + limit_check_delay(get_hedge_delay(batch)),
+                           batch.plan.last_round_time));
 }
 
 void ReadRetrier::check_late_reads(ReadBatch& batch) {
@@ -102,21 +112,22 @@ void ReadRetrier::check_late_reads(ReadBatch& batch) {
   }
   if (first_round_time == Duration::max()) return;
   const Duration latency = now - first_round_time;
-  if (latency < delay) return batch.set_timer(first_round_time + delay);
-  batch.plan.loss_timeout = std::max(batch.plan.loss_timeout, compute_loss_timeout(batch));
+  if (latency < delay)
+    return batch.set_timer(std::max(now, first_round_time) +
+                           limit_check_delay(delay - std::max(latency, Duration{})));
   // A timer that is itself late means that this process was paused, and perhaps the servers with it.
   if (now - batch.get_timer_deadline() < std::max(delay, latency / 4)) {
     retry_lost_datagrams(batch, now);
-    if (latency >= batch.plan.loss_timeout || !is_general_delay(batch, now - delay))
+    if (latency >= get_loss_timeout(batch) || !is_general_delay(batch, now - delay))
       hedge_late_reads(batch, now);
   }
-  batch.set_timer(now + std::max(delay, std::min(latency, kTargetQueueDelay)) / 2);
+  batch.set_timer(now + limit_check_delay(std::max(delay, std::min(latency, kTargetQueueDelay)) / 2));
 }
 
 // By now the server has dropped such a read if it was only queued, so the retry adds no work.
 void ReadRetrier::retry_lost_datagrams(ReadBatch& batch, Duration now) {
   for (const SymbolRead& read : batch.get_reads()) {
-    if (!read.is_datagram || !batch.is_outstanding(read) || now < read.round_time + batch.plan.loss_timeout)
+    if (!read.is_datagram || !batch.is_outstanding(read) || now < read.round_time + get_loss_timeout(batch))
       continue;
     BATCHSTORE_PROBE("client.retried_lost_datagram");
     sender_.report_late_read(batch, read, now);
@@ -186,7 +197,7 @@ void ReadRetrier::hedge_attempt(ReadBatch& batch, uint32_t attempt_index, const 
   // If the plan offers no other set, the view may have changed since.
   const Duration backlog = batch.plan.last_round_time - batch.plan.arrival_time;
   const Duration timeout =
-      set ? apply_backoff(batch, backlog + 2 * get_hedge_delay(batch)) : batch.plan.loss_timeout;
+      set ? apply_backoff(batch, backlog + 2 * get_hedge_delay(batch)) : get_loss_timeout(batch);
   if (now < batch.get_reads(late)[0].round_time + timeout || !context_.retry_budget.try_spend(now, 1)) return;
   BATCHSTORE_PROBE("client.replanned_late_read");
   retry_attempt(batch, late, ReadFailure::kLate);

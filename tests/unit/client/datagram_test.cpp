@@ -59,6 +59,26 @@ TEST_F(DatagramRead, OpensNoStreamAfterFailuresOtherThanLosses) {
   }
 }
 
+TEST_F(DatagramRead, IsRepeatedSoonAfterAnOverloadHasEnded) {
+  const auto read_other_row = [&](Duration latency) {
+    const PendingCall& call = start_lookup({kRow + 1}, 60s);
+    const auto reads = answer_plan(take_message<PlanRequest>());
+    run_for(latency);
+    answer_reads(reads);
+    serve_until_complete(call);
+    network_.take_messages<ReadRequest>();
+  };
+  network_.datagram_capacity = 0;
+  for (Duration latency = 1ms; latency < 3s; latency += latency / 16) read_other_row(latency);
+  network_.datagram_capacity = 1452;
+  start_lookup({kRow}, 60s);
+  answer_plan(take_message<PlanRequest>());
+  for (int count = 0; count < 100; ++count) read_other_row(0ms);
+  const uint64_t hedge_count = core_->get_statistics().hedged_reads;
+  run_for(1s);
+  EXPECT_GT(core_->get_statistics().hedged_reads, hedge_count);
+}
+
 class PlansArriveTogether : public DatagramRead {
  protected:
   // Answers the plans of two lookups of one row in one turn. The second pins the row.
