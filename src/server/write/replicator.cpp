@@ -300,7 +300,9 @@ void Replicator::start_roll_forwards() {
   for (auto& [anchor, deltas] : deltas_by_anchor) {
     BATCHSTORE_PROBE("recovery.delta_rolled_forward");
     const RowKey row = deltas.front().row;
-    start_unit(row, std::move(deltas), true, [](bool) {});
+    // Lookups wait for these rows, and after single-row writes the primary has no stream to their holders.
+    start_unit(row, std::move(deltas), true, [](bool) {}).may_use_datagrams =
+        deltas_by_anchor.size() <= kMaxUnansweredDatagrams;
   }
 }
 

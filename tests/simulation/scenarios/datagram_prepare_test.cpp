@@ -39,6 +39,17 @@ TEST_F(DatagramPrepares, AreUsedOnlyForSingleRowCalls) {
   EXPECT_EQ(datagram_count_, 0);
 }
 
+TEST_F(DatagramPrepares, RollALoneDeltaForward) {
+  intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
+  const PendingCall write = start_write(WriteKind::kPut, {kRow});
+  wait_for_interception();
+  cluster_->find_leader(0)->crash();
+  lose_datagrams("no host");
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_EQ(get_probe_count("recovery.delta_rolled_forward"), 1);
+  EXPECT_EQ(stream_count_, 0);
+}
+
 TEST_F(DatagramPrepares, AreRepeatedOnTheStreamsIfAllAreLost) {
   const Epoch epoch = cluster_->get_view(0).epoch;
   lose_datagrams("");
