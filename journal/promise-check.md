@@ -635,7 +635,7 @@ scale's timing, a group is idle only 9.5 s after its last view.
 |---|---|---|---|
 | 32 | By reading, then in the simulator: after an outage of 15 s, one lost datagram failed a write on a healthy cluster with an unknown outcome. | The loss timeout was twice the peak write latency, without a bound, and only successful writes lowered the peak. It also delayed the request for a new view. | Fixed: the peak is at most 1 s. `AreRepeatedSoonAfterAnOutageDelayedAnEarlierWrite` failed before. |
 | 33 | In its first run at full scale, `test_no_hot_copy_or_cached_row_outlasts_a_restore` timed out waiting for a hot copy. | Its lookups had 64 repeats, which is t there. They take all 225 members in one round, and leave none for a load. A lone client got no copy in 3 s, also with 0.4.0, and over 100,000 copy reads with 512 repeats. | The test was wrong. It uses 8t repeats, which is still 64 at the quick scale, and passes at both. Nobody else has checked this change. |
-| 34 | After a crash of all nodes at full scale, the worst lookups took 44 and 49 s, against 22 and 27 s at eab73f1. | Retries opened TLS connections, and dropped reads waited a quarter of the call's timeout of 120 s. | Open. See [the timeline and the remedies](failover.md#a-crash-of-all-nodes). |
+| 34 | After a crash of all nodes at full scale, the worst lookups took 44 and 49 s, against 22 and 27 s at eab73f1. | Retries opened TLS connections, and dropped reads waited a quarter of the call's timeout of 120 s. | Halved in a benchmark; the test was not repeated. See [the timeline and the remedies](failover.md#a-crash-of-all-nodes). |
 
 ### Runs
 
