@@ -23,6 +23,7 @@
 #include "io/tcp_network.h"
 #include "metrics/metrics_endpoint.h"
 #include "server/server.h"
+#include "storage/huge_page_heap.h"
 #include "storage/posix_file_system.h"
 
 namespace batchstore {
@@ -124,6 +125,7 @@ absl::Status run_server(const NodeOptions& options) {
   NodeProcess process;
   BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kServer));
   if (process.config.read_budget == 0) disable_wakeup_preemption();
+  storage::reserve_huge_page_heap();
   const NodeConfig& node = *process.node.config;
   BATCHSTORE_ASSIGN_OR_RETURN(const auto files, open_posix_file_system(node.data_directory, *process.loop));
   std::optional<absl::Status> result;

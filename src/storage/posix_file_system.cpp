@@ -13,13 +13,11 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 #include <optional>
 
 #include "common/errors.h"
 #include "io/file_descriptor.h"
 #include "storage/direct_read_queue.h"
-#include "storage/huge_page_heap.h"
 #include "storage/job_thread.h"
 #include "storage/posix_file.h"
 
@@ -150,8 +148,6 @@ void disable_copy_on_write(int descriptor, const std::filesystem::path& path) {
 
 absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
                                                                    EventLoop& loop) {
-  static std::once_flag heap_flag;
-  std::call_once(heap_flag, storage::reserve_huge_page_heap);
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(directory, error);
   BATCHSTORE_RETURN_IF_ERROR(convert_error(error, "resolve the data directory", directory));

@@ -10,8 +10,7 @@ namespace batchstore {
 class EventLoop;
 
 // Creates `directory` and its parents if necessary, and locks it until the result is destroyed. Fails with
-// FailedPrecondition if another process holds the lock. `loop` must outlive the result. The first call in a
-// process also runs reserve_huge_page_heap.
+// FailedPrecondition if another process holds the lock. `loop` must outlive the result.
 absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
                                                                    EventLoop& loop);
 
