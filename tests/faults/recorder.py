@@ -102,7 +102,7 @@ class Recorder:
         ]
 
         def has_progressed() -> bool:
-            assert self.process.poll() is None, self.process.communicate()[1]
+            assert self.process.poll() is None, (self.process.returncode, self.process.communicate()[1])
             for call in self.read_new_calls():
                 counts[call["client"], call["kind"] != "get"] += (
                     call["code"] == "ok" and call["start_ns"] > start_ns
