@@ -69,8 +69,8 @@ def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: Fault
         table = client.create_table("items", len(ids), dimension)
         acknowledged_counts = np.zeros((len(ids), 1))
 
-        def add_until_disks_are_full() -> int:
-            """Returns how many unacknowledged adds a row may have."""
+        def add_until_disks_are_full() -> np.ndarray:
+            """Returns whether each row may have one unacknowledged add."""
             try:
                 while True:
                     table.add(ids, np.ones((len(ids), dimension), np.float32))
@@ -79,7 +79,7 @@ def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: Fault
                 if "is full" not in str(error):
                     raise
                 acknowledged_counts[error.versions != 0] += 1
-                return int(isinstance(error, batchstore.OutcomeUnknownError))
+                return (error.versions == 0)[:, None] & isinstance(error, batchstore.OutcomeUnknownError)
 
         writer = executor.submit(add_until_disks_are_full)
         wait_until(lambda: table.get([0])[0, 0] >= 2, "the second add has begun")
@@ -97,16 +97,20 @@ def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: Fault
             assert [node["pid"] for node in cluster.refresh_nodes(servers)] == [
                 node["pid"] for node in servers
             ]
-        unknown_count = writer.result()
+        max_counts = writer.result() + acknowledged_counts
         small_run.wait_for_recovery()
         rows = table.get(ids)
-        assert ((acknowledged_counts <= rows) & (rows <= acknowledged_counts + unknown_count)).all()
+        assert ((acknowledged_counts <= rows) & (rows <= max_counts)).all()
 
         nodes = servers + cluster.list_nodes(state="leader")
         cluster.kill_nodes(nodes)
         cluster.start_nodes(nodes)
         small_run.wait_for_recovery()
-        check_recovery_sets(cluster, {"items": rows})
+        # The new leader may roll an add with an unknown outcome forward. All other rows must be unchanged.
+        recovered_rows = table.get(ids)
+        assert ((rows <= recovered_rows) & (recovered_rows <= max_counts)).all()
+        assert (recovered_rows == recovered_rows[:, :1]).all(), "a row mixes two versions"
+        check_recovery_sets(cluster, {"items": recovered_rows})
         small_run.check_promises()
 
 
