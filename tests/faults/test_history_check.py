@@ -68,8 +68,11 @@ def skip_version_check(calls: list[Json]) -> None:
 
 
 def drop_reads_of_one_row(calls: list[Json]) -> None:
-    for call, row in list_row_calls(calls):
-        if call["kind"] == "get":
+    """Keeps the reads before the last write, since one may identify a write with an unknown outcome."""
+    row_calls = list_row_calls(calls)
+    write_end_ns = max(call["end_ns"] for call, _ in row_calls if call["kind"] != "get")
+    for call, row in row_calls:
+        if call["kind"] == "get" and call["start_ns"] >= write_end_ns:
             call["rows"].remove(row)
 
 
