@@ -659,3 +659,46 @@ reached 440, so the runs say nothing about latency.
 | The simulator duplicates no datagram of a write request or reply | As strict. They used streams before, and `AcceptsReorderingAcrossKeysButNoReplay` tests the transport's guarantee. |
 | The wheel's library and symbol checks | Stricter: source installs get them too. |
 | The suspicion's duration, `ADelayedLoanFreesNoGrantedRound`, the planted bug `keep_lent_rounds`, the added spare's address | As strict. The assertions are unchanged. |
+
+## The fourth check of version 0.5.0
+
+It covers the changes from ab9bf50 to fbcd232: takeovers, the lag margin, the write history, flat write batches, polled sockets and the choice of a gateway.
+Reading them revealed no way to break a promise. The lookups that a new leader holds are now a known limit.
+
+| new mechanism | new test | planted bug that it detects |
+|---|---|---|
+| A checkpoint splits the write history into records | `test_request_ids_survive_a_checkpoint_and_a_crash_of_all_nodes` | Only the first record is written: all 2,000 adds apply twice |
+| Slots and index entries are written in one pass | `test_bulk_adds_apply_once_across_crashes_of_all_nodes` | A merged write reads only its first gap: corrupt symbols |
+
+### Findings
+
+| # | symptom | cause | outcome |
+|---|---|---|---|
+| 34 | After a crash of all nodes at full scale, the worst lookups now took 18.4 and 17.5 s, against 44 and 49 s. Reads stopped for 3.9 and 3.7 s, and none failed. | See above. | Reduced, in one run. Another run measured nothing: on the overloaded machine, its load ended before the crash. |
+| 35 | `test_servers_with_exhausted_reserves_serve_reads_and_resume` failed twice: a row had changed after the restart. | The new leader rolled adds with an unknown outcome forward, which the API permits. In 48 repetitions, rows changed in all 10 with that outcome, by one add, and in none of the other 38. | The test was wrong. It permits that add, but now only on the call's unacknowledged rows. 36 of 36 passed. Nobody else has checked this change. |
+| 36 | `test_reads_degrade_by_one_request_per_server` failed once, at a load average of 175: `bench` could not open its table. | At the quick scale, a row's 8 holders are a majority of the 15. The logs show that the leader was replaced 0.65 s after the last kill, and no term can open then. | Open, and unchanged. The test has a race; the promises permit this failure. |
+| 37 | The checker rejected the history of `drop_reads_of_one_row` with another error than expected. The unaltered history passes. | A dropped read was the only evidence of an add with an unknown outcome, which a compare-and-set then replaced. | The test was wrong. It drops only the reads after the last write, and expects the same error. Nobody else has checked this change. |
+
+The recorder of the idle-group test also died once, without a message. A crash in the new choice of a gateway was a wrong guess. It got SIGHUP, because the shell that had
+started the suite exited while the recorder was paused. That repeated in 12 of 12 runs, and 12 runs with a live shell passed. The assertion now shows the exit status.
+
+### Runs
+
+No run had a wrong or stale row, a lost write or a budget violation. The load average reached 244. The full-scale clusters were on a tmpfs.
+
+| run | commit | result |
+|---|---|---|
+| Quick | 2239bff | 73 of 74 passed (finding 35). |
+| Quick, with two gateways | 2239bff | 69 of 72 passed (findings 35 and 36, and the SIGHUP). |
+| Quick, with two gateways | fbcd232, which moves the heap's reservation | 73 of 74 passed (finding 37). |
+| Full | 2239bff | 15 of the 79 ran, and passed: a crash of all nodes (twice), bulk adds, killed, paused and deposed leaders, paced writes, gateways during takeovers, skipped holders, 24 killed and paused servers, degraded reads, hot copies, a snapshot, a restore and an expansion. |
+| Planted bugs | 2239bff | All 99 were detected: 93 by a scripted test, and the other 6 by a seed. |
+| Spin | 2239bff | The 94 checks of `./run test` passed. The large instances did not run. |
+
+### Replaced tests
+
+| change | verdict |
+|---|---|
+| cbc978f: the simulator's final write is repeated after an unknown outcome whose cause is a full disk | It accepts one more first result, which the promises list. The refusal is the one that it already accepted, the one repetition must still succeed, and both writes are in the checked history. As strict about the promises. |
+| c26b311, `IsDeferrableOnlyWhileLookupsAreSlow`: a batch of 2 ms ends the deferral, instead of 8 ms | Weaker by design, since one batch of 8 ms is no longer meant to end it. The new `UrgencyFollowsTheMeanLatency` requires the end at a steady 12 ms. No promise depends on it. |
+| c26b311, `IsBoundedAndEndsWithTheQueue`: 8 ms instead of 4 | As strict: an exact value of a bound that was doubled. The other two values are unchanged. |
