@@ -208,3 +208,19 @@ server's [polling tick](../docs/formats/wire.md#datagrams). The caches start emp
 | Per row at 150,000 rows/s, updates included, µs | 89 to 108 | 134 to 143 |
 | Per update without lookups, ms | 28 to 31 | 42 to 47 |
 | Per idle server, ms/s | 2.2 to 2.3 | 2.6 to 3.0 |
+
+## Withheld rounds cost throughput when a whole group is CPU-bound
+
+15 servers share one core at a budget of 20,000, and get twice the rate that a closed loop completes. At 93510dc they completed 63, 69, 64 and 91% of that rate, and at b00b29d 79 and 53%.
+The target is 90%, and the one run at fc7857b [above](#client-starts-overload-and-a-lone-client) had 97%. The closed loop itself varied from 63,000 to 99,000 rows/s, while the overloaded rate stayed at 53,000 to 69,000.
+After a spike at 70% load, one of three runs at 93510dc stayed at 80% of the offered rate; it had been at 70% before the spike. The other two recovered.
+
+The servers' core was fully used, and the leader answered thousands of plans with BUSY. An experiment in which the leader [withholds](server-stalls.md) no rounds, six runs each, on separate cores at the same time:
+
+| | thousand rows/s at twice the capacity | share of the closed loop | BUSY replies |
+|---|---|---|---|
+| Withheld rounds | 41 to 46 | 58 to 74% | 1,009 to 1,613 |
+| None | 56 to 62 | 69 to 103%, median 94% | 0 |
+
+So the leader and the clients' windows both control the same queues. Why that costs CPU time was not traced; a guess is that spaced grants leave each wake-up fewer reads.
+Nothing is changed yet, because withheld rounds also move reads off a single slow server. The next option is to withhold only for the lag above the group's median, and to check it with `server_stalls`.

@@ -702,3 +702,5 @@ No run had a wrong or stale row, a lost write or a budget violation. The load av
 | cbc978f: the simulator's final write is repeated after an unknown outcome whose cause is a full disk | It accepts one more first result, which the promises list. The refusal is the one that it already accepted, the one repetition must still succeed, and both writes are in the checked history. As strict about the promises. |
 | c26b311, `IsDeferrableOnlyWhileLookupsAreSlow`: a batch of 2 ms ends the deferral, instead of 8 ms | Weaker by design, since one batch of 8 ms is no longer meant to end it. The new `UrgencyFollowsTheMeanLatency` requires the end at a steady 12 ms. No promise depends on it. |
 | c26b311, `IsBoundedAndEndsWithTheQueue`: 8 ms instead of 4 | As strict: an exact value of a bound that was doubled. The other two values are unchanged. |
+
+The changed tests of findings 35 and 37 had a second reviewer. The first now bounds each row by its own outcome, which is stricter than before, and the second only alters less of the history that the checker must reject.
