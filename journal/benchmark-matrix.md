@@ -163,4 +163,4 @@ The `tokens` suite ran once at 1f80270, while simulator seeds at the lowest prio
 | p99 of a burst on a cold row, ms | 94 | 510 |
 
 In the first minutes, at a load average of 1,900, five uniform trials had a p99 of over 30 s. Later trials passed at offered rates up to 35% above their goodput, which counts the time until the last
-lookup ends. So a few lookups were seconds late. Whether the machine or the flow controller delayed them is not known, and needs a run on an idle machine.
+lookup ends. So a few lookups were seconds late. [On an idle machine](measurements-0.5.md#did-050-regress-when-bound-by-tokens), no lookup took more than 0.8 s at the goodputs of 0.4.0, so the delays are attributed to the saturated machine.
