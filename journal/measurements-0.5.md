@@ -128,3 +128,8 @@ A cold case's completed rows/s leave out its first 2 s, but its latencies do not
 | 64 | yes | 0.47 to 0.57 | 0.40 to 0.42 | 50.7 to 56.0 | 75.5 to 78.9 | 1.35 to 1.52 |
 | 4,096 | no | 2.45 to 2.58 | 1.98 to 2.09 | 10.6 to 11.2 | 14.9 to 15.8 | 1.37 to 1.42 |
 | 4,096 | yes | 1.82 to 1.88 | 1.18 to 1.21 | 14.7 to 15.2 | 26.2 to 26.7 | 1.72 to 1.80 |
+
+## The caches against 402856d
+
+Three alternating runs of `warm_small_caches` on one VM show no regression: a p99 of 999, 692 and 180 ms at 402856d, and 208, 113 and 705 ms at 010f040. Neither commit sustained the load there,
+so the earlier 78 to 95 ms depended on the VM.

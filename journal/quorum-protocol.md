@@ -75,7 +75,7 @@ four times the median, less the lag timeout, with a decay of 1/64.
 
 ## Real processes
 
-[Performance](../docs/performance.md#failures) has the comparison with 336c6ad. Writes beside failed servers gained what the simulator had
+[The measurements of 0.4.0](measurements-0.4.md#failures) have the comparison with 336c6ad. Writes beside failed servers gained what the simulator had
 predicted only while the machine had CPU time to spare. All 480 servers, the leaders and the workers share 32 hardware threads, of which the load needs
 about 20, so the backlog of a gap drains slowly. The write p99 without failures, 169 to 446 ms in the first 10 s of a cluster, did not improve
 on 150 to 268 ms. A TLS handshake costs about 2 ms of CPU time over both ends, so the 144,000 connections of 300 workers take 13 s to open.
