@@ -9,22 +9,27 @@
 
 | cause | fix |
 |---|---|
-| A copy keeps etcd's ids, so Raft accepted the member's other log. | A member with data runs under a name with a random suffix, which it stores in its directory and etcd replicates. If the others have a quorum and know another suffix, it moves its data to `member.obsolete-TIME` and rejoins as a new member. |
+| A copy keeps etcd's ids, so Raft accepted the member's other log. | Each start of a member commits a random key, its *marker*, and only then names it in its directory. If a linearizable read misses the marker on a majority of the members, the member moves its data to `member.obsolete-TIME` and rejoins as a new one. If they disagree, it waits. If too few answer, it starts, and a forked process repeats the check. |
+| A standby fenced the restored servers with the discarded catalog, whose drops they applied. | Servers report their complete index to standbys. No standby begins a branch with a majority that needs old copies, unless the tables are the same and the current disks can decode every row. |
 | A server sent its lineage once per connection, so a standby kept one from before the new branch. | It sends it again after each new branch. |
 | By reading: the discarded catalog descends from the copy's, so a running leader would have adopted it, with its drops. | The leader of group 0 adds an empty generation to the catalog when it begins a branch. |
 
-**Limit.** A member that starts before the others have a quorum, or that never stopped, is not checked. Once the restored cluster has served, the coordinators refuse its content.
-Before that, its log can replace the copy's; an expected failure in `tests/cluster/test_history_limits.py` shows that.
+No other fault gives the same evidence. A stalled member fails the linearizable read. A full disk, a crash or a run of 0.5.0 leaves an earlier marker in the file, and no marker is ever
+deleted. And data is moved only while a majority serves without it.
 
-**Cost.** A member's start waits up to 2 s for silent peers. A member whose last run never reached a quorum is replaced needlessly, and `member.obsolete-TIME` stays until an operator deletes it.
-A start of the whole cluster makes one catalog change.
+**What remains undecidable.** An unrestored member that starts first can form a quorum with a restored one that was down during the discarded history. Both then have
+their real current data, so etcd must serve it. The cluster is in the state of [old disks with a current etcd](bug-all-disks-old.md), where serving the copy would lose acknowledged writes.
+So it refuses, and the operator restores etcd again. The refusal needs a required index from the discarded history in etcd, which a leader stores within about 2 s.
 
-**Tests.** `test_a_member_that_missed_a_cold_copy_sets_its_data_aside` in `tests/cluster/test_etcd_identity.py`, and the scenario
+**Cost.** A member's start waits up to 1 s for silent peers, and adds a key of 36 bytes. `member.obsolete-TIME` stays until an operator deletes it.
+A start of the whole cluster makes one catalog change. A group that restarts with mostly old copies serves no row, where it could serve some before.
+
+**Tests.** `test_a_member_that_missed_a_cold_copy_sets_its_data_aside`, `tests/cluster/test_etcd_history.py`, and the scenario
 `DivergedHistory.NoCoordinatorAdoptsTheMetadataOfADiscardedHistory`.
 
-## The run ids were removed again
+## Failed attempts
 
-Another independent tester (a model) broke that part of the fix. A member whose disk stalls answers the member list from its old state, so both current members took their
-own data for obsolete at their second restart, and etcd lost its quorum for good. A full disk also kept a member from writing its id, and so from starting. Those need only
-an ordinary fault, whereas this bug needs an incomplete restore, so the bug is open again, and `test_a_member_that_missed_a_cold_copy_sets_its_data_aside` is expected to fail.
-The next attempt is a linearizable read on the same endpoint before the member list, and an id file that is overwritten in place.
+- **A run id in the member's name,** written to its directory before the start and compared with the member list. Another independent tester (a model) broke it. A member whose disk
+  stalls answers the list from its old state, so both current members discarded their data. A full disk prevented the start, and a rollback to 0.5.0 changed the name.
+  The member list is now read after a linearizable read on the same endpoint, also for moved and empty members.
+- **Refusing every majority that needs old copies** failed `LateMount.LosesNoRow`: four of seven disks returned after their servers had been rebuilt on the mount points.

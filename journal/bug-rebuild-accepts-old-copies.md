@@ -9,6 +9,8 @@
 | Old disks that had once started with the current etcd were rebuilt into a group with no server in sync. | They had logged the required indexes that they lack. | The same check refuses them, and asks for a copy that has not started since. |
 
 Erasing those required indexes was rejected. They are the only evidence of the missing writes, and such a disk has also applied the current catalog's drops, so it is no longer the copy.
+Instead, a standby now [refuses to start a group](bug-etcd-member-misses-cold-copy.md) on such disks, so they log nothing
+(`test_old_disks_stay_usable_after_a_start_with_the_current_etcd`).
 
 **Cost.** If etcd went back to just before a change that only some groups had applied, the operator must move its data aside first.
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "config/cluster_layout.h"
 #include "coordinator/heartbeat_schedule.h"
 #include "metadata/stable_index.h"
 
@@ -10,6 +11,14 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMaxClaimCount = 16;
+
+// The generation that begins a branch changes no table.
+bool has_table_change_since(const Catalog& catalog, uint64_t generation) {
+  const auto is_later = [&](const auto& entry) { return entry.generation > generation; };
+  return generation + kMaxRecentChangeCount <= catalog.generation ||
+         std::ranges::any_of(catalog.tables, is_later) ||
+         std::ranges::any_of(catalog.released_names, is_later);
+}
 
 }  // namespace
 
@@ -246,6 +255,36 @@ absl::Status Standby::check_view(const GroupView& view, const ServerEpochs& epoc
   return absl::OkStatus();
 }
 
+// A Fence applies etcd's catalog, drops included, and its required indexes. If the disks are a cold copy that
+// etcd has missed, that would destroy the copy.
+absl::Status Standby::check_disks_current(const GroupView& view) const {
+  std::vector<std::string> old_names;
+  size_t other_count = 0;
+  PositionSet current;
+  bool has_old_catalog = false;
+  for (Position position = 0; position < view.members.size(); ++position) {
+    const Member& member = view.members[position];
+    if (!has_recent_reply(member.server) || has_diverged(member.server, view)) continue;
+    const LeaderProbeReply& reply = context_.links.get_link(member.server).probe_reply;
+    if (is_old_copy(member, reply.complete_index)) {
+      old_names.push_back(context_.environment.config.servers[member.server].name);
+      has_old_catalog |=
+          has_table_change_since(context_.catalog.get_catalog(), reply.catalog_version.generation);
+    } else {
+      ++other_count;
+      if (reply.complete_index != 0) current.insert(position);
+    }
+  }
+  const bool is_repairable = !has_old_catalog && can_decode_every_row(*context_.environment.layout, current);
+  if (other_count >= context_.get_majority() || is_repairable) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "the data of {} is older than etcd's; start them with their current data, or without data if the other "
+      "servers can rebuild it; to go back to this copy instead, stop etcd, put back its members from the "
+      "same "
+      "copy and move aside the data of those that have none",
+      fmt::join(old_names, " ")));
+}
+
 void Standby::claim_view(StoredValue<GroupView> stored) {
   GroupView& view = stored.value;
   for (size_t position = view.members.size(); position < context_.get_parameters().position_count;
@@ -265,8 +304,10 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   const auto has_heard_leader = [&](ServerId server) {
     return context_.links.get_link(server).probe_reply.leader_stamp.term != 0 && !has_diverged(server, view);
   };
-  if (std::ranges::none_of(context_.links.get_servers(), has_heard_leader))
+  if (std::ranges::none_of(context_.links.get_servers(), has_heard_leader)) {
+    if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
     append_branch(view.branches, {view.epoch, view.leader_id});
+  }
   if (claims_.size() == kMaxClaimCount) claims_.erase(claims_.begin());
   claims_.push_back(make_proposal(context_, view));
   claims_.back().previous_leader_id = previous_leader_id;

@@ -44,6 +44,7 @@ class Standby {
   bool has_diverged(ServerId server, const GroupView& view) const;
   // `epochs` were reported before `view` was read.
   absl::Status check_view(const GroupView& view, const ServerEpochs& epochs) const;
+  absl::Status check_disks_current(const GroupView& view) const;
   void claim_view(StoredValue<GroupView> stored);
   void begin_term(ViewProposal proposal, int64_t revision);
   void abandon_campaign(const absl::Status& cause);

@@ -1,5 +1,7 @@
 #include "etcd/etcd_maintenance.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <future>
 
@@ -57,6 +59,37 @@ absl::StatusOr<GatewayJson> call_gateway(const EtcdConfig& config, const char* p
        .attempt_timeout = timeout});
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, response.get());
   return GatewayJson::parse(text, nullptr, /*allow_exceptions=*/false);
+}
+
+GatewayJson make_key_request(const std::string& key) { return {{"key", absl::Base64Escape(key)}}; }
+
+std::string get_cluster_id(const GatewayJson& response) {
+  return find_member(response, "/header/cluster_id").dump();
+}
+
+// Runs `call` concurrently, with a configuration for each single endpoint. Returns the successful responses.
+std::vector<GatewayJson> call_each_endpoint(
+    const EtcdConfig& config, const std::function<absl::StatusOr<GatewayJson>(const EtcdConfig&)>& call) {
+  std::vector<std::future<absl::StatusOr<GatewayJson>>> futures;
+  for (const std::string& endpoint : config.endpoints)
+    futures.push_back(std::async(std::launch::async, call, select_endpoints(config, {endpoint})));
+  std::vector<GatewayJson> responses;
+  for (auto& future : futures) {
+    if (absl::StatusOr<GatewayJson> response = future.get(); response.ok())
+      responses.push_back(*std::move(response));
+  }
+  return responses;
+}
+
+// etcd 3.4 lists the members from its applied state, which is old while its disk stalls. A linearizable read
+// on the same endpoint first waits until that state is current.
+absl::StatusOr<GatewayJson> read_member_list(const EtcdConfig& config) {
+  const std::vector<GatewayJson> lists = call_each_endpoint(config, [](const EtcdConfig& endpoint) {
+    const absl::StatusOr<GatewayJson> read = call_gateway(endpoint, "/v3/kv/range", make_key_request("/"));
+    return read.ok() ? call_gateway(endpoint, "/v3/cluster/member/list") : read;
+  });
+  if (lists.empty()) return absl::UnavailableError("no other etcd member serves a linearizable read");
+  return lists.front();
 }
 
 EtcdHealth parse_status_response(const std::string& url, const absl::StatusOr<std::string>& body) {
@@ -120,7 +153,7 @@ EtcdHealth EtcdMonitor::get_health() const {
 
 absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const NodeConfig& member) {
   const EtcdConfig peers = select_other_members(config, member, &NodeConfig::address);
-  const absl::StatusOr<GatewayJson> list = call_gateway(peers, "/v3/cluster/member/list");
+  const absl::StatusOr<GatewayJson> list = read_member_list(peers);
   if (!list.ok()) {
     // The peer port answers without a quorum, which a new cluster may lack until this member starts.
     const absl::StatusOr<GatewayJson> members =
@@ -159,12 +192,32 @@ absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const N
 
 bool is_etcd_member_unregistered(const EtcdConfig& config, const NodeConfig& member) {
   const absl::StatusOr<GatewayJson> list =
-      call_gateway(select_other_members(config, member, &NodeConfig::address), "/v3/cluster/member/list");
+      read_member_list(select_other_members(config, member, &NodeConfig::address));
   if (!list.ok()) return false;
   const GatewayJson& entries = find_member(*list, "/members");
   return !entries.empty() && std::none_of(entries.begin(), entries.end(), [&](const GatewayJson& entry) {
     return find_member(entry, "/peerURLs/0") == "https://" + member.peer_address;
   });
+}
+
+std::vector<EtcdKeyState> read_key_from_peers(const EtcdConfig& config, const NodeConfig& member,
+                                              const std::string& key) {
+  const auto read_key = [&](const EtcdConfig& endpoint) {
+    return call_gateway(endpoint, "/v3/kv/range", make_key_request(key));
+  };
+  std::vector<EtcdKeyState> states;
+  for (const GatewayJson& response :
+       call_each_endpoint(select_other_members(config, member, &NodeConfig::address), read_key))
+    states.push_back({get_cluster_id(response), !find_member(response, "/kvs").empty()});
+  return states;
+}
+
+absl::StatusOr<std::string> create_key_through_peers(const EtcdConfig& config, const NodeConfig& member,
+                                                     const std::string& key) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson response,
+                              call_gateway(select_other_members(config, member, &NodeConfig::address),
+                                           "/v3/kv/put", make_key_request(key)));
+  return get_cluster_id(response);
 }
 
 absl::Status compact_etcd(const EtcdConfig& config) {

@@ -56,9 +56,7 @@ GroupView find_newest_view(const ClusterConfig& config, GroupId group, const Rep
 // Returns whether the disk behind `reply` lacks an epoch or a commit in which `member` of `view` has taken
 // part.
 bool is_old_disk(const MetadataReply& reply, const GroupView& view, const Member& member) {
-  if (reply.complete_index != 0 && reply.complete_index < member.required_index &&
-      get_stamp_epoch(member.required_index) >= member.joined_epoch)
-    return true;
+  if (is_old_copy(member, reply.complete_index)) return true;
   const GroupView& logged = reply.view;
   const Epoch branch_epoch =
       member.is_active() && !view.branches.empty() ? view.branches.back().first_epoch : 0;

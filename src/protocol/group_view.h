@@ -62,6 +62,12 @@ inline CommitIndex get_required_index(const Member& member, CommitIndex stable_i
                   is_active_since(member, stable_index) ? stable_index : CommitIndex{});
 }
 
+// Returns whether a disk with `complete_index` has data, but lacks commits that `member` has made durable.
+inline bool is_old_copy(const Member& member, CommitIndex complete_index) {
+  return complete_index != 0 && complete_index < member.required_index &&
+         get_stamp_epoch(member.required_index) >= member.joined_epoch;
+}
+
 struct GroupView {
   Epoch epoch = 0;
   Epoch term = 0;

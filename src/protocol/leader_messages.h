@@ -49,6 +49,7 @@ struct LeaderProbeReply {
   DiskState disk_state = DiskState::kNormal;
   CatalogVersion catalog_version;  // Of the server's view.
   Lineage lineage;                 // Of that view. Empty except in the first reply per connection and branch.
+  CommitIndex complete_index = 0;  // See FenceReply.
 };
 BATCHSTORE_DECLARE_PROTOBUF(LeaderProbeReply);
 

@@ -87,6 +87,18 @@ def test_a_rebuild_does_not_replace_a_current_etcd_from_old_disks(cluster):
     assert read_values(cluster) == {1}
 
 
+def test_old_disks_stay_usable_after_a_start_with_the_current_etcd(cluster):
+    write_rows(cluster, 2)
+    drop_table(cluster)
+    restore_directories(cluster, skipped_names={"etcd-0"})
+    error = cluster.run_command("up", "--timeout", 30, check=False).stderr
+    cluster.run_command("down")
+    copy_directory(cluster.directory / "copy/etcd-0", cluster.directory / "nodes/etcd-0")
+    cluster.run_command("up")
+    assert read_values(cluster) == {1}
+    assert "is older than etcd's" in error
+
+
 def test_a_rebuild_does_not_follow_a_group_that_was_added_after_the_copy(cluster):
     cluster.run_command("expand", "--servers", 14)
     with batchstore.connect(cluster.cluster_file) as client:

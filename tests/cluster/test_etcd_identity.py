@@ -6,7 +6,6 @@ import ssl
 from pathlib import Path
 
 import batchstore
-import pytest
 import tomllib
 from support.cold_copy import copy_directory
 from support.local_cluster import wait_until
@@ -32,7 +31,6 @@ def read_etcd_cluster_id(cluster, index):
         connection.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raft takes both histories for one")
 def test_a_member_that_missed_a_cold_copy_sets_its_data_aside(tmp_path):
     cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in choose_loopback_hosts(3)))
     directories = {node["name"]: Path(node["data_dir"]) for node in cluster.list_nodes(role="etcd")}

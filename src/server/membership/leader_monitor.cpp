@@ -36,7 +36,8 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
                                 .has_leader_closed = has_leader_closed_,
                                 .disk_state = replica_.get_disk_state(),
                                 .catalog_version = state.get_tables().get_catalog().get_version(),
-                                .lineage = is_first_reply ? state.get_view().get_lineage() : Lineage{}});
+                                .lineage = is_first_reply ? state.get_view().get_lineage() : Lineage{},
+                                .complete_index = state.get_complete_index()});
 }
 
 void LeaderMonitor::handle_disconnect(ConnectionId connection) {
