@@ -4,12 +4,11 @@
 
 namespace batchstore::storage {
 
-void BackgroundReads::zero_on_error(const absl::Status& status, MutableBytes output) {
+void BackgroundReads::count_error(const absl::Status& status) {
   if (status.ok()) return;
   BATCHSTORE_PROBE("storage.read_error");
   ++failed_read_count_;
   spdlog::warn("treating unreadable symbol data as corrupt: {}", status.ToString());
-  std::ranges::fill(output, std::byte{0});
 }
 
 void BackgroundReads::read_on_thread(const Range& range, PageCache page_cache, ResultCallback on_read) {
@@ -21,7 +20,7 @@ void BackgroundReads::read_on_thread(const Range& range, PageCache page_cache, R
                     [this, version = begin_read(range), bytes = std::move(bytes),
                      on_read = std::move(on_read)](const absl::Status& status) mutable {
                       if (!end_read(version)) return on_read(std::nullopt);
-                      zero_on_error(status, bytes);
+                      count_error(status);
                       on_read(bytes);
                     });
 }

@@ -36,8 +36,8 @@ class BackgroundReads {
         });
   }
 
-  // If `status` is an error, counts it and fills `output` with zeros, which fail their checksum.
-  void zero_on_error(const absl::Status& status, MutableBytes output);
+  // If `status` is an error, counts and logs it.
+  void count_error(const absl::Status& status);
   uint64_t get_failed_read_count() const { return failed_read_count_; }
   Duration measure_stall(Duration now) { return stalls_.measure_stall(now); }
 

@@ -78,6 +78,7 @@ class BodyWriter {
 
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
                                                 const std::string& temporary_name, CapturedState& state,
+                                                const DeferredWrites& deferred_writes,
                                                 const LogStart& log_start) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                               directory.open_file(temporary_name, OpenMode::kCreate));
@@ -88,8 +89,9 @@ absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
     record_bytes += record.size();
     body.append_entry(RecordEntry{record});
   });
-  for (const auto& [id, table] : state.index.get_tables())
-    table.emit_entries([&](const LogEntry& entry) { body.append_entry(entry); });
+  const auto append_entry = [&](const LogEntry& entry) { body.append_entry(entry); };
+  for (const auto& [id, table] : state.index.get_tables()) table.emit_entries(append_entry);
+  deferred_writes.emit_entries(append_entry);
   BATCHSTORE_RETURN_IF_ERROR(body.finish_body());
   CheckpointHeader header{.log_position = log_start.position, .batch_count = body.get_batch_count()};
   header.checksum = compute_checksum(header);

@@ -2,6 +2,7 @@
 // See docs/formats/checkpoint.md.
 #pragma once
 
+#include "storage/deferred_writes.h"
 #include "storage/log_format.h"
 #include "storage/store_directory.h"
 #include "storage/store_index.h"
@@ -32,6 +33,7 @@ struct CheckpointSize {
 // last step that needs space.
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
                                                 const std::string& temporary_name, CapturedState& state,
+                                                const DeferredWrites& deferred_writes,
                                                 const LogStart& log_start);
 
 // Makes the directory durable, and then replaces the checkpoint by that file, atomically and durably.

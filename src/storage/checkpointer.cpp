@@ -111,8 +111,9 @@ void Checkpointer::start_checkpoint() {
       [this, state = std::move(state), log_start, size]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
         if (state.emit_records != nullptr) {  // Otherwise an earlier attempt has written the file.
-          BATCHSTORE_ASSIGN_OR_RETURN(
-              *size, write_checkpoint(store_.directory, kNextCheckpointName, state, log_start));
+          BATCHSTORE_ASSIGN_OR_RETURN(*size,
+                                      write_checkpoint(store_.directory, kNextCheckpointName, state,
+                                                       store_.symbol_files.get_deferred_writes(), log_start));
         }
         BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(store_.directory, kNextCheckpointName));
         stored_pending_bytes_ = size->pending_bytes;

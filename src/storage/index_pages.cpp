@@ -16,8 +16,9 @@ std::optional<Bytes> IndexPages::load_page(const TableIndex& table, uint64_t buc
   if (const std::optional<Bytes> page = try_load_page(table, bucket)) return page;
   BATCHSTORE_PROBE("storage.blocking_page_read");
   const absl::Status status = symbol_files_.read(table.locate_page(bucket), page_, PageCache::kUse);
-  reads_.zero_on_error(status, page_);
-  return status.ok() ? std::optional(verify_loaded_page(table, bucket)) : std::nullopt;
+  reads_.count_error(status);
+  const Bytes page = verify_loaded_page(table, bucket);  // The unreadable bytes may be unused.
+  return status.ok() || !page.empty() ? std::optional(page) : std::nullopt;
 }
 
 void IndexPages::read_page(const TableIndex& table, uint64_t bucket, PageCache page_cache,

@@ -86,8 +86,8 @@ struct RequireCheckpointEntry {
   uint64_t generation = 0;
 };
 
-// Precedes a CreateExtensionEntry, and is ignored. After a rollback, a build without extensions then takes
-// the store for damaged, and rebuilds it from its peers.
+// Precedes a CreateExtensionEntry or DeferredWriteEntry, and is ignored. After a rollback, a build without
+// those types then takes the store for damaged, and rebuilds it from its peers.
 inline constexpr RequireCheckpointEntry kExtensionMarker{UINT64_MAX};
 
 // Only in checkpoints: a BucketSummary. The sets are from encode_stripe_set.
@@ -107,6 +107,15 @@ struct PackedSizeEntry {
   TableId table = 0;
   uint64_t packed_bytes = 0;
   BATCHSTORE_FIELDS(table, packed_bytes)
+};
+
+// Only in checkpoints: bytes that are missing from a symbol file; see storage/deferred_writes.h.
+struct DeferredWriteEntry {
+  uint64_t instance = 0;
+  uint64_t segment = 0;
+  uint64_t offset = 0;
+  Bytes content;
+  BATCHSTORE_FIELDS(instance, segment, offset, content)
 };
 
 // A WriteSymbolEntry of format version 1.
@@ -132,8 +141,9 @@ struct BucketEntryV1 {
 };
 
 // The index of an alternative is its type byte on disk.
-using LogEntry = std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1,
-                              LoseTagsEntry, BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry,
-                              PackedSizeEntry, LoseSymbolEntry, RequireCheckpointEntry, CreateExtensionEntry>;
+using LogEntry =
+    std::variant<RecordEntry, CreateTableEntry, DropTableEntry, WriteSymbolEntryV1, LoseTagsEntry,
+                 BucketEntryV1, WriteSymbolEntry, MovePageEntry, BucketEntry, PackedSizeEntry,
+                 LoseSymbolEntry, RequireCheckpointEntry, CreateExtensionEntry, DeferredWriteEntry>;
 
 }  // namespace batchstore::storage

@@ -32,7 +32,8 @@ absl::Status start_new_log(RecoveredStore& store, StoreObserver& observer, const
   store.log_start = {.position = {.cursor = {.salt = salt}}};
   CapturedState state = capture_state(observer, store.index);
   BATCHSTORE_ASSIGN_OR_RETURN(store.checkpoint_size,
-                              write_checkpoint(directory, temporary_name, state, store.log_start));
+                              write_checkpoint(directory, temporary_name, state,
+                                               store.symbol_files->get_deferred_writes(), store.log_start));
   BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(directory, temporary_name));
   for (size_t index = 0; index < store.log_files.size(); ++index) {
     LogFile& log = store.log_files[index];

@@ -114,6 +114,10 @@ class Replayer {
       if (const TableIndex* table = find_intact_table(write->table))
         last_batch_writes_.add_slot(table->make_slot_address(*write), *write);
       if (!write->record.empty()) replay_record_(write->record);
+    } else if (const auto* deferred = std::get_if<DeferredWriteEntry>(&entry)) {
+      if (symbol_files_ != nullptr)
+        return symbol_files_->write_range({{deferred->instance, deferred->segment}, deferred->offset},
+                                          deferred->content);
     } else if (const auto* required = std::get_if<RequireCheckpointEntry>(&entry)) {
       if (required->generation > checkpoint_generation_ &&
           required->generation != kExtensionMarker.generation) {

@@ -28,6 +28,7 @@ class StoreIndex {
  private:
   static bool apply_change(const RecordEntry&) { return true; }
   static bool apply_change(const RequireCheckpointEntry&) { return true; }
+  static bool apply_change(const DeferredWriteEntry&) { return true; }
   static bool apply_change(const WriteSymbolEntryV1&) { return false; }
   static bool apply_change(const BucketEntryV1&) { return false; }
   bool apply_change(const CreateTableEntry& entry);

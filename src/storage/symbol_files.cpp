@@ -19,17 +19,20 @@ constexpr uint64_t kImportWritebackBytes = uint64_t{512} << 10U;
 constexpr uint64_t kLoggedWritebackBytes = uint64_t{8} << 20U;
 constexpr uint64_t kMaxMergedBytes = uint64_t{256} << 10U;
 
-// Makes the copy durable. Blocks of zeros and defective blocks become holes. Returns false, with the copy
-// incomplete, after a read error that may be transient.
+// Makes the copy durable. Blocks of zeros become holes, and so do the defective ones, whose offsets are added
+// to `defective_offsets`. Returns false, with the copy incomplete, after a read error that may be transient.
 absl::StatusOr<bool> copy_sparse_file(const StoreDirectory& directory, File& source, uint64_t size,
-                                      File& destination) {
+                                      File& destination, std::vector<uint64_t>& defective_offsets) {
   Buffer block(kBlockBytes);
   const Buffer zeros(kBlockBytes);
   Buffer chunk(kMaxMergedBytes);
   for (uint64_t offset = 0; offset < size; offset += kBlockBytes) {
     if (offset % chunk.size() == 0) source.read(offset, chunk).IgnoreError();  // Readahead is disabled.
     const absl::Status status = read_and_confirm_errors(directory, source, offset, block);
-    if (absl::IsDataLoss(status)) continue;
+    if (absl::IsDataLoss(status)) {
+      defective_offsets.push_back(offset);
+      continue;
+    }
     if (!status.ok()) return false;
     if (std::memcmp(block.data(), zeros.data(), kBlockBytes) != 0)
       BATCHSTORE_RETURN_IF_ERROR(directory.write_file(destination, offset, block));
@@ -41,7 +44,7 @@ absl::StatusOr<bool> copy_sparse_file(const StoreDirectory& directory, File& sou
 }  // namespace
 
 bool SymbolFiles::try_read(const FileLocation& location, MutableBytes output) {
-  const std::shared_ptr<File> file = find_open_file(location.segment);
+  const std::shared_ptr<File> file = find_current_file(location, output.size());
   return file != nullptr && file->try_read(location.offset, output);
 }
 
@@ -52,12 +55,15 @@ bool SymbolFiles::prefetch_page(const FileLocation& location) {
 
 absl::Status SymbolFiles::read(const FileLocation& location, MutableBytes output, PageCache page_cache) {
   const absl::StatusOr<std::shared_ptr<File>> file = open_file(location.segment, OpenMode::kExisting);
+  absl::Status status = file.status();
   if (file.ok()) {
-    return page_cache == PageCache::kUse ? (*file)->read(location.offset, output)
-                                         : (*file)->read_directly(location.offset, output);
+    if (deferred_writes_.overlaps_range(location, output.size()))
+      return deferred_writes_.read_range(**file, location, output);
+    status = page_cache == PageCache::kUse ? (*file)->read(location.offset, output)
+                                           : (*file)->read_directly(location.offset, output);
   }
-  std::ranges::fill(output, std::byte{0});
-  return absl::IsNotFound(file.status()) ? absl::OkStatus() : file.status();
+  if (!status.ok()) std::ranges::fill(output, std::byte{0});
+  return absl::IsNotFound(file.status()) ? absl::OkStatus() : status;
 }
 
 absl::Status SymbolFiles::write_logged_batch(const LoggedBatch& batch) {
@@ -81,8 +87,11 @@ absl::Status SymbolFiles::write_logged_batch(const LoggedBatch& batch) {
 absl::Status SymbolFiles::write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs) {
   for (const auto& run : runs) {
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(run->slot_location.segment));
-    BATCHSTORE_RETURN_IF_ERROR(file->write(run->page_location.offset + run->offset_in_page, run->entries));
-    BATCHSTORE_RETURN_IF_ERROR(file->write(run->slot_location.offset, run->slots));
+    const auto write_file = [&](uint64_t offset, Bytes data) { return file->write(offset, data); };
+    BATCHSTORE_RETURN_IF_ERROR(deferred_writes_.write_range(*file, run->page_location + run->offset_in_page,
+                                                            run->entries, write_file));
+    BATCHSTORE_RETURN_IF_ERROR(
+        deferred_writes_.write_range(*file, run->slot_location, run->slots, write_file));
     schedule_import_writeback(*run);
   }
   return absl::OkStatus();
@@ -91,7 +100,7 @@ absl::Status SymbolFiles::write_imported_runs(std::span<const std::shared_ptr<Sl
 absl::Status SymbolFiles::rewrite_range(const FileLocation& location, size_t size) {
   Buffer content(size);
   if (!read(location, content, PageCache::kUse).ok()) return absl::OkStatus();
-  return write_extents({{location, content}});
+  return write_range(location, content);
 }
 
 absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_for_write(const InstanceKey& segment) {
@@ -116,15 +125,32 @@ absl::Status SymbolFiles::write_extents(std::vector<Extent> extents) {
     const std::span group(std::exchange(first, end), end);
     if (merged.size() < size) merged.resize(size);
     const MutableBytes range = MutableBytes(merged).first(size);
-    if (group.size() > 1 && (last_gap_end == 0 || file->try_read(start.offset, range.first(last_gap_end)))) {
+    if (group.size() > 1 && (last_gap_end == 0 || try_read(start, range.first(last_gap_end)))) {
       for (const Extent& extent : group)
         std::ranges::copy(extent.data, range.subspan(extent.location.offset - start.offset).begin());
-      BATCHSTORE_RETURN_IF_ERROR(write_over_unreadable_blocks(directory_, *file, start.offset, range));
+      BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, {start, range}));
       continue;
     }
-    for (const Extent& extent : group)
-      BATCHSTORE_RETURN_IF_ERROR(
-          write_over_unreadable_blocks(directory_, *file, extent.location.offset, extent.data));
+    for (const Extent& extent : group) BATCHSTORE_RETURN_IF_ERROR(write_extent(*file, extent));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SymbolFiles::write_extent(File& file, const Extent& extent) {
+  return deferred_writes_.write_range(file, extent.location, extent.data, [&](uint64_t offset, Bytes data) {
+    return directory_.write_file(file, offset, data);
+  });
+}
+
+absl::Status SymbolFiles::retry_deferred_writes() {
+  while (const std::optional<FileLocation> location = deferred_writes_.select_next_block()) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(location->segment));
+    const auto write_file = [&](uint64_t offset, Bytes data) {
+      return directory_.write_file(*file, offset, data);
+    };
+    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_written,
+                                deferred_writes_.flush_block(*file, *location, write_file));
+    if (!is_written) break;
   }
   return absl::OkStatus();
 }
@@ -151,6 +177,7 @@ void SymbolFiles::schedule_import_writeback(const SlotRun& run) {
 }
 
 absl::Status SymbolFiles::sync_files() {
+  BATCHSTORE_RETURN_IF_ERROR(retry_deferred_writes());
   for (const InstanceKey& segment : unsynced_segments_) {
     const absl::StatusOr<std::shared_ptr<File>> file = open_file(segment, OpenMode::kExisting);
     if (absl::IsNotFound(file.status())) continue;  // Its table was dropped, or its symbols are corrupt.
@@ -180,9 +207,13 @@ absl::Status SymbolFiles::restore_deleted_files() {
                   directory_.get_full_name(name));
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> copy,
                                 directory_.open_file(name, OpenMode::kCreate));
-    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_complete, copy_sparse_file(directory_, *file, size, *copy));
+    std::vector<uint64_t> defective_offsets;
+    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_complete,
+                                copy_sparse_file(directory_, *file, size, *copy, defective_offsets));
     if (!is_complete) break;
     BATCHSTORE_RETURN_IF_ERROR(directory_.sync_directory());
+    for (const uint64_t offset : defective_offsets)
+      BATCHSTORE_RETURN_IF_ERROR(deferred_writes_.set_block_source({segment, offset}, file));
     const std::scoped_lock swap_lock(mutex_);
     if (const auto entry = open_files_.find(segment); entry != open_files_.end()) entry->second = copy;
   }
@@ -204,9 +235,11 @@ absl::Status SymbolFiles::remove_files(const std::string& name_prefix) {
   // Otherwise the last close would free the blocks, at any time and on any thread.
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> names, truncate_files(name_prefix));
   for (const std::string& name : names) BATCHSTORE_RETURN_IF_ERROR(directory_.remove_file(name));
-  const auto is_removed = [&](const auto& entry) {
-    return get_segment_name(entry.first.first, entry.first.second).starts_with(name_prefix);
+  const auto is_segment_removed = [&](const InstanceKey& segment) {
+    return get_segment_name(segment.first, segment.second).starts_with(name_prefix);
   };
+  deferred_writes_.erase_segments(is_segment_removed);
+  const auto is_removed = [&](const auto& entry) { return is_segment_removed(entry.first); };
   absl::erase_if(deleted_files_, is_removed);
   const std::scoped_lock lock(mutex_);
   absl::erase_if(open_files_, is_removed);
@@ -217,6 +250,10 @@ std::shared_ptr<File> SymbolFiles::find_open_file(const InstanceKey& segment) {
   const std::scoped_lock lock(mutex_);
   const auto found = open_files_.find(segment);
   return found == open_files_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<File> SymbolFiles::find_current_file(const FileLocation& location, size_t size) {
+  return deferred_writes_.overlaps_range(location, size) ? nullptr : find_open_file(location.segment);
 }
 
 absl::StatusOr<std::shared_ptr<File>> SymbolFiles::open_file(const InstanceKey& segment, OpenMode mode) {

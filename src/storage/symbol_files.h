@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "storage/deferred_writes.h"
 #include "storage/logged_batch.h"
 #include "storage/store_directory.h"
 
@@ -16,7 +17,7 @@ enum class PageCache : uint8_t { kUse, kBypass };
 class SymbolFiles {
  public:
   SymbolFiles(const StoreDirectory& directory, size_t max_open_files)
-      : directory_(directory), max_open_files_(max_open_files) {}
+      : directory_(directory), max_open_files_(max_open_files), deferred_writes_(directory) {}
 
   // Thread-safe. Returns false unless the file is open and the range is in the page cache.
   bool try_read(const FileLocation& location, MutableBytes output);
@@ -24,7 +25,9 @@ class SymbolFiles {
   bool prefetch_page(const FileLocation& location);
   // Thread-safe. Returns nullptr unless the file is open.
   std::shared_ptr<File> find_open_file(const InstanceKey& segment);
-  // Thread-safe and blocking. A missing file reads as zeros.
+  // Likewise, but also returns nullptr if the range has deferred writes, which only `read` includes.
+  std::shared_ptr<File> find_current_file(const FileLocation& location, size_t size);
+  // Thread-safe and blocking. A missing file reads as zeros. So do the unreadable bytes after an error.
   absl::Status read(const FileLocation& location, MutableBytes output, PageCache page_cache);
   // Thread-safe and blocking. Empties the files whose names start with `name_prefix`, and returns their
   // names.
@@ -32,14 +35,18 @@ class SymbolFiles {
 
   // These block, and only one of them may run at a time.
   absl::Status write_logged_batch(const LoggedBatch& batch);
+  absl::Status write_range(const FileLocation& location, Bytes data) {
+    return write_extents({{location, data}});
+  }
   // Fails with ResourceExhausted if the disk is full, and leaves the reserve to other writes.
   absl::Status write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs);
   // Writes a range back as the page cache has it. Does nothing if it is unreadable.
   absl::Status rewrite_range(const FileLocation& location, size_t size);
   // Copies each open file whose name has been deleted to a new file of that name.
   absl::Status restore_deleted_files();
-  // Makes the content of all files durable.
+  // Makes all writes durable, except the deferred ones.
   absl::Status sync_files();
+  const DeferredWrites& get_deferred_writes() const { return deferred_writes_; }
   // Removes the files whose names start with `name_prefix`.
   absl::Status remove_files(const std::string& name_prefix);
 
@@ -54,10 +61,14 @@ class SymbolFiles {
   // Writes extents that are less than a block apart with one call, which dirties no further block. Of two
   // overlapping extents, the one at the higher location wins, or else the later one.
   absl::Status write_extents(std::vector<Extent> extents);
+  absl::Status write_extent(File& file, const Extent& extent);
+  // Stops at the first block that is still unreadable, because a failing read may take seconds.
+  absl::Status retry_deferred_writes();
   void schedule_import_writeback(const SlotRun& run);
 
   const StoreDirectory directory_;
   const size_t max_open_files_;
+  DeferredWrites deferred_writes_;
 
   std::mutex mutex_;
   absl::btree_map<InstanceKey, std::shared_ptr<File>> open_files_;  // Guarded by mutex_.

@@ -69,7 +69,7 @@ void SymbolReader::read_slot(const TableIndex& table, SymbolRead read) {
                                      table.locate_slot(read.stripe, read.entry.value_or(IndexEntry{})),
                                      get_slot_bytes(table.get_shape())};
   const PageCache page_cache = read.mode == ReadMode::kFromDevice ? PageCache::kBypass : PageCache::kUse;
-  std::shared_ptr<File> file = symbol_files_.find_open_file(range.location.segment);
+  std::shared_ptr<File> file = symbol_files_.find_current_file(range.location, range.size);
   if (file != nullptr && page_cache == PageCache::kUse) {
     if (read.uses_router && !router_.choose_page_cache() && files_.supports_direct_reads(*file)) {
       return reads_.read_directly(range, std::move(file), make_slot_callback(table, std::move(read)));

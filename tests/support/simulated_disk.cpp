@@ -90,6 +90,10 @@ void SimulatedDisk::make_block_unreadable(const std::string& name, uint64_t bloc
   state_->directory.entries.at(name)->unreadable_blocks.insert(block_index);
 }
 
+void SimulatedDisk::make_blocks_readable(const std::string& name) {
+  state_->directory.entries.at(name)->unreadable_blocks.clear();
+}
+
 void SimulatedDisk::zero_block_on_device(const std::string& name, uint64_t block_index) {
   state_->directory.entries.at(name)->blocks_zeroed_on_device.insert(block_index);
 }

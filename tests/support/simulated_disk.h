@@ -79,6 +79,8 @@ class SimulatedDisk {
   void lose_writes(const DiskSnapshot& snapshot, const std::string& name_prefix = "");
   // Reads of the block fail until one write covers all of it. As on Linux, so do writes of a part of it.
   void make_block_unreadable(const std::string& name, uint64_t block_index);
+  // Undoes make_block_unreadable for all blocks of the file `name`.
+  void make_blocks_readable(const std::string& name);
   // Direct reads of the block yield zeros until it is written. The page cache keeps its content.
   void zero_block_on_device(const std::string& name, uint64_t block_index);
 

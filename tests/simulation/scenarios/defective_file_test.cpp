@@ -1,6 +1,4 @@
-// A known issue. The test expects the failure, so a fix fails it until EXPECT_NONFATAL_FAILURE is removed.
-#include <gtest/gtest-spi.h>
-
+// Trap: a write to an unreadable symbol file stops the server.
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -8,7 +6,6 @@ namespace {
 
 using DefectiveFile = Scenario;
 
-// The store overwrites a defective block only if it can read other data of the same file.
 TEST_F(DefectiveFile, AServerRepairsAFileWithoutReadableBlocksWithoutARestart) {
   start_cluster({.limits = {.checkpoint_log_bytes = 4096}});
   for (int64_t id = 0; id < 200; ++id) write_row(WriteKind::kPut, id);
@@ -19,9 +16,8 @@ TEST_F(DefectiveFile, AServerRepairsAFileWithoutReadableBlocksWithoutARestart) {
   }
   for (int64_t id = 0; id < 200; ++id) write_row(WriteKind::kPut, id);
   run_for(10s);
-  const bool is_running = get_probe_count("server.stopped_by_disk_failure") == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_running), "is_running");
-  server.start();
+  ASSERT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+  EXPECT_EQ(server.get_status().pending_repairs, 0);
   EXPECT_TRUE(cluster_->wait_until_in_sync(60s));
 }
 

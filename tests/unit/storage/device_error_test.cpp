@@ -18,6 +18,11 @@ class DeviceErrorTest : public SymbolStoreTest {
     EXPECT_TRUE(reopen_store().ok());
     return disk.list_files("symbols-").at(0);
   }
+
+  bool is_block_readable(const std::string& name, uint64_t block_index) {
+    Buffer block(kBlockBytes);
+    return files->open_file(name, OpenMode::kExisting).value()->read(block_index * kBlockBytes, block).ok();
+  }
 };
 
 TEST_F(DeviceErrorTest, AWriteThatCannotReadItsIndexPageLosesNoSymbol) {
@@ -61,10 +66,98 @@ TEST_F(DeviceErrorTest, NoBlockIsReplacedWhileTheWholeFileIsUnreadable) {
   for (uint64_t block_index = 0; block_index < 11; ++block_index)
     disk.make_block_unreadable(name, block_index);
   wait_until_idle();
-  EXPECT_FALSE(observer.failure.ok());
+  EXPECT_EQ(observer.failure, absl::OkStatus());
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_FALSE(is_block_readable(name, 0));
+  disk.make_blocks_readable(name);
+  for (StripeId stripe = 0; stripe < 40; ++stripe)
+    EXPECT_EQ(read_symbol(kPackedShape, stripe), stripe == 1 ? 100 : stripe + 1);
+}
+
+TEST_F(DeviceErrorTest, WritesAndReplaysKeepTheOtherSymbolsOfAnUnreadableBlock) {
+  const std::string name = write_packed_symbols(40);
+  disk.make_block_unreadable(name, 0);
+  write_symbol(kPackedShape, 1, 100);
+  wait_until_idle();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {  // From the log, then the checkpoint.
+    disk.lose_power();
+    ASSERT_EQ(reopen_store(), absl::OkStatus());
+    EXPECT_EQ(read_symbol(kPackedShape, 1, ReadMode::kFromDevice), 100U);
+  }
+  disk.make_blocks_readable(name);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    for (StripeId stripe = 0; stripe < 40; ++stripe)
+      EXPECT_EQ(read_symbol(kPackedShape, stripe), stripe == 1 ? 100 : stripe + 1);
+    ASSERT_EQ(reopen_store(), absl::OkStatus());
+  }
+}
+
+TEST_F(DeviceErrorTest, AMergedWriteKeepsTheDeferredBytesInItsGap) {
+  const std::string name = write_packed_symbols(40);
+  disk.get_behavior().cache_miss_probability = 0;
+  disk.make_block_unreadable(name, 0);
+  write_symbol(kPackedShape, 1, 100);
+  wait_until_idle();
+  disk.make_blocks_readable(name);
+  for (const StripeId stripe : {0, 2}) write_symbol(kPackedShape, stripe, 200);
+  wait_until_idle();
+  EXPECT_EQ(read_symbol(kPackedShape, 1, ReadMode::kFromDevice), 100U);
+}
+
+TEST_F(DeviceErrorTest, AnUnreadableBlockIsOverwrittenOnceAllItsSymbolsAreReplaced) {
+  const std::string name = write_packed_symbols(40);
+  disk.make_block_unreadable(name, 6);
+  for (StripeId stripe = 20; stripe < 30; ++stripe) {
+    write_symbol(kPackedShape, stripe, 100 + stripe);
+    wait_until_idle();
+  }
+  EXPECT_TRUE(is_block_readable(name, 6));
+  for (StripeId stripe = 20; stripe < 30; ++stripe)
+    EXPECT_EQ(read_symbol(kPackedShape, stripe, ReadMode::kFromDevice), 100 + stripe);
+}
+
+TEST_F(DeviceErrorTest, APartlyUsedIndexPageInAnUnreadableBlockAcceptsWrites) {
+  write_symbol(kShape, 8, 1);
+  wait_until_idle();
+  disk.make_block_unreadable(disk.list_files("symbols-").at(0), 0);
+  ASSERT_TRUE(import_symbols(kShape, 0, {2, 3}));
+  ASSERT_TRUE(sync_imports(kShape));
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  write_symbol(kShape, 0, 4);
+  EXPECT_EQ(read_symbol(kShape, 0, ReadMode::kFromDevice), 4U);
+  EXPECT_EQ(read_symbol(kShape, 1, ReadMode::kFromDevice), 3U);
+}
+
+TEST_F(DeviceErrorTest, TheCopyOfADeletedFileKeepsItsUnreadableBlock) {
+  const std::string name = write_packed_symbols(40);
+  const std::shared_ptr<File> deleted_file = files->open_file(name, OpenMode::kExisting).value();
+  const Buffer block = read_file(name, 0, kBlockBytes);
+  disk.make_block_unreadable(name, 0);
+  ASSERT_TRUE(files->remove_file(name).ok());
+  EXPECT_EQ(read_symbol(kPackedShape, 2, ReadMode::kFromDevice), kCorruptTag);
+  wait_until_idle();
+  write_symbol(kPackedShape, 1, 100);
+  wait_until_idle();
+  ASSERT_TRUE(deleted_file->write(0, block).ok());  // Ends the read errors.
+  EXPECT_EQ(read_symbol(kPackedShape, 1), 100U);
+  EXPECT_EQ(read_symbol(kPackedShape, 2), 3U);
+}
+
+TEST_F(DeviceErrorTest, AStoreWithTooManyUnreadableBlocksIsDamaged) {
+  constexpr TableShape kLargeShape{3, 1000, 1, 100'000, /*is_dense=*/true};  // Four buckets per block.
+  constexpr uint64_t kBlockCount = 2049;
+  store->create_table(kLargeShape);
+  write_symbol(kLargeShape, 4 * kBlockCount, 1);
+  wait_until_idle();
+  const std::string name = disk.list_files("symbols-").at(0);
+  for (uint64_t block_index = 0; block_index < kBlockCount; ++block_index) {
+    disk.make_block_unreadable(name, block_index);
+    write_symbol(kLargeShape, 4 * block_index, 2);
+  }
+  wait_until_idle();
+  EXPECT_THAT(std::string(observer.failure.message()), testing::HasSubstr("more than 2048 blocks"));
   EXPECT_TRUE(absl::IsDataLoss(reopen_store()));
-  Buffer block(kBlockBytes);
-  EXPECT_FALSE(files->open_file(name, OpenMode::kExisting).value()->read(0, block).ok());
+  EXPECT_FALSE(is_block_readable(name, 0));
 }
 
 TEST_F(DeviceErrorTest, AStoreWithADefectiveLogBlockIsReplaced) {
