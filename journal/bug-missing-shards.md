@@ -19,5 +19,14 @@ names without a count: such a list equals that of a smaller table.
 
 **Tests:** `ShardNumbers.NamesTheGapOrTheRepeat` and `test_one_safetensors_shard_of_several_is_refused`.
 
-**Open.** A third tester found that a node number passes for the counter from 0 in `rank1-node0 rank2-node1`, that hexadecimal directory names end the check, and that a
-complete `I-of-N` list in several directories is refused. Version 0.5.0 behaves alike.
+## Three more cases
+
+A third tester found these, which version 0.5.0 has too.
+
+| case | cause | fix |
+|---|---|---|
+| `rank1-node0 rank2-node1` was accepted. | The node number passed for a counter from 0. | The later number must also count within the first value of the earlier one. `host1/p0 host2/p1` has the same form, and now needs `--order given`. |
+| Gaps under directories with hexadecimal names were accepted. | A random name ended the check of everything after it. | Nothing ends the check. Hashes and UUIDs are masked first, and the digits of other random names lead to a refusal. |
+| A complete `I-of-N` list in several directories was refused. | Each directory was counted alone. | The count follows the numbers across directories. |
+
+A single `part-1.npy` is still accepted: one file shows no sign of being a shard.

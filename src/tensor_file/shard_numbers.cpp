@@ -1,15 +1,14 @@
 #include "tensor_file/shard_numbers.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
 #include "common/errors.h"
+#include "tensor_file/random_names.h"
 
 namespace batchstore {
 namespace {
@@ -56,16 +55,6 @@ std::vector<ShardRun> split_into_runs(ShardRun shards, const auto& get_key) {
   return runs;
 }
 
-// The digits in random names are followed by differing letters.
-bool has_random_names(ShardRun shards, size_t depth) {
-  std::set<char> letters;
-  for (const ParsedShard& shard : shards) {
-    const std::string_view text = shard.components[depth + 1].text;
-    if (!text.empty() && absl::ascii_isalpha(text.front())) letters.insert(text.front());
-  }
-  return letters.size() > 1;
-}
-
 // Returns the number of `other` that corresponds to that of `shard` at `depth`. From the file or directory
 // name that has it, the two paths may differ only in numbers.
 std::optional<uint64_t> find_corresponding_number(const ParsedShard& shard, size_t depth,
@@ -101,9 +90,10 @@ bool is_counter_of_neighbors(ShardRun run, size_t depth, bool is_one_shard) {
 }
 
 // Returns whether a number after `depth` counts from 0 in the first of `runs`, and continues in the second.
+// After a run of one shard, it could as well count groups of shards, such as nodes.
 bool has_later_counter(const std::vector<ShardRun>& runs, size_t depth) {
   const ParsedShard& first = runs.front().front();
-  while (runs.size() > 1 && ++depth < first.components.size()) {
+  while (runs.size() > 1 && runs.front().size() > 1 && ++depth < first.components.size()) {
     if (first.components[depth].number == 0 &&
         find_corresponding_number(first, depth, &runs[1].front()) == runs.front().size())
       return true;
@@ -163,6 +153,21 @@ absl::Status check_sequence(const std::vector<ShardRun>& runs, size_t depth) {
   return check_first_number(runs, depth);
 }
 
+// Counts the shards beyond `shard` whose number at `depth` continues by `step`, with its declared count.
+size_t count_continuing_shards(const ParsedShard& shard, size_t depth, int step) {
+  const auto direction = step > 0 ? &ParsedShard::next : &ParsedShard::previous;
+  uint64_t expected_number = shard.components[depth].number.value_or(0);
+  size_t shard_count = 0;
+  for (const ParsedShard* other = shard.*direction; other != nullptr; other = other->*direction) {
+    expected_number += step;
+    if (find_corresponding_number(shard, depth, other) != expected_number ||
+        find_corresponding_number(shard, depth + 1, other) != shard.components[depth + 1].number)
+      break;
+    ++shard_count;
+  }
+  return shard_count;
+}
+
 absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t depth) {
   const ParsedShard& first = runs.front().front();
   const std::optional<uint64_t> count = find_declared_count(first, depth);
@@ -171,9 +176,11 @@ absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t dept
     if (run.front().components[depth + 1].number == count) continue;
     return make_invalid_argument("{} and {} declare different shard counts", first.path, run.front().path);
   }
-  if (count == runs.size()) return absl::OkStatus();
+  const size_t shard_count = runs.size() + count_continuing_shards(first, depth, -1) +
+                             count_continuing_shards(runs.back().back(), depth, 1);
+  if (count == shard_count) return absl::OkStatus();
   return make_invalid_argument("{} declares {} shards, but the input has {}, ending with {}", first.path,
-                               *count, runs.size(), runs.back().back().path);
+                               *count, shard_count, runs.back().back().path);
 }
 
 // The paths of `shards` are equal before the component `depth`. `is_one_shard` is set if that part of the
@@ -192,7 +199,6 @@ absl::Status check_components(ShardRun shards, size_t depth, bool is_one_shard) 
       if (family.size() > 1) return check_components(family, depth, false);
       continue;
     }
-    if (has_random_names(family, depth)) continue;
     const std::vector<ShardRun> runs =
         split_into_runs(family, [&](const ParsedShard& shard) { return shard.components[depth].number; });
     const bool is_in_file_name = std::ranges::none_of(
@@ -212,8 +218,12 @@ absl::Status check_components(ShardRun shards, size_t depth, bool is_one_shard) 
 }  // namespace
 
 absl::Status check_shard_numbers(std::span<const ShardExtent> shards) {
+  std::vector<std::string> paths(shards.size());
+  std::ranges::transform(shards, paths.begin(), &ShardExtent::path);
+  paths = mask_random_names(std::move(paths));
   std::vector<ParsedShard> parsed_shards;
-  for (const ShardExtent& shard : shards) parsed_shards.push_back({shard, split_path(shard.path)});
+  for (const ShardExtent& shard : shards)
+    parsed_shards.push_back({shard, split_path(paths[parsed_shards.size()])});
   for (size_t index = 1; index < parsed_shards.size(); ++index) {
     parsed_shards[index].previous = &parsed_shards[index - 1];
     parsed_shards[index - 1].next = &parsed_shards[index];

@@ -1,7 +1,6 @@
 #include "tensor_file/shard_numbers.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace batchstore {
 namespace {
@@ -39,17 +38,17 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
       {"rank0-p0.npy", "rank0-p1.npy", "rank1-p0.npy"},
       {"part-0-9f3a.npy", "part-1-27bc.npy"},
       {"3fa.npy", "7c1.npy"},
+      {"3fa5/p0", "3fa5/p1", "7ca9/p2"},
+      {"3fa5/p0", "3fa5/p1", "7ca9/p0", "7ca9/p1"},
+      {"3fa85f64-5717-4562-b3fc-2c963f66afa6/p0", "7f9e6679-742d-40de-944b-e07fc1f9afa9/p1"},
+      {"a/p-0-of-3", "a/p-1-of-3", "b/p-2-of-3"},
+      {"d0/p-1-of-2", "d1/p-2-of-2"},
+      {"a/p-0-of-2", "a/p-1-of-2", "b/p-0-of-2", "b/p-1-of-2"},
       {"fold-1-of-5/a.npy", "fold-1-of-5/b.npy"},
       {"users64.npy", "items64.npy"}};
   for (const auto& paths : cases) EXPECT_EQ(check_paths(paths), absl::OkStatus());
   const std::vector<ShardExtent> end_rows = {{"until-100.npy", 0, 100}, {"until-150.npy", 100, 50}};
   EXPECT_EQ(check_shard_numbers(end_rows), absl::OkStatus());
-}
-
-// Expected to fail. The node numbers pass for a counter from 0.
-TEST(ShardNumbers, RefusesAMissingFirstRankBesideANodeNumber) {
-  const bool is_accepted = check_paths({"rank1-node0", "rank2-node1"}).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
 TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
@@ -58,6 +57,16 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"p-2.npy", "p-3.npy"}, "shard 1 is missing before p-2.npy"},
       {{"rows-100-200", "rows-200-300"}, "row 0 is missing before rows-100-200"},
       {{"p-1.npy", "p-2.npy"}, "shard 0 is missing before p-1.npy"},
+      {{"rank1-node0", "rank2-node1"}, "shard 0 is missing before rank1-node0"},
+      {{"rank1-node0", "rank2-node1", "rank3-node1"}, "shard 0 is missing before rank1-node0"},
+      {{"3fa/p0", "3fa/p2", "7c1/p3"}, "shard 1 is missing between 3fa/p0 and 3fa/p2"},
+      {{"3fa/p0", "3fa/p1", "7c1/p3"}, "shard 2 is missing before 7c1/p3"},
+      {{"3fa-p0", "7c1-p2"}, "shard 1 is missing between 3fa-p0 and 7c1-p2"},
+      {{"a/p-0-3fa", "b/p-2-7c1"}, "shard 1 is missing before b/p-2-7c1"},
+      {{"3xk/p0", "7qz/p2"}, "is missing"},
+      {{"p-0-3fa", "p-1-27b", "p-1-9ce"}, "p-1-27b and p-1-9ce are the same shard"},
+      {{"a/p-0-of-4", "a/p-1-of-4", "b/p-2-of-4"}, "declares 4 shards, but the input has 3"},
+      {{"a/p-0-of-3", "a/p-1-of-3", "b/p-2-of-4"}, "declares 3 shards, but the input has 2"},
       {{"d1/p0", "d2/p0"}, "shard 0 is missing before d1/p0"},
       {{"d0/p0", "d0/p1", "d1/p3", "d1/p4"}, "shard 2 is missing before d1/p3"},
       {{"d0/p0", "d0/p1", "d0/p2", "d1/p1", "d1/p2"}, "shard 0 is missing before d1/p1"},
