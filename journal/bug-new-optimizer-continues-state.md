@@ -9,3 +9,8 @@
 - **Cost:** Such programs must load, drop the state or pass `continue_state=True`.
 - **Test:** `tests/python/pytorch/test_optimizer_resumption.py`, `test_second_optimizer_of_a_weight_must_choose_its_state` and
   `test_lr_decay_does_not_restart_on_a_stored_state`.
+- **Second fix:** The first optimizer of a new module still continued silently: -1.71 instead of -2. Now an optimizer notes at its creation whether the state exists. If so,
+  and until it loads one, it reads each row's state before its first step on that row, and raises unless it is zero. Raising for the mere existence was rejected, because
+  another rank's initial checkpoint creates an empty state. Trainers that were all created before the state share it as before.
+  It costs one catalog read per table and optimizer, and one lookup per step on a state that existed but was empty. An independent trainer that starts late needs `continue_state=True`.
+  Test: `test_optimizer_of_a_new_trainer_starts_from_zeros_or_raises`.

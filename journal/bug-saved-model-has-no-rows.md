@@ -7,3 +7,6 @@
   collections and tables' optimizers raise.
 - **Cost:** A program that wants the handle in the file must pass `save_rows=False`.
 - **Test:** `tests/python/pytorch/test_saved_rows.py`, `test_saved_model_keeps_its_rows_buffers_and_tied_weights`.
+- **Second fix:** Plain `pickle` still saved no rows. `multiprocessing` now gets the handle through `ForkingPickler.register`. For any other pickler, a weight without
+  `save_rows=False` is never both pickled and trainable: whichever comes second raises. Pickling the rows was rejected, because a remote worker would silently
+  get a private copy. Such workers of a trainable module need `save_rows=False`. Test: `test_pickle_holds_a_handle_of_trained_rows_only_on_request`.

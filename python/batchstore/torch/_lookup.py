@@ -144,8 +144,8 @@ class PrefetchedInput:
         if [id(weight) for weight in weights] != [id(lookup.weight) for lookup in self.lookups]:
             raise InvalidArgumentError("input was prefetched by another module")
         _check_not_capturing()
-        for weight in weights:
-            weight.raw_copies.check_unmodified(weight.table)
+        for lookup in self.lookups:
+            lookup.weight.raw_copies.check_unmodified(lookup.id_array)
         record_collective_count(weights)
         outdated = {
             index: indices

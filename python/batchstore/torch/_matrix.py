@@ -1,6 +1,8 @@
 """A table, or a part of its optimizer state, as the matrix that a local model would hold."""
 
 import contextlib
+import copy
+import threading
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -23,8 +25,12 @@ def find_changed_rows(old_rows: torch.Tensor, new_rows: torch.Tensor) -> torch.T
     return ~torch.isclose(old_rows, new_rows, rtol=0, atol=0, equal_nan=True).all(dim=1)
 
 
+def _get_chunk_size(width: int) -> int:
+    return min(16384, max(1, _CHUNK_ELEMENT_COUNT // width))
+
+
 def _split_rows(ids: torch.Tensor, rows: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-    chunk_size = min(16384, max(1, _CHUNK_ELEMENT_COUNT // rows.shape[1]))
+    chunk_size = _get_chunk_size(rows.shape[1])
     return zip(ids.split(chunk_size), rows.split(chunk_size), strict=True)
 
 
@@ -40,17 +46,24 @@ class TableMatrix:
     """The rows of a weight, in the weight's dtype. All tensors here are on the CPU."""
 
     def __init__(self, weight: "TableWeight", is_writable: bool) -> None:
-        self.weight, self.is_writable = weight, is_writable
+        self.weight, self._table, self.is_writable = weight, weight.table, is_writable
         self.shape: tuple[int, ...] = tuple(weight.shape)
         self.dtype: torch.dtype = weight.dtype
         self.part_name = "rows"
+        self.replacement = threading.Event()  # Set by a load that replaces this tensor in a torch optimizer.
 
     def __deepcopy__(self, memo: object) -> "TableMatrix":
         """torch.distributed.checkpoint copies the attributes of each tensor that it stages."""
         return self
 
     def open_table(self) -> Table:
-        return self.weight.table
+        return self._table
+
+    def copy_without_weight(self) -> "TableMatrix":
+        """Returns a matrix for read_chunks only. A weight that stays alive would be shared by new modules."""
+        duplicate = copy.copy(self)
+        del duplicate.weight
+        return duplicate
 
     def get_identity(self) -> tuple[object, ...]:
         return self.weight.table.client.cluster_file, _read_creation_id(self.weight.table), self.part_name
@@ -59,16 +72,29 @@ class TableMatrix:
         """Returns what a file holds in place of the rows of a frozen table that cannot be copied."""
         return [_read_creation_id(self.open_table()) >> 1, 0]
 
-    def read_rows(self, first_id: int, row_count: int, out: torch.Tensor | None = None) -> torch.Tensor:
+    def check_not_replaced(self) -> None:
+        if self.replacement.is_set():
+            raise UnsupportedOperationError(
+                f"load_state_dict has overwritten the {self.part_name} of table {self._table.name!r}, to "
+                "which this entry referred. To keep an optimizer's state dict across a load, deepcopy it."
+            )
+
+    def read_rows(self, first_id: int, row_count: int) -> torch.Tensor:
         """Raises UnsupportedOperationError if the rows cannot all be read, or would not fit in memory."""
-        self.weight.raw_copies.check_unmodified(self.weight.table)
-        rows = self._allocate_rows(row_count) if out is None else out
+        self.check_not_replaced()
+        self.weight.raw_copies.check_unmodified()
+        rows = self._allocate_rows(row_count)
         try:
             for ids, chunk in _split_rows(torch.arange(first_id, first_id + row_count, device="cpu"), rows):
                 chunk.copy_(self._get_chunk(ids))
         except UnwrittenRowError as error:
             raise self._make_copy_error(str(error)) from error
         return rows
+
+    def read_chunks(self, ids: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+        """Yields consecutive parts of `ids` with their rows."""
+        for chunk_ids in ids.split(_get_chunk_size(self.shape[1])) if len(ids) else ():
+            yield chunk_ids, self._get_chunk(chunk_ids)
 
     def _allocate_rows(self, row_count: int) -> torch.Tensor:
         byte_count = (
@@ -86,6 +112,7 @@ class TableMatrix:
 
     def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         """Stores those of `rows` that differ from what read_rows returns. `ids` are ascending."""
+        self.check_not_replaced()
         if len(ids):
             self._check_no_pending_read()
             for chunk_ids, chunk in _split_rows(ids, rows):
@@ -106,7 +133,7 @@ class TableMatrix:
         )
 
     def _get_chunk(self, ids: torch.Tensor) -> torch.Tensor:
-        return self.weight.table.get(ids).to(self.dtype)
+        return self._table.get(ids).to(self.dtype)
 
     def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         table = self.weight.table
@@ -138,9 +165,15 @@ class ReinterpretedMatrix(TableMatrix):
         row = torch.empty(source.shape[1], dtype=source.dtype, device="cpu")
         self.shape, self.dtype = (source.shape[0], len(row.view(dtype))), dtype
         self.part_name, self._source = source.part_name, source
+        self.replacement = source.replacement
 
     def open_table(self) -> Table:
         return self._source.open_table()
+
+    def copy_without_weight(self) -> TableMatrix:
+        duplicate = copy.copy(self)
+        duplicate._source = self._source.copy_without_weight()
+        return TableMatrix.copy_without_weight(duplicate)
 
     def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         self._source.write_rows(ids, rows.to(self.dtype).contiguous().view(self._source.dtype))
@@ -163,7 +196,7 @@ class StateMatrix(TableMatrix):
         self._columns = slice(first_column, first_column + width)
 
     def open_table(self) -> Table:
-        return self.weight.table.open_optimizer_state(self._kind)
+        return self._table.open_optimizer_state(self._kind)
 
     def _get_chunk(self, ids: torch.Tensor) -> torch.Tensor:
         return self.open_table().get(ids)[:, self._columns] + self.initial_value
@@ -199,6 +232,7 @@ def _put_state_parts(table: Table, ids: torch.Tensor, parts: dict[StateMatrix, t
             columns.copy_(rows - matrix.initial_value)
         if is_changed.any():
             table.put(ids[is_changed], stored_rows[is_changed])
+    next(iter(parts)).weight.record_write(ids.numpy())
 
 
 def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:

@@ -1,5 +1,6 @@
 """The optimizers of tables. TableOptimizer describes `model` and the keyword options."""
 
+import weakref
 from collections import defaultdict
 from dataclasses import replace
 from functools import cached_property
@@ -14,7 +15,14 @@ from batchstore.errors import InvalidArgumentError, NotFoundError, UnsupportedOp
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
 from batchstore.table_requests import Gradient
-from batchstore.torch._matrix import MomentMatrix, StateMatrix, StepCountMatrix, overwrite_state_parts
+from batchstore.torch._inherited_state import InheritedState, find_inherited_state
+from batchstore.torch._matrix import (
+    MomentMatrix,
+    StateMatrix,
+    StepCountMatrix,
+    TableMatrix,
+    overwrite_state_parts,
+)
 from batchstore.torch._table_optimizer import Group, TableOptimizer, list_weights
 from batchstore.torch._version import HAS_EXTENSION_API
 from batchstore.torch._view import TableView
@@ -43,6 +51,29 @@ def _is_dropped(state: Table) -> bool:
     return False
 
 
+def _mark_replaced(matrices: list[TableMatrix], copies: list[tuple[TableView, torch.Tensor]]) -> None:
+    """torch's load replaces the tensors of `state`, so the earlier ones must not show the loaded values."""
+    sources = {entry._matrix for _, entry in copies if isinstance(entry, TableView)}
+    targets = [view._matrix for view, entry in copies if not view.is_alias_of(entry)]
+    parts = {(id(matrix.weight), matrix.part_name) for matrix in targets}
+    for matrix in matrices:
+        if (id(matrix.weight), matrix.part_name) in parts and matrix not in sources:
+            matrix.replacement.set()
+
+
+def _list_gradient_ids(weight: TableWeight) -> list[int]:
+    gradient: Any = weight.grad
+    ids: list[int] = gradient._indices()[0].tolist()
+    return ids
+
+
+def _make_lowered_step_error(weight: TableWeight, step: int, row_step: int) -> UnsupportedOperationError:
+    return UnsupportedOperationError(
+        f'state["step"] was lowered to {step}, but rows of table {weight.table.name!r} have '
+        f'the step count {row_step}; restore a snapshot, or call table.drop_optimizer_state("adam")'
+    )
+
+
 class SparseSGD(TableOptimizer):
     """Like torch.optim.SGD without momentum."""
 
@@ -56,7 +87,7 @@ class _StatefulOptimizer(TableOptimizer):
     """Its state per row is stored beside the table, and all trainers of that table share it.
 
     `state` has views of it under torch's names, so all code that saves or loads optimizers covers it.
-    With `continue_state`, a new optimizer may continue from a state of which its step count knows nothing.
+    With `continue_state`, a new optimizer may continue from a state that it has not loaded.
     """
 
     state_names: ClassVar[tuple[str, ...]]  # Of the equal parts of a state row.
@@ -77,7 +108,19 @@ class _StatefulOptimizer(TableOptimizer):
             state=steps,
             _continues_state=self._continues_state,
             _empty_step_counts=self._empty_step_counts,
+            _inherited_states=self._inherited_states,
         )
+
+    @cached_property
+    def _inherited_states(self) -> dict[TableWeight, InheritedState]:
+        """A load removes the weight's entry."""
+        return {}
+
+    def add_param_group(self, param_group: Group) -> None:
+        super().add_param_group(param_group)
+        for group, weight in () if self._continues_state else list_weights(self):
+            if group is self.param_groups[-1] and (state := find_inherited_state(weight.table, self.kind)):
+                self._inherited_states[weight] = state
 
     def _get_state_width(self, weight: TableWeight) -> int:
         return int(weight.shape[1])
@@ -96,7 +139,16 @@ class _StatefulOptimizer(TableOptimizer):
         state = self.state[weight]
         has_state = state["step"] or self._empty_step_counts[weight] is None
         if weight.save_rows is not False and (weight.requires_grad or has_state):
-            state.update(self._make_views(group, weight))
+            self._set_views(weight, self._make_views(group, weight))
+
+    @cached_property
+    def _exported_matrices(self) -> weakref.WeakSet[TableMatrix]:
+        """Those of the present and earlier entries of `state`."""
+        return weakref.WeakSet()
+
+    def _set_views(self, weight: TableWeight, views: dict[str, TableView]) -> None:
+        self.state[weight].update(views)
+        self._exported_matrices.update(view._matrix for view in views.values())
 
     def _validate_state(self) -> None:
         for group, weight in list_weights(self):
@@ -111,7 +163,7 @@ class _StatefulOptimizer(TableOptimizer):
             if "step" in state and all(
                 _has_equal_elements(views[name], state[name]) for name in replaced_names
             ):
-                state.update(views)
+                self._set_views(weight, views)
             else:
                 raise UnsupportedOperationError(
                     f"optimizer.state was replaced for table {weight.table.name!r}, which stores that state. "
@@ -133,20 +185,26 @@ class _StatefulOptimizer(TableOptimizer):
         self._empty_step_counts[weight] = None if len(ids) or count is None else count + 1
         if len(ids):
             weight.stepped_ids[self.kind] = ids
+        if inherited_state := self._inherited_states.get(weight):
+            inherited_state.record_step(ids.tolist())
+
+    def _would_use_foreign_state(self, group: Group, weight: TableWeight) -> bool:
+        """A torch optimizer would start from zeros, and lr_decay needs the count of the stored steps."""
+        is_first_step = self._empty_step_counts[weight] is not None
+        if is_first_step and (self.kind in weight.stepped_ids or group.get("lr_decay")):
+            ids = [*weight.stepped_ids.get(self.kind, _NO_IDS).tolist(), *_list_gradient_ids(weight)]
+            return bool(weight.table.open_optimizer_state(self.kind).get(ids).any())
+        state = self._inherited_states.get(weight)
+        return state is not None and state.has_inherited_rows(_list_gradient_ids(weight))
 
     def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
-        """A torch optimizer would start from zeros, and lr_decay needs the count of the stored steps."""
-        if self._continues_state or self._empty_step_counts[weight] != int(self.state[weight]["step"]):
-            return
-        if self.kind not in weight.stepped_ids and not group.get("lr_decay"):
-            return
-        gradient: Any = weight.grad
-        ids = [*weight.stepped_ids.get(self.kind, _NO_IDS).tolist(), *gradient._indices()[0].tolist()]
-        if weight.table.open_optimizer_state(self.kind).get(ids).any():
+        if self._empty_step_counts[weight] not in (None, int(self.state[weight]["step"])):
+            self._adopt_stored_state(weight)  # The step count was loaded in place.
+        if not self._continues_state and self._would_use_foreign_state(group, weight):
             raise UnsupportedOperationError(
                 f"table {weight.table.name!r} has the {self.kind} state of another optimizer. Resume it "
                 f"with load_state_dict, reset the state with table.drop_optimizer_state({self.kind!r}), "
-                "or pass continue_state=True to use it with a new step count."
+                "or pass continue_state=True to share it, as independent trainers do."
             )
 
     @cached_property
@@ -201,11 +259,18 @@ class _StatefulOptimizer(TableOptimizer):
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         copies: list[tuple[TableView, torch.Tensor]] = []
+        old_matrices: list[TableMatrix] = []
 
         def extract_rows(_: object, saved_dict: dict[str, Any]) -> dict[str, Any]:
-            return self._extract_rows(saved_dict, copies)
+            saved_dict = self._extract_rows(saved_dict, copies)
+            for _view, entry in copies:
+                if isinstance(entry, TableView):
+                    entry._matrix.check_not_replaced()
+            old_matrices.extend(self._exported_matrices)
+            return saved_dict
 
         def store_rows(_: object) -> None:
+            _mark_replaced(old_matrices, copies)
             self._store_entries(copies)
             for _group, weight in list_weights(self):
                 self._record_loaded_step(weight)
@@ -227,11 +292,15 @@ class _StatefulOptimizer(TableOptimizer):
 
     def record_loaded_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         """Called when all rows of an entry were overwritten, which libraries also do in place."""
+        self._adopt_stored_state(weight)
+
+    def _adopt_stored_state(self, weight: TableWeight) -> None:
         self._empty_step_counts[weight] = None
+        self._inherited_states.pop(weight, None)
 
     def _record_loaded_step(self, weight: TableWeight) -> None:
         if self.state[weight]["step"]:
-            self._empty_step_counts[weight] = None
+            self._adopt_stored_state(weight)
 
     def _extract_rows(
         self, state_dict: dict[str, Any], copies: list[tuple[TableView, torch.Tensor]]
@@ -250,8 +319,8 @@ class _StatefulOptimizer(TableOptimizer):
                     # torch.distributed.checkpoint loads the step count under the key as a string.
                     state = states.get(key, {}) | states.pop(str(key), {})
                     states[key] = {"step": int(state.get("step", 0))}
-                    if _COUNTED_STEP in state and weight.save_rows is not False:
-                        states[key][_COUNTED_STEP] = _convert_count(state[_COUNTED_STEP])
+                    if _COUNTED_STEP in state:  # torch would round a tensor to the weight's dtype.
+                        states[key][_COUNTED_STEP] = float(state[_COUNTED_STEP])
                     copies += self._list_copies(saved_group, weight, state)
         return state_dict | {"state": states}
 
@@ -372,8 +441,9 @@ class SparseAdam(_StatefulOptimizer):
 
     def _initialize_state(self, group: Group, weight: TableWeight) -> None:
         super()._initialize_state(group, weight)
-        if _ROW_STEP in (state := self.state[weight]):
-            state.setdefault(_COUNTED_STEP, _convert_count(state["step"]))
+        state = self.state[weight]
+        if not torch.is_tensor(state.get(_COUNTED_STEP)):
+            state[_COUNTED_STEP] = _convert_count(state.get(_COUNTED_STEP, state["step"]))
 
     @cached_property
     def _last_counts(self) -> dict[TableWeight, tuple[int, int]]:
@@ -382,8 +452,8 @@ class SparseAdam(_StatefulOptimizer):
 
     def _record_step(self, weight: TableWeight, ids: NDArray[np.int64]) -> None:
         super()._record_step(weight, ids)
-        if _COUNTED_STEP in (state := self.state[weight]):
-            state[_COUNTED_STEP] = _convert_count(state["step"])
+        state = self.state[weight]
+        state[_COUNTED_STEP] = _convert_count(max(state["step"], state.get(_COUNTED_STEP, 0)))
         if len(ids):
             self._last_counts[weight] = int(ids[0]), state["step"]
 
@@ -404,6 +474,11 @@ class SparseAdam(_StatefulOptimizer):
 
     def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
         super()._check_stored_state(group, weight)
+        state = self.state[weight]
+        if state["step"] < state.get(_COUNTED_STEP, 0):  # With save_rows=False, the counts were not reset.
+            rows = weight.table.open_optimizer_state(self.kind).get(_list_gradient_ids(weight))
+            if (count := int(rows[:, 2 * weight.shape[1] :].max(initial=0))) > state["step"]:
+                raise _make_lowered_step_error(weight, state["step"], count)
         if self._open_state(weight).dim == 2 * weight.shape[1] and (
             group["maximize"] or not self._is_single_trainer
         ):
@@ -424,22 +499,19 @@ class SparseAdam(_StatefulOptimizer):
     def _reset_outdated_counts(self, weight: TableWeight) -> None:
         """The rows' counts must not override a lowered state["step"], or outlive their moments."""
         state, overwritten_types = self.state[weight], self._overwritten_types[weight]
-        if state["step"] < state.get(_COUNTED_STEP, 0) or overwritten_types == {MomentMatrix}:
+        is_lowered = _ROW_STEP in state and state["step"] < state.get(_COUNTED_STEP, 0)
+        if is_lowered or overwritten_types == {MomentMatrix}:
             TableView(StepCountMatrix(weight), weight.device).copy_(torch.zeros(()))
-            if _COUNTED_STEP in state:
-                state[_COUNTED_STEP] = _convert_count(state["step"])
+            state[_COUNTED_STEP] = _convert_count(state["step"])
         overwritten_types.clear()
 
     def _check_lowered_step(self, weight: TableWeight) -> None:
         """With save_rows=False, a lower count needs a snapshot's restore, which may follow the load."""
         state = self.state[weight]
         row_id, count = self._last_counts.get(weight, (0, 0))
-        is_lowered = _COUNTED_STEP not in state and state["step"] < count
+        is_lowered = _ROW_STEP not in state and state["step"] < count
         if is_lowered and StepCountMatrix(weight).read_rows(row_id, 1) == count:
-            raise UnsupportedOperationError(
-                f'state["step"] was lowered to {state["step"]}, but rows of table {weight.table.name!r} have '
-                f'the step count {count}; restore a snapshot, or call table.drop_optimizer_state("adam")'
-            )
+            raise _make_lowered_step_error(weight, state["step"], count)
 
     def state_dict(self) -> dict[str, Any]:
         # torch's SparseAdam creates its state in the first step, so earlier state dicts do not follow it.

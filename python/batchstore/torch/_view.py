@@ -56,7 +56,7 @@ class TableView(torch.Tensor):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         weight = self._matrix.weight
-        weight.raw_copies.check_unmodified(weight.table)
+        weight.raw_copies.check_unmodified()
         try:
             elements = self._read_elements()
         except UnsupportedOperationError:
@@ -101,7 +101,8 @@ class TableView(torch.Tensor):
         return self._read_elements().tolist()
 
     def numpy(self, *, force: bool = False) -> Any:
-        rows, _ = self._matrix.weight.raw_copies.export_rows(self._read_rows())
+        with torch.inference_mode(False):  # Later writes update the rows in place.
+            rows, _ = self._export_rows(self._read_rows())
         array = self._select_elements(rows).numpy()
         array.flags.writeable = False  # A write would not reach the table.
         return array
@@ -190,19 +191,19 @@ class TableView(torch.Tensor):
     def _read_elements(self) -> torch.Tensor:
         return self._select_elements(self._read_rows())
 
+    def _export_rows(self, rows: torch.Tensor) -> tuple[torch.Tensor, RawCopy]:
+        return self._matrix.weight.raw_copies.export_rows(self._matrix, self._get_id_range().start, rows)
+
     def _get_buffer(self) -> torch.Tensor:
         """Returns a copy whose address is valid for the life of this view. Each call reads the rows again."""
-        matrix, ids = self._matrix, self._get_id_range()
         with torch.inference_mode(False):
             if self._buffer is None:
-                self._buffer = matrix.weight.raw_copies.export_rows(
-                    self._read_rows(is_operand=False).to(self.device)
-                )
+                self._buffer = self._export_rows(self._read_rows(is_operand=False).to(self.device))
             else:
-                rows, copy = self._buffer
-                matrix.weight.raw_copies.refresh_copy(
-                    copy, lambda: matrix.read_rows(ids.start, len(ids), rows)
-                )
+                copy = self._buffer[1]
+                copy.refresh_rows()
+                self._matrix.weight.raw_copies.check_unmodified()
+                copy.is_verified = False
         return self._select_elements(self._buffer[0])
 
     @classmethod

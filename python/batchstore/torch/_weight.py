@@ -4,6 +4,7 @@ import contextlib
 import gc
 import weakref
 from collections.abc import Iterator
+from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
 import numpy as np
@@ -55,10 +56,11 @@ class TableWeight(torch.nn.Parameter):
         self._initial_save_rows = save_rows
         self.modules: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self.is_trainable = self.requires_grad  # For compiled code, which cannot read requires_grad.
+        self._was_trainable, self._has_pickled_handle = self.is_trainable, False
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
         self.deferred_zero_grad: DeferredZeroGrad | None = None  # Set if a torch optimizer was given it.
         self.prefetched_lookups = get_observers(ANY_TABLE if table._follows_name else table.creation_id)
-        self.raw_copies = RawCopies()
+        self.raw_copies = RawCopies(table)
         self.stepped_ids: dict[str, NDArray[np.int64]] = {}  # Of the last step, by the kind of its optimizer.
         self.parallel_model: weakref.ref[Any] | None = None  # The newest DistributedDataParallel around it.
         self.collective_counts = CollectiveCounts()
@@ -70,6 +72,20 @@ class TableWeight(torch.nn.Parameter):
     def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
         if self.is_pickled_with_rows():
             return torch.nn.Parameter, (self.detach().clone(), self.requires_grad)
+        if self.save_rows is not False:
+            if self._was_trainable:
+                raise self._make_pickle_error()
+            self._has_pickled_handle = True
+        return self.reduce_to_handle()
+
+    def _make_pickle_error(self) -> UnsupportedOperationError:
+        return UnsupportedOperationError(
+            f"the weight of table {self.table.name!r} cannot be both pickled and trainable: the pickle holds "
+            "only a handle, so training would change its rows. Save a checkpoint with state_dict() or "
+            "torch.save. To pickle the handle, set save_rows=False on the table's modules."
+        )
+
+    def reduce_to_handle(self) -> tuple[Any, ...]:
         tensor_options = self.shape, self.dtype, self.device, self.requires_grad
         return TableWeight, (self.table, self.save_rows, *tensor_options)
 
@@ -105,8 +121,11 @@ class TableWeight(torch.nn.Parameter):
     @requires_grad.setter
     @disable_compilation
     def requires_grad(self, requires_grad: bool) -> None:
+        if requires_grad and self._has_pickled_handle and self.save_rows is not False:
+            raise self._make_pickle_error()
         _REQUIRES_GRAD.__set__(self, requires_grad)
         self.is_trainable = requires_grad
+        self._was_trainable |= requires_grad
 
     def requires_grad_(self, requires_grad: bool = True) -> "TableWeight":
         self.requires_grad = requires_grad
@@ -176,7 +195,7 @@ class TableWeight(torch.nn.Parameter):
         return make_sparse_rows(ids, values.to(self.device, self.dtype), self.shape)
 
     def record_write(self, ids: NDArray[np.int64]) -> None:
-        """Makes the prefetched inputs of this table read the ascending `ids` again. Thread-safe."""
+        """Makes the prefetched inputs and raw copies of this table read `ids` again. Thread-safe."""
         notify_observers(self.table.creation_id, ids)
 
     def make_error(self, operation: str) -> UnsupportedOperationError:
@@ -198,6 +217,10 @@ class TableWeight(torch.nn.Parameter):
             values = torch.empty(0, weight.shape[1], dtype=weight.dtype, device=weight.device)
             return make_sparse_rows(values[:, 0].long(), values, weight.shape)
         raise weight.make_error(str(func))
+
+
+# multiprocessing shares a local weight's memory with the other process, which a handle matches.
+ForkingPickler.register(TableWeight, TableWeight.reduce_to_handle)
 
 
 def _find_trainable_weight(table: Table) -> TableWeight | None:

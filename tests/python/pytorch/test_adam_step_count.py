@@ -8,9 +8,9 @@ from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseAdam
 
 
-def step_row(module, optimizer):
+def step_row(module, optimizer, row_id=0):
     optimizer.zero_grad()
-    module(torch.tensor([0])).sum().backward()
+    module(torch.tensor([row_id])).sum().backward()
     optimizer.step()
 
 
@@ -31,17 +31,24 @@ def test_loaded_lower_step_needs_a_restored_snapshot(create_table, tmp_path):
         table.client.drop_table(tmp_path.name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows' counts may be another trainer's")
-def test_new_optimizer_uses_a_lowered_step_without_saved_rows(create_table):
+@pytest.mark.parametrize("is_lowered_in_checkpoint", [False, True])
+def test_new_optimizer_refuses_a_lowered_step_without_saved_rows(create_table, is_lowered_in_checkpoint):
     module = Embedding(table := create_table(), freeze=False, save_rows=False)
     optimizer = SparseAdam(module)
     for _ in range(3):
         step_row(module, optimizer)
     saved, optimizer = copy.deepcopy(optimizer.state_dict()), SparseAdam(module)
-    saved["state"][0]["step"] = 1
+    if is_lowered_in_checkpoint:
+        saved["state"][0]["step"] = 1
     optimizer.load_state_dict(saved)
+    optimizer.state[module.weight]["step"] = 1
+    step_row(module, optimizer, row_id=1)  # Its count is 0, so the lowered step applies.
+    with pytest.raises(UnsupportedOperationError, match="was lowered"):
+        step_row(module, optimizer)
+    assert table.open_optimizer_state("adam").get([0, 1])[:, -1].tolist() == [3, 2]
+    table.drop_optimizer_state("adam")
     step_row(module, optimizer)
-    assert table.open_optimizer_state("adam").get(0)[-1] == 2
+    assert table.open_optimizer_state("adam").get([0, 1])[:, -1].tolist() == [3, 0]
 
 
 def test_wrapper_created_before_the_first_step_saves_the_step_count(table):
@@ -52,3 +59,14 @@ def test_wrapper_created_before_the_first_step_saves_the_step_count(table):
     for _ in range(3):
         step_row(module, optimizer)
     assert optimizer.state_dict()["state"]["weight"]["step"] == 3
+
+
+def test_step_lowered_after_a_load_into_a_bfloat16_module_takes_effect(table):
+    module = Embedding(table, freeze=False).bfloat16()
+    optimizer = SparseAdam(module)
+    optimizer.state[module.weight]["step"] = 1004
+    step_row(module, optimizer)
+    optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    optimizer.state[module.weight]["step"] = 1003  # In bfloat16, it equals 1005.
+    step_row(module, optimizer)
+    assert table.open_optimizer_state("adam").get(0)[-1] == 1004

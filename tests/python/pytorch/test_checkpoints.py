@@ -3,6 +3,7 @@
 import copy
 import io
 import pickle
+from multiprocessing.reduction import ForkingPickler
 
 import batchstore
 import pytest
@@ -169,7 +170,7 @@ def test_table_that_cannot_be_copied_is_never_saved_incompletely(create_table, o
     module = Embedding(table, freeze=False)
     optimizer = Adagrad(module)
     optimizer.load_state_dict(optimizer.state_dict())
-    pickle.loads(pickle.dumps(optimizer))
+    pickle.loads(ForkingPickler.dumps(optimizer))
     for copy_rows in (lambda: save_and_load(module.state_dict()), lambda: copy.deepcopy(Embedding(table))):
         with pytest.raises(batchstore.UnsupportedOperationError, match="save_rows=False"):
             copy_rows()

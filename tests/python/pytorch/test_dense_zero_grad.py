@@ -3,6 +3,7 @@
 import copy
 import io
 import pickle
+from multiprocessing.reduction import ForkingPickler
 
 import pytest
 import torch
@@ -123,7 +124,7 @@ def test_pickled_optimizer_clears_the_gradient(table):
     def train_model(model):
         trainer = model, model.make_optimizer(), make_dense_optimizer(model)
         for _ in range(2):
-            trainer = pickle.loads(pickle.dumps(trainer))
+            trainer = pickle.loads(ForkingPickler.dumps(trainer))
         duplicate, optimizer, dense_optimizer = trainer
         for _ in range(3):
             dense_optimizer.zero_grad()
@@ -135,7 +136,9 @@ def test_pickled_optimizer_clears_the_gradient(table):
     compare_with_local_model(table, train_model)
 
 
-@pytest.mark.parametrize("copy_objects", [copy.deepcopy, lambda objects: pickle.loads(pickle.dumps(objects))])
+@pytest.mark.parametrize(
+    "copy_objects", [copy.deepcopy, lambda objects: pickle.loads(ForkingPickler.dumps(objects))]
+)
 def test_copied_optimizer_does_not_skip_the_table_silently(table, copy_objects):
     def train_copy(model):
         model, dense_optimizer = copy_objects((model, make_dense_optimizer(model)))

@@ -5,6 +5,7 @@ import importlib
 import inspect
 import io
 import pickle
+from multiprocessing.reduction import ForkingPickler
 
 import batchstore
 import pytest
@@ -273,7 +274,7 @@ def test_modules_of_one_table_share_a_weight(table):
         lambda model, weight: copy.deepcopy((model, SparseSGD(model))),
         lambda model, weight: setattr(model.state_dict()["embedding.weight"], "data", torch.zeros(100, 4)),
         lambda model, weight: model.load_state_dict(
-            pickle.loads(pickle.dumps(model.state_dict(keep_vars=True)))
+            pickle.loads(ForkingPickler.dumps(model.state_dict(keep_vars=True)))
         ),
         lambda model, weight: weight.view_as(weight).sum(),
         lambda model, weight: setattr(model.embedding, "max_norm", 1.0),
@@ -303,7 +304,7 @@ def test_non_finite_gradient_writes_to_no_table(table, create_table):
 
 
 def test_conversion_and_freezing_survive_pickle(table):
-    model = pickle.loads(pickle.dumps(Model(Embedding(table)).to(torch.bfloat16).requires_grad_()))
+    model = pickle.loads(ForkingPickler.dumps(Model(Embedding(table)).to(torch.bfloat16).requires_grad_()))
     assert_close(model.embedding(IDS), table.get(IDS).bfloat16())
     assert not model.embedding.freeze
     assert len(list_dense_parameters(model)) == 2

@@ -4,6 +4,7 @@ import pickle
 import re
 import subprocess
 import sys
+from multiprocessing.reduction import ForkingPickler
 
 import batchstore
 import pytest
@@ -97,7 +98,7 @@ def test_module_keeps_its_shape_when_the_table_grows(table):
     module = Embedding(table, freeze=False)
     state_dict = module.state_dict()
     table.resize(200)
-    module = pickle.loads(pickle.dumps(module.double().float()))
+    module = pickle.loads(ForkingPickler.dumps(module.double().float()))
     module.load_state_dict(state_dict)
     assert_close(module.state_dict(), state_dict)
     with pytest.raises(batchstore.InvalidArgumentError, match="id 100"):

@@ -160,6 +160,23 @@ def test_second_optimizer_of_a_weight_must_choose_its_state(create_table, optimi
     assert table.get(0)[0] == pytest.approx(expected, abs=1e-4)
 
 
+@pytest.mark.parametrize("optimizer_type", [Adagrad, RowWiseAdagrad, SparseAdam])
+def test_optimizer_of_a_new_trainer_starts_from_zeros_or_raises(create_table, optimizer_type):
+    module = Embedding(table := create_table(), freeze=False)
+    step_row(module, optimizer_type(module, lr=1))
+    optimizer = optimizer_type(module := open_module_on_new_client(table), lr=1)
+    for _ in range(2):  # This row has no stored state.
+        step_row(module, optimizer, row_id=1)
+    with pytest.raises(UnsupportedOperationError, match="continue_state=True"):
+        step_row(module, optimizer)
+    assert table.get(0)[0] == pytest.approx(-1, abs=1e-4)
+    table.drop_optimizer_state(optimizer.kind)
+    step_row(module, optimizer_type(module, lr=1))
+    assert table.get(0)[0] == pytest.approx(-2, abs=1e-4)
+    step_row(module := open_module_on_new_client(table), optimizer_type(module, lr=1, continue_state=True))
+    assert table.get(0)[0] == pytest.approx(-3 if optimizer_type is SparseAdam else -2 - 2**-0.5, abs=1e-4)
+
+
 def check_refused_step(rank, table):
     """Only the row of rank 0 has a state."""
     module = Embedding(table, freeze=False)
@@ -238,3 +255,17 @@ def test_checkpoint_whose_counts_overflowed_in_float16_loads(create_table):
     optimizer.load_state_dict(saved)
     step_row(module, optimizer)
     assert module.table.open_optimizer_state("adam").get(0)[-1] == 70_002
+
+
+@pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
+def test_state_dict_from_before_a_load_does_not_show_the_loaded_state(table, optimizer_type):
+    module = Embedding(table, freeze=False)
+    step_row(module, optimizer := optimizer_type(module))
+    first = copy.deepcopy(optimizer.state_dict())
+    step_row(module, optimizer)
+    second = optimizer.state_dict()
+    optimizer.load_state_dict(first)
+    for use_state_dict in (optimizer.load_state_dict, copy.deepcopy):
+        with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
+            use_state_dict(second)
+    torch.testing.assert_close(copy.deepcopy(optimizer.state_dict())["state"], first["state"])

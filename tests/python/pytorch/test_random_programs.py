@@ -10,6 +10,7 @@ import os
 import pickle
 import random
 import uuid
+from multiprocessing.reduction import ForkingPickler
 
 import batchstore.torch
 import pytest
@@ -197,7 +198,8 @@ class Program:
     def run_pickling(self):
         if not self.is_local:
             self.sparse_optimizer.flush()
-        parts = pickle.loads(pickle.dumps((self.model, self.sparse_optimizer, self.dense_optimizer)))
+        serialize = pickle.dumps if self.is_local else ForkingPickler.dumps
+        parts = pickle.loads(serialize((self.model, self.sparse_optimizer, self.dense_optimizer)))
         self.model, self.sparse_optimizer, self.dense_optimizer = parts
         self.weight, self.prefetched_input = self.model.item.weight, None
         if not self.is_local:

@@ -3,11 +3,13 @@
 import copy
 import io
 import os
+import pickle
+from unittest import mock
 
 import pytest
 import torch
-from batchstore import UnsupportedOperationError
-from batchstore.torch import Adagrad, Embedding, EmbeddingBag
+from batchstore import UnavailableError, UnsupportedOperationError
+from batchstore.torch import Adagrad, Embedding, EmbeddingBag, SparseSGD
 from support.torch_models import ALL_IDS, IDS, compare_with_local_model, run_steps
 from torch.testing import assert_close
 
@@ -136,3 +138,64 @@ def test_torch_save_omits_rows_only_on_request(create_table, get_saved_object):
         save_and_load(get_saved_object(CustomEmbedding(create_table(), freeze=False)))
     saved = get_saved_object(CustomEmbedding(create_table(), freeze=False, save_rows=False))
     assert type(save_and_load(saved)) is type(saved)
+
+
+def test_pickle_holds_a_handle_of_trained_rows_only_on_request(table):
+    module = Embedding(table, freeze=False)
+    for is_trainable in (True, False):
+        with pytest.raises(UnsupportedOperationError, match="save_rows=False"):
+            pickle.dumps(module.requires_grad_(is_trainable))
+    pickle.dumps(module := Embedding(table))
+    with pytest.raises(UnsupportedOperationError, match="save_rows=False"):
+        module.requires_grad_()
+    module.save_rows = False
+    assert_close(pickle.loads(pickle.dumps(module.requires_grad_()))(IDS), table.get(IDS))
+
+
+def train_in_worker(_, module, optimizer):
+    module(ALL_IDS).sum().backward()
+    optimizer.step()
+
+
+def test_spawned_worker_trains_the_table_of_its_argument(create_table):
+    module = Embedding(create_table(), freeze=False)
+    torch.multiprocessing.spawn(train_in_worker, (module, SparseSGD(module, lr=1)))
+    assert module(ALL_IDS).eq(-1).all()
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_raw_memory_follows_steps_and_loads(table, is_asynchronous):
+    def observe_memory(model):
+        options = {"asynchronous": is_asynchronous} if model.has_table() else {}
+        owners = model, optimizer = model, model.make_optimizer("Adagrad", **options)
+        saved = copy.deepcopy([owner.state_dict() for owner in owners])
+        rows, sums = model.embedding.weight.detach(), optimizer.state[model.embedding.weight]["sum"]
+        memories = rows.numpy(), rows[5:20:2, 1:].numpy(), rows.storage(), sums.numpy()
+        run_steps(model, optimizer)
+        observations = [torch.tensor(memory.tolist()) for memory in memories]
+        for owner, state_dict in zip(owners, saved, strict=True):
+            owner.load_state_dict(state_dict)
+        return observations + [torch.tensor(memory.tolist()) for memory in memories]
+
+    compare_with_local_model(table, observe_memory)
+
+
+def test_failed_refresh_of_raw_memory_fails_the_next_lookup_and_not_the_write(table):
+    module = Embedding(table)
+    array = module.weight.detach().numpy()
+    with mock.patch.object(table, "get", side_effect=UnavailableError("no server replied")):
+        table.put(1, [7] * 4)
+        with pytest.raises(UnavailableError):
+            module(IDS)
+    module(IDS)
+    assert array[1].tolist() == [7] * 4
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_lookup_raises_for_a_row_that_was_written_in_held_raw_memory(table):
+    module = Embedding(table, freeze=False)
+    memory = torch.from_numpy(module.weight.detach().numpy())
+    module(IDS)
+    memory[7] = 0
+    with pytest.raises(UnsupportedOperationError, match="did not reach table"):
+        module(IDS)
