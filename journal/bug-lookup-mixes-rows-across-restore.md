@@ -1,4 +1,4 @@
-# A lookup can return rows from both sides of a restore (open)
+# A lookup returned rows from both sides of a restore
 
 **Found by** an independent tester (a model).
 
@@ -8,10 +8,18 @@ linearizable.
 **Cause.** Each group switches in a view of its own, and a lookup has many plans. A server that has switched also answers an older
 plan with restored symbols.
 
-**Fix.** None. Repeating the lookup in the client does not suffice, because neither plans nor symbols show the switch. Servers
-would have to refuse older plans, and clients would have to fetch the views of all groups of a lookup after every change of epoch.
-A lookup would also have to wait until all groups have switched, so a stuck restore would stop the table's reads.
+**Fix.** A row is on the side of its plan, and a call's plans are on one side.
 
-**Cost.** None.
+- A plan ends with the range of catalog generations whose restores its rows reflect. A range, unlike one generation, also compares
+  the tables of `get_many`. It is empty if the group switched between checking the cached rows and answering.
+- A server refuses a plan from before its switch. The client refuses a hot copy from a later epoch than its plan's.
+- The cache stores no row of a reply whose changes it has missed, so each of its generations is on one side.
+- A call whose ranges do not intersect starts again after a backoff.
 
-**Test.** tests/python/test_lookup_during_restore.py, which is expected to fail.
+Reading the snapshot in the groups that have not switched would avoid the wait. It was rejected, because a later lookup of such a
+group alone would return a discarded value again.
+
+**Cost.** 16 bytes per plan. An overlapping lookup is read twice. While only some groups have switched, a lookup that needs both
+kinds waits, and times out if etcd has failed in between.
+
+**Tests.** tests/python/test_lookup_during_restore.py and tests/simulation/scenarios/restore_lookup_test.cpp.

@@ -86,7 +86,9 @@ Stamp ChangeTracker::apply_reply(const ChangeView& request_view, const PlanReply
     start_generation(view, reply, group_count);
     view = get_view(view.group);
   }
-  if (lists_all_new_changes(view, reply)) record_changes(view, reply);
+  // The unlisted changes may include a restore, and a generation has rows from only one side of that.
+  if (!lists_all_new_changes(view, reply)) return 0;
+  record_changes(view, reply);
   return get_reply_stamp(view, reply);
 }
 

@@ -15,6 +15,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/catalog_messages.h"
+#include "protocol/generation_range.h"
 #include "protocol/metadata_messages.h"
 #include "protocol/write_messages.h"
 
@@ -25,6 +26,7 @@ struct LookupArguments {
   MutableBytes rows;
   std::span<uint64_t> versions;
   bool is_background = false;
+  GenerationRange* generations = nullptr;  // If set, the call intersects it with the range of its rows.
 };
 
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of

@@ -1,6 +1,7 @@
 #include "coordinator/plan_dispatcher.h"
 
 #include "common/check.h"
+#include "coordinator/snapshot_policy.h"
 
 namespace batchstore {
 namespace {
@@ -77,7 +78,7 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
     const bool is_valid = decode_plan_request(encoded, ++batch.last_id, task.request);
     request->is_prepared = is_leading || !is_valid;
     task.code = ReplyCode::kInvalidArgument;
-    if (is_leading && is_valid) plans_.prepare_task(task);
+    if (is_leading && is_valid) prepare_request(*request);
     if (plans_early && task.needs_planning() && !task.request.is_background) {
       enqueue_request(*session, std::move(request));
     } else {
@@ -95,6 +96,15 @@ bool PlanDispatcher::handle_frame(ConnectionId connection, Bytes frame) {
   return true;
 }
 
+GenerationRange PlanDispatcher::find_generations(const Request& request) const {
+  return find_generation_range(group_.tables.get_catalog(), group_.view, request.task.request.table);
+}
+
+void PlanDispatcher::prepare_request(Request& request) {
+  plans_.prepare_task(request.task);
+  request.generations = find_generations(request);
+}
+
 void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
   const Duration now = context_.get_time();
   session.confirmed_id = batch.last_id;
@@ -107,7 +117,7 @@ void PlanDispatcher::confirm_batch(Session& session, UnconfirmedBatch& batch) {
       continue;
     }
     task.request.remaining_rounds = *remaining_rounds;
-    if (!request->is_prepared) plans_.prepare_task(task);
+    if (!request->is_prepared) prepare_request(*request);
     task.needs_planning() ? enqueue_request(session, std::move(request))
                           : session.answers.push_back(std::move(request));
   }
@@ -191,9 +201,13 @@ void PlanDispatcher::send_answers(Session& session, Round round) {
     EncodedPlan& plan = output_.plans.emplace_back(plans_.fill_reply(request->task, round, reply_));
     plan.is_unconfirmed = plan.request_id > session.confirmed_id;
     if (plan.awaits_confirmation()) session.last_unconfirmed_id = plan.request_id;
-    const size_t size = plan_sizes_.emplace_back(plan.has_context() ? wire::get_encoded_size(reply_) : 0);
+    reply_.generations = find_generations(*request);
+    reply_.generations.intersect_with(request->generations);
+    const size_t size =
+        plan_sizes_.emplace_back(plan.has_context() ? wire::get_encoded_size(reply_, reply_.generations) : 0);
     encoded_plans_.resize(encoded_plans_.size() + size);
-    if (size != 0) wire::encode_into(&encoded_plans_[encoded_plans_.size() - size], reply_);
+    if (size != 0)
+      wire::encode_into(&encoded_plans_[encoded_plans_.size() - size], reply_, reply_.generations);
     release_request(std::move(request));
   }
   session.answers.clear();

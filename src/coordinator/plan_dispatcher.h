@@ -30,6 +30,7 @@ class PlanDispatcher {
     PlanTask task;
     std::weak_ptr<Session> session;
     bool is_prepared = false;
+    GenerationRange generations;  // As of the validation of its cached rows.
   };
   using Requests = std::vector<std::unique_ptr<Request>>;
 
@@ -59,6 +60,8 @@ class PlanDispatcher {
   const std::shared_ptr<Session>& open_session(ConnectionId connection);
   std::unique_ptr<Request> allocate_request();
   void release_request(std::unique_ptr<Request> request);
+  GenerationRange find_generations(const Request& request) const;
+  void prepare_request(Request& request);
   void confirm_batch(Session& session, UnconfirmedBatch& batch);
   void lose_batch(Session& session, const UnconfirmedBatch& batch);
   void lose_request(Session& session, std::unique_ptr<Request> request);

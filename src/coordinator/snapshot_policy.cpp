@@ -91,6 +91,19 @@ Epoch find_restore_epoch(const GroupView& view) {
   return epoch;
 }
 
+GenerationRange find_generation_range(const Catalog& catalog, const GroupView& view, TableId table) {
+  const TableSpec* const spec = catalog.find_table(table);
+  if (spec == nullptr || spec->is_snapshot()) return {};
+  uint64_t switched_generation = spec->restore_generation;
+  if (spec->restore_source_id != 0) {
+    const auto cut = std::ranges::find_if(
+        view.restore_cuts, [&](const RestoreCut& other) { return other.table == table && other.is_final; });
+    switched_generation = cut == view.restore_cuts.end() ? 0 : cut->generation;
+  }
+  return {switched_generation,
+          switched_generation < spec->restore_generation ? spec->restore_generation - 1 : catalog.generation};
+}
+
 std::vector<uint64_t> SnapshotReaper::list_abandoned_snapshots(const Catalog& catalog, const GroupView& view,
                                                                Duration now) {
   const std::map<uint64_t, Duration> previous = std::exchange(drop_times_, {});

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "node/paused_tables.h"
+#include "protocol/generation_range.h"
 
 namespace batchstore {
 
@@ -27,6 +28,9 @@ std::vector<TableId> list_unready_tables(const Catalog& catalog, const GroupView
 
 // Returns the last epoch in which a table was switched to a snapshot, or 0.
 Epoch find_restore_epoch(const GroupView& view);
+
+// Returns the range of the rows of `table` that are planned in `view`.
+GenerationRange find_generation_range(const Catalog& catalog, const GroupView& view, TableId table);
 
 // Finds the snapshots that the leader of any group must abandon.
 class SnapshotReaper {

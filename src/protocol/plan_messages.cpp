@@ -45,7 +45,10 @@ bool decode_plan(const EncodedPlan& encoded, PlanReply& plan) {
   plan.code = encoded.code;
   plan.is_unconfirmed = encoded.is_unconfirmed;
   Bytes input = encoded.body;
-  return !encoded.has_context() || wire::consume_value(input, plan);
+  plan.generations = {};
+  return !encoded.has_context() ||
+         (wire::consume_value(input, plan) &&
+          (input.size() < sizeof(GenerationRange) || wire::consume_value(input, plan.generations)));
 }
 
 std::optional<uint32_t> reduce_remaining_rounds(uint32_t remaining_rounds, Duration delay,

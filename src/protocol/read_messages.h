@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "code/layout.h"
+#include "protocol/generation_range.h"
 #include "protocol/message.h"
 
 namespace batchstore {
@@ -110,7 +111,7 @@ struct ChangedItem {
 };
 
 // Replies can overtake each other, but on one route their cache_cursor never decreases within a change log.
-// BATCHSTORE_FIELDS lists the body of an EncodedPlan; see plan_messages.h.
+// BATCHSTORE_FIELDS lists the body of an EncodedPlan; see plan_messages.h. `generations` follows.
 struct PlanReply {
   uint64_t request_id = 0;
   // kOk, kBusy, kRetry, kUnknownTable or kInvalidArgument. The fields from `term` to `changes`
@@ -140,6 +141,8 @@ struct PlanReply {
   std::vector<Pin> pins;
   std::vector<CopyGrant> copy_grants;  // Sorted by item.
   PositionSet readable;                // A hedge may read these positions, with the read index and the pins.
+  // Of the planned and the unchanged rows, with kOk and kBusy. A leader of release 0.5.0 sends none.
+  GenerationRange generations;
   BATCHSTORE_FIELDS(retry_after_rounds, continues_change_log, changed_items, set_sizes, grants, pins,
                     copy_grants)
 };

@@ -190,6 +190,7 @@ void ClientThread::start_parts(const OperationPointer& operation) {
   operation->pending_count = operation->request.parts.size();
   if (operation->pending_count == 0) return complete_operation(operation, {});
   for (CallPart& part : operation->request.parts) {
+    part.generations = &operation->generations;
     part.call = part.start_call(*engine_->core, part, operation->deadline, [this, operation](Status status) {
       merge_status(operation->status, std::move(status));
       if (--operation->pending_count == 0) finish_parts(operation);
@@ -203,16 +204,20 @@ void ClientThread::finish_parts(const OperationPointer& operation) {
     return part.binding && !part.written_table &&
            (part.binding->follows_name() || has_added_row(*part.spec, part.ids));
   };
-  if (status.code != ErrorCode::kNotFound || operation->phase == Phase::kCancelling ||
-      std::ranges::none_of(operation->request.parts, may_have_new_entry)) {
+  const bool needs_refresh = status.code == ErrorCode::kNotFound &&
+                             std::ranges::any_of(operation->request.parts, may_have_new_entry);
+  // The tables of one call are read from the same side of a restore too.
+  const bool spans_restore = std::exchange(operation->generations, {}).is_empty() &&
+                             (status.ok() || status.code == ErrorCode::kUnwrittenRow);
+  if (operation->phase == Phase::kCancelling || !(needs_refresh || spans_restore))
     return complete_operation(operation, std::move(status));
-  }
   EventLoop& loop = *engine_->loop;
   operation->phase = Phase::kRefreshing;
-  operation->waiting_timer =
-      loop.create_timer([this, waiting = std::weak_ptr(operation)] { refresh_bindings(waiting.lock()); });
-  operation->waiting_timer->set_deadline(loop.get_time() +
-                                         kRetryBackoff.draw_delay(loop, operation->restart_count++));
+  operation->waiting_timer = loop.create_timer([this, needs_refresh, waiting = std::weak_ptr(operation)] {
+    needs_refresh ? refresh_bindings(waiting.lock()) : start_parts(waiting.lock());
+  });
+  operation->waiting_timer->set_deadline(std::min(
+      operation->deadline, loop.get_time() + kRetryBackoff.draw_delay(loop, operation->restart_count++)));
 }
 
 void ClientThread::complete_operation(const OperationPointer& operation, Status status) {

@@ -29,7 +29,8 @@ struct CallPart {
   std::shared_ptr<const TableSpec> written_table;  // Null unless it writes. As of the submission.
   std::optional<uint64_t> restore_generation;      // Set for a write that cannot start at its submission.
   // Set when it starts, or refreshes its binding.
-  std::shared_ptr<const TableSpec> spec;  // The binding's.
+  std::shared_ptr<const TableSpec> spec;   // The binding's.
+  GenerationRange* generations = nullptr;  // The operation's.
   CallId call = 0;
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
@@ -117,7 +118,8 @@ struct Operation::State {
   std::unique_ptr<Timer> waiting_timer;
   CallId refresh_call = 0;
   uint32_t restart_count = 0;
-  Status status;  // Of the calls that have ended.
+  Status status;                // Of the calls that have ended.
+  GenerationRange generations;  // Of the lookups that have ended.
 
   std::mutex mutex;
   std::condition_variable completion;

@@ -194,6 +194,7 @@ bool GroupReader::handle_plan(BatchId batch_id, const PlanReply& plan) {
   ReadBatch* const batch = batches_.find_batch(batch_id);
   if (batch == nullptr) return true;
   batch->plan.stamp = stamp;
+  if (has_changes) batch->get_part().sink->record_generations(plan.generations);
   if (!apply_plan(*batch, plan)) return false;
   settle_batch(*batch);
   return true;
@@ -342,6 +343,11 @@ void GroupReader::finish_attempt(ReadBatch& batch, ReadAttempt& attempt, Bytes c
     const size_t read_index = attempt.first_read + context_.runtime.generate_random() % attempt.set_size;
     return retrier_.retry_attempt(batch, attempt, ReadFailure::kVerification,
                                   batch.get_reads()[read_index].source);
+  }
+  // The server of a hot copy cannot check whether a restore lies between the plan's epoch and the row's.
+  if (attempt.trailer.version >= make_stamp(get_stamp_epoch(batch.plan.read_index) + 1, 0) &&
+      batch.get_reads(attempt)[0].source.position == kCopyPosition) {
+    return retrier_.retry_attempt(batch, attempt, ReadFailure::kPlanLost);
   }
   if (!attempt.is_hedge) {
     const Duration now = context_.runtime.get_time();

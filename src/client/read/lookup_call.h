@@ -36,6 +36,7 @@ class LookupCall final : public ReadCall {
   void start() override;
   void stop() override;
   Status get_final_status() const override;
+  void discard_results() override { unwritten_id_.reset(); }
   bool has_large_output() const;
   void write_output(MutableBytes output, Bytes content) const;
   MutableBytes get_output(size_t index) const;

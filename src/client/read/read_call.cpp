@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "io/backoff.h"
+
 namespace batchstore::client {
 namespace {
 
@@ -43,20 +45,42 @@ void ReadCall::submit_targets() {
   options_.call = get_id();
   options_.start_time = get_start_time();
   options_.deadline = get_deadline();
-  for (const ReadPart& part : parts_) {
-    options_.target_count += part.targets.size();
-    if (!part.targets.empty()) ++open_part_count_;
-  }
-  if (options_.target_count == 0) return finish({});
+  for (const ReadPart& part : parts_) options_.target_count += part.targets.size();
+  options_.target_count == 0 ? finish({}) : start_parts();
+}
+
+void ReadCall::start_parts() {
+  open_part_count_ =
+      std::ranges::count_if(parts_, [](const ReadPart& part) { return !part.targets.empty(); });
   context_.flow_controller.add_call(flow_entry_);
+}
+
+void ReadCall::record_generations(const GenerationRange& generations) {
+  if (generations_.is_empty() || is_finished()) return;
+  generations_.intersect_with(generations);
+  if (!generations_.is_empty()) return;
+  Runtime& runtime = context_.runtime;
+  if (!repeat_timer_) repeat_timer_ = runtime.create_timer([this] { repeat_parts(); });
+  repeat_timer_->set_deadline(runtime.get_time() + kRetryBackoff.draw_delay(runtime, repeat_count_++));
+}
+
+void ReadCall::repeat_parts() {
+  if (is_finished()) return;
+  remove_parts();
+  for (ReadPart& part : parts_) part.admitted_count = part.done_count = 0;
+  generations_ = {};
+  discard_results();
+  start_parts();
 }
 
 void ReadCall::complete_part(Status result) {
   if (!result.ok()) return defer_finish(std::move(result));
-  if (--open_part_count_ == 0) defer_finish(get_final_status());
+  if (--open_part_count_ == 0 && !generations_.is_empty()) defer_finish(get_final_status());
 }
 
-void ReadCall::stop() {
+void ReadCall::stop() { remove_parts(); }
+
+void ReadCall::remove_parts() {
   context_.flow_controller.remove_call(flow_entry_);
   for (ReadPart& part : parts_) {
     if (!part.targets.empty()) groups_[part.group]->get_reader().remove_part(part);
@@ -76,6 +100,10 @@ Status ReadCall::describe_timeout() const {
     if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size()) {
       status = groups_[part.group]->get_reader().describe_delay(part, cause);
     }
+  }
+  if (repeat_count_ != 0) {
+    status.message +=
+        fmt::format("{}a restore of the table made the call start again", status.message.empty() ? "" : "; ");
   }
   status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count,
                                options_.target_count, get_table().spec.name, status.message);

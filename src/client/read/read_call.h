@@ -21,8 +21,15 @@ class ReadCall : public Call, protected ReadSink {
   void stop() override;
   // The result of a call that has read all its targets.
   virtual Status get_final_status() const { return {}; }
+  // Runs before all targets are read again, because their plans were from both sides of a restore.
+  virtual void discard_results() {}
+  const GenerationRange& get_generations() const { return generations_; }
 
  private:
+  void start_parts();
+  void remove_parts();
+  void repeat_parts();
+  void record_generations(const GenerationRange& generations) override;
   void complete_part(Status result) override;
   Status describe_timeout() const override;
 
@@ -32,6 +39,9 @@ class ReadCall : public Call, protected ReadSink {
   std::vector<ReadPart> parts_;  // By group.
   FlowController::Entry flow_entry_{options_, parts_};
   size_t open_part_count_ = 0;
+  GenerationRange generations_;  // Common to all plans since start_parts.
+  uint32_t repeat_count_ = 0;
+  std::unique_ptr<Timer> repeat_timer_;  // Null unless the call has overlapped a restore.
 };
 
 }  // namespace batchstore::client

@@ -74,6 +74,8 @@ class ReadSink {
   // For both, `content` is the result of add_symbol for the last symbol of the recovery set.
   virtual bool verify_attempt(const ReadAttempt& attempt, Bytes content) const = 0;
   virtual void deliver_attempt(const ReadAttempt& attempt, Bytes content) = 0;
+  // Reports PlanReply::generations, before any target of that plan is delivered.
+  virtual void record_generations(const GenerationRange& generations) = 0;
   // Reports that all targets of one part are delivered, or with an error that they never will be.
   virtual void complete_part(Status result) = 0;
 };

@@ -13,6 +13,14 @@ ReplyHead encode_reply_head(uint64_t tag, ReplyCode code, size_t symbol_bytes) {
   return head;
 }
 
+// Epoch 0 is that of no plan. Such a read asks for the stored symbol.
+bool is_restored_after(const GroupView& view, TableId table, Epoch epoch) {
+  return epoch != 0 && epoch < view.epoch &&
+         std::ranges::any_of(view.restore_cuts, [&](const RestoreCut& cut) {
+           return cut.table == table && cut.is_final && cut.end_epoch > epoch;
+         });
+}
+
 }  // namespace
 
 bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
@@ -24,8 +32,9 @@ bool ReadService::handle_frame(ConnectionId connection, Bytes frame) {
   // The plan's view may have switched the table to a snapshot.
   const bool may_be_restored = get_stamp_epoch(request_.read_index) > context_.get_epoch() &&
                                context_.state.get_view().has_pending_restore(request_.table);
-  const ReplyCode access =
-      may_be_restored ? ReplyCode::kRetry : check_access(request_.table, request_.position);
+  const ReplyCode access = may_be_restored
+                               ? ReplyCode::kRetry
+                               : check_access(request_.table, request_.position, request_.read_index);
   const TableEntry* table = context_.state.get_tables().find_visible_table(request_.table);
   if (access == ReplyCode::kOk && try_send_cached_symbols(connection, *table, now)) return true;
   auto pin = request_.pins.begin();
@@ -121,12 +130,15 @@ bool ReadService::try_send_cached_symbols(ConnectionId connection, const TableEn
   return true;
 }
 
-ReplyCode ReadService::check_access(TableId table_id, Position position) const {
+ReplyCode ReadService::check_access(TableId table_id, Position position, CommitIndex read_index) const {
   if (!context_.session.is_serving() || position != context_.state.get_position()) {
     return ReplyCode::kUnavailable;
   }
   const TableEntry* table = context_.state.get_tables().find_visible_table(table_id);
   if (table == nullptr) return context_.state.get_tables().get_missing_table_code(table_id);
+  // The client would attribute a restored symbol to the plan's side of the restore.
+  if (is_restored_after(context_.state.get_view(), table_id, get_stamp_epoch(read_index)))
+    return ReplyCode::kRetry;
   return context_.state.is_table_complete(*table) ? ReplyCode::kOk : ReplyCode::kUnavailable;
 }
 
@@ -169,7 +181,7 @@ void ReadService::load_and_reply(Read read) {
   symbols_.load_symbol(stripe, [this, read = std::move(read)](const TableEntry* table, Bytes stored) {
     --device_read_count_;
     // The view can change while a read waits for its round or for the device.
-    const ReplyCode access = check_access(read.stripe.table, read.position);
+    const ReplyCode access = check_access(read.stripe.table, read.position, read.read_index);
     if (access != ReplyCode::kOk) return send_error(read, access);
     table != nullptr ? send_symbol(read, *table, stored) : send_error(read, ReplyCode::kUnavailable);
   });

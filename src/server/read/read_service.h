@@ -43,7 +43,7 @@ class ReadService {
   };
 
   bool try_send_cached_symbols(ConnectionId connection, const TableEntry& table, Duration arrival_time);
-  ReplyCode check_access(TableId table_id, Position position) const;
+  ReplyCode check_access(TableId table_id, Position position, CommitIndex read_index) const;
   void start_copy_reads(ConnectionId connection, Duration arrival_time);
   void send_copy(const Read& read, Bytes record);
   void admit_read(Read read, Round round);
