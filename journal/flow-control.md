@@ -222,5 +222,4 @@ The servers' core was fully used, and the leader answered thousands of plans wit
 | Withheld rounds | 41 to 46 | 58 to 74% | 1,009 to 1,613 |
 | None | 56 to 62 | 69 to 103%, median 94% | 0 |
 
-So the leader and the clients' windows both control the same queues. Why that costs CPU time was not traced; a guess is that spaced grants leave each wake-up fewer reads.
-Nothing is changed yet, because withheld rounds also move reads off a single slow server. The next option is to withhold only for the lag above the group's median, and to check it with `server_stalls`.
+So the leader and the clients' windows both control the same queues. [The cause and the fix](bug-withheld-rounds-cost-throughput.md) have their own entry.

@@ -100,7 +100,6 @@ The scale model with 512 B rows on a shared 32-core VM, all timing settings ten 
 
 - A lookup still waits out the pause of any server that it reads: 49 / 75 at a tenth of the load. Only earlier hedges or
   redundant reads could avoid that, and they cost tokens.
-- Rounds are withheld at most 512 ahead, which is less than a heartbeat interval above 10,000 symbols/s.
 
 ## The controller and its measurements in release 0.5.0
 

@@ -20,6 +20,10 @@ constexpr double kShareGain = 0.001;
 constexpr double kMaxWithheldShare = 0.9;
 // The group has tokens to spare while its median backlog is at most this.
 constexpr Round kMaxSpareBacklog = 3;
+// Withheld rounds turn direct reads into coded ones, which only adds work if the other servers lag too. So
+// lag up to this multiple of the median's recent peak is left to the clients' windows.
+constexpr uint32_t kSharedLagFactor = 2;
+constexpr double kSharedLagDecay = 15.0 / 16;  // Per heartbeat interval.
 
 }  // namespace
 
@@ -45,16 +49,18 @@ LagEstimate LagTracker::record_report(Position position, Round round, const LagR
   });
   const auto waiting_count =
       static_cast<uint32_t>(std::ranges::count_if(record.unreceived_rounds, is_overdue));
+  record.lag = report.queue_lag + waiting_count;
+  const auto get_excess = [&](uint32_t lag) { return lag - std::min(lag, shared_lag_); };
 
   const auto elapsed_rounds = static_cast<double>(round - std::exchange(record.report_round, round));
   // A server that pauses could use the share between its pauses, so withholding it trades tokens for latency.
-  const uint32_t controlled_lag = waiting_count + (has_spare_tokens_ ? report.queue_lag : 0);
+  const uint32_t controlled_lag = get_excess(waiting_count + (has_spare_tokens_ ? report.queue_lag : 0));
   const double error = std::min<double>(controlled_lag, kHorizonRounds) - kTargetLag;
   record.withheld_share =
       std::clamp(record.withheld_share + kShareGain * error * std::min(elapsed_rounds / kControlRounds, 1.0),
                  0.0, kMaxWithheldShare);
   // The server catches up in part before withholding takes effect, so the whole lag would leave it idle.
-  return {(report.queue_lag + waiting_count + 1) / 2, record.withheld_share};
+  return {(get_excess(record.lag) + 1) / 2, record.withheld_share};
 }
 
 void LagTracker::observe_group(const PositionSet& readable, std::span<const uint32_t> backlogs) {
@@ -70,6 +76,9 @@ void LagTracker::observe_group(const PositionSet& readable, std::span<const uint
       find_median([&](Position position) { return records_[position].transit_rounds; });
   max_transit_rounds_ = transit_rounds * 5 / 4 + kTransitMarginRounds;
   round_trip_rounds_ = find_median([&](Position position) { return records_[position].round_trip_rounds; });
+  const auto median_lag =
+      static_cast<uint32_t>(find_median([&](Position position) { return records_[position].lag; }));
+  shared_lag_ = std::max(kSharedLagFactor * median_lag, static_cast<uint32_t>(shared_lag_ * kSharedLagDecay));
   has_spare_tokens_ = find_median([&](Position position) { return backlogs[position]; }) <= kMaxSpareBacklog;
 }
 

@@ -41,11 +41,13 @@ class LagTracker {
     Round report_round = 0;
     Round transit_rounds = 0;  // From a grant's round to the first report that could include it.
     Round round_trip_rounds = 0;
+    uint32_t lag = 0;  // Includes the shared lag.
     double withheld_share = 0;
   };
 
   std::vector<Record> records_;
   Round round_trip_rounds_ = 0;
+  uint32_t shared_lag_ = 0;  // No round is withheld for this much of any lag.
   bool has_spare_tokens_ = false;
   Round max_transit_rounds_ = 0;  // An older grant that is unreceived counts as waiting in a socket buffer.
 };

@@ -38,7 +38,7 @@ void RoundScheduler::plan_round(Round round, std::span<PlanJob* const> jobs) {
     for (PlanJob* job : jobs) planner->plan_job(*job);
     return;
   }
-  calendar_.advance_to(round);
+  advance_to(round);
   std::get<BudgetedPlanner>(planner_).plan_jobs(calendar_, jobs);
   // A maintenance call may already have advanced the calendar past `round`.
   const auto lag = static_cast<uint16_t>(calendar_.get_round() - round);
@@ -55,7 +55,7 @@ void RoundScheduler::replace_member(Position position, Position spare) {
 
 std::vector<uint16_t> RoundScheduler::lend_rounds(Position position, Round round, uint32_t count,
                                                   uint32_t interval) {
-  calendar_.advance_to(round);
+  advance_to(round);
   const uint64_t phase = mix_bits(mix_bits(round) + position) % interval;
   std::vector<uint16_t> offsets;
   for (uint64_t i = 0; i < count; ++i) {
@@ -70,7 +70,7 @@ std::vector<uint16_t> RoundScheduler::lend_rounds(Position position, Round round
 
 void RoundScheduler::claim_idle_rounds(Position position, Round round, uint32_t count,
                                        std::vector<Round>& rounds) {
-  calendar_.advance_to(round);
+  advance_to(round);
   const size_t first = rounds.size();
   const Round max_age = std::min<Round>(round, Calendar::kPastRounds);
   for (Round age = 1; age <= max_age && rounds.size() - first < count; ++age) {
@@ -86,7 +86,7 @@ void RoundScheduler::claim_idle_rounds(Position position, Round round, uint32_t 
 
 void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t count, uint32_t interval,
                                     std::vector<Round>& rounds) {
-  calendar_.advance_to(round);
+  advance_to(round);
   const Round start = calendar_.get_round();
   interval = std::clamp(interval, 1U, kMaxReservationInterval);
   // Heartbeats go to all servers at once; a phase per position keeps their reserved rounds apart.
@@ -101,35 +101,57 @@ void RoundScheduler::reserve_rounds(Position position, Round round, uint32_t cou
 
 void RoundScheduler::withhold_rounds(Position position, Round round, const LagEstimate& estimate,
                                      uint32_t interval) {
+  WithheldRounds& withheld = withheld_[position];
+  withheld.share = estimate.withheld_share;
+  throttled_positions_.erase(position);
   if (estimate.lag == 0 && estimate.withheld_share == 0) return;
   BATCHSTORE_PROBE("scheduler.rounds_withheld");
-  calendar_.advance_to(round);
+  advance_to(round);
   const Round start = calendar_.get_round();
-  WithheldRounds& withheld = withheld_[position];
-  std::erase_if(withheld.rounds, [&](Round old) { return old + Calendar::kPastRounds < start; });
-  const auto withhold_round = [&](Round candidate) {
-    if (calendar_.try_take_round(position, candidate)) withheld.rounds.push_back(candidate);
-  };
 
   // Consecutive rounds raise the backlog, and so the price, by the time that a new read would really wait.
   auto count = std::ranges::count_if(
       withheld.rounds, [&](Round earlier) { return earlier >= start && earlier < withheld.lag_end; });
   Round next = calendar_.find_free_round(position, start);
   for (; count < estimate.lag && next < start + kMaxReservationInterval; ++count) {
-    withhold_round(next);
+    withhold_round(position, next);
     withheld.lag_end = next + 1;
     next = calendar_.find_free_round(position, next);
   }
 
   // Lookups take rounds up to a horizon ahead, so the share must be withheld before they can.
-  const Round end = start + std::min(interval + kMaxLookupOffset, kMaxReservationInterval);
-  for (next = std::max(next, withheld.share_end); next < end; ++next) {
-    withheld.share_remainder += estimate.withheld_share;
+  withheld.share_expiry = start + interval + kMaxLookupOffset;
+  withheld.share_end = std::max(next, withheld.share_end);
+  withhold_share(position);
+}
+
+void RoundScheduler::withhold_round(Position position, Round round) {
+  if (calendar_.try_take_round(position, round)) withheld_[position].rounds.push_back(round);
+}
+
+void RoundScheduler::withhold_share(Position position) {
+  const Round start = calendar_.get_round();
+  WithheldRounds& withheld = withheld_[position];
+  std::erase_if(withheld.rounds, [&](Round old) { return old + Calendar::kPastRounds < start; });
+  const Round end = std::min<Round>(withheld.share_expiry, start + kMaxReservationInterval);
+  Round next = std::max(start, withheld.share_end);
+  for (; next < end; ++next) {
+    withheld.share_remainder += withheld.share;
     if (withheld.share_remainder < 1) continue;
     withheld.share_remainder -= 1;
-    withhold_round(next);
+    withhold_round(position, next);
   }
   withheld.share_end = next;
+  next < withheld.share_expiry&& withheld.share != 0 ? throttled_positions_.insert(position)
+                                                     : throttled_positions_.erase(position);
+}
+
+void RoundScheduler::advance_to(Round round) {
+  calendar_.advance_to(round);
+  const PositionSet positions = throttled_positions_;
+  for (const Position position : positions) {
+    if (withheld_[position].share_end < round + kMaxReservationInterval / 2) withhold_share(position);
+  }
 }
 
 uint32_t RoundScheduler::get_backlog(Position position, Round round) const {

@@ -35,7 +35,7 @@ class RoundScheduler {
   void plan_round(Round round, std::span<PlanJob* const> jobs);
 
   // Makes `round` the current round, unless it is earlier.
-  void advance_to(Round round) { calendar_.advance_to(round); }
+  void advance_to(Round round);
   // The spare with the calendar's position `spare` replaces the server at `position`, which becomes a spare.
   void replace_member(Position position, Position spare);
 
@@ -71,8 +71,14 @@ class RoundScheduler {
     std::vector<Round> rounds;  // Once past, they count as idle.
     Round lag_end = 0;          // One past the last round that was withheld for lag.
     Round share_end = 0;        // The share has been applied to all earlier rounds.
+    Round share_expiry = 0;     // The share applies to no later round.
+    double share = 0;
     double share_remainder = 0;
   };
+
+  void withhold_round(Position position, Round round);
+  // Applies the share of `position` as far ahead as the calendar allows. advance_to continues from there.
+  void withhold_share(Position position);
 
   // Drops the members of `positions` that the layout does not have.
   PositionSet clip_positions(const PositionSet& positions) const { return positions & all_positions_; }
@@ -80,6 +86,7 @@ class RoundScheduler {
   PositionSet all_positions_;
   Calendar calendar_;
   std::vector<WithheldRounds> withheld_{calendar_.get_backlogs().size()};  // By position.
+  PositionSet throttled_positions_;  // Their share has not been applied up to its expiry yet.
   std::variant<BudgetedPlanner, UnbudgetedPlanner> planner_;
 };
 

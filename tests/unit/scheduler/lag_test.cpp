@@ -1,6 +1,5 @@
 // Servers that fall behind their grants, or answer slowly.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "checked_scheduler.h"
 
@@ -15,14 +14,15 @@ class LagTrackerTest : public testing::Test {
 
   // Grants every round of one interval. Position i reports the reads up to `delays[i]` rounds ago.
   // Returns the estimate for position 0.
-  LagEstimate run_interval(const std::array<Round, kPositionCount>& delays, uint32_t queue_lag = 0) {
+  LagEstimate run_interval(const std::array<Round, kPositionCount>& delays,
+                           const std::array<uint32_t, kPositionCount>& queue_lags = {}) {
     for (const Round end = round_ + kReportInterval; round_ < end; ++round_) {
       tracker_.record_grants(round_, std::vector<Grant>{{0, 0}, {1, 0}, {2, 0}});
     }
     PositionSet readable;
     LagEstimate estimate;
     for (Position position = kPositionCount; position-- > 0;) {
-      estimate = tracker_.record_report(position, round_, {queue_lag, round_ - delays[position]});
+      estimate = tracker_.record_report(position, round_, {queue_lags[position], round_ - delays[position]});
       readable.insert(position);
     }
     tracker_.observe_group(readable, std::vector(kPositionCount, backlog_));
@@ -53,12 +53,12 @@ TEST_F(LagTrackerTest, OneLateClientCountsOnlyWithItsGrants) {
 TEST_F(LagTrackerTest, QueueLagWithholdsAShareOnlyWhileTokensAreSpare) {
   backlog_ = kHorizonRounds;
   run_interval({1, 1, 1});
-  const LagEstimate estimate = run_interval({1, 1, 1}, /*queue_lag=*/100);
+  const LagEstimate estimate = run_interval({1, 1, 1}, /*queue_lags=*/{100, 0, 0});
   EXPECT_EQ(estimate.lag, 50);
   EXPECT_EQ(estimate.withheld_share, 0);
   backlog_ = 0;
   run_interval({1, 1, 1});
-  EXPECT_GT(run_interval({1, 1, 1}, /*queue_lag=*/100).withheld_share, 0);
+  EXPECT_GT(run_interval({1, 1, 1}, /*queue_lags=*/{100, 0, 0}).withheld_share, 0);
 }
 
 TEST_F(LagTrackerTest, WithheldShareFollowsALastingDelayOnly) {
@@ -70,11 +70,17 @@ TEST_F(LagTrackerTest, WithheldShareFollowsALastingDelayOnly) {
   EXPECT_EQ(run_interval({1, 1, 1}).withheld_share, 0);
 }
 
-// Expected to fail. The clients' windows limit such queues too, and both together cost throughput.
+// The clients' windows limit such queues too, and both together cost throughput.
 TEST_F(LagTrackerTest, IgnoresAQueueThatAllServersShare) {
-  run_interval({1, 1, 1}, /*queue_lag=*/100);
-  const uint32_t withheld_count = run_interval({1, 1, 1}, /*queue_lag=*/100).lag;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withheld_count, 0), "withheld_count");
+  run_interval({1, 1, 1}, /*queue_lags=*/{100, 100, 100});
+  const uint32_t withheld_count = run_interval({1, 1, 1}, /*queue_lags=*/{100, 100, 100}).lag;
+  EXPECT_EQ(withheld_count, 0);
+}
+
+TEST_F(LagTrackerTest, CountsTheWholeLagAgainAfterASharedQueueHasEnded) {
+  run_interval({4, 4, 4}, /*queue_lags=*/{100, 100, 100});
+  for (int count = 0; count < 60; ++count) run_interval({4, 4, 4});
+  EXPECT_NEAR(run_interval({200, 4, 4}).lag, 95, 5);
 }
 
 class WithheldRoundsTest : public testing::Test {
@@ -100,12 +106,24 @@ TEST_F(WithheldRoundsTest, RepeatedReportsWithholdTheShareOnce) {
   EXPECT_GE(scheduler_.get_backlog(7, 101), 100);
 }
 
-// Expected to fail. At a read budget of 50,000, reports are 2,500 rounds apart.
+// At a read budget of 50,000, reports are 2,500 rounds apart.
 TEST_F(WithheldRoundsTest, CoverALongReportInterval) {
   scheduler_.withhold_rounds(7, 100, {.withheld_share = 0.75}, 2500);
   std::vector<Round> reserved;
   scheduler_.reserve_rounds(7, 2000, 100, 100, reserved);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reserved.size(), 25), "reserved.size()");
+  ASSERT_GE(reserved.size(), 25);
+  for (size_t index = 1; index < reserved.size(); ++index)
+    EXPECT_EQ(reserved[index] - reserved[index - 1], 4);
+}
+
+TEST_F(WithheldRoundsTest, EndWithTheReportIntervalOrTheNextReport) {
+  for (const Position position : {7, 8})
+    scheduler_.withhold_rounds(position, 100, {.withheld_share = 0.75}, 2500);
+  scheduler_.withhold_rounds(8, 200, {}, 2500);
+  std::vector<Round> reserved;
+  scheduler_.reserve_rounds(8, 2000, 100, 100, reserved);
+  scheduler_.reserve_rounds(7, 3000, 100, 100, reserved);
+  EXPECT_EQ(reserved.size(), 200);
 }
 
 TEST_F(WithheldRoundsTest, BecomeIdleRoundsOncePast) {
