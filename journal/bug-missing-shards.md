@@ -19,14 +19,16 @@ names without a count: such a list equals that of a smaller table.
 
 **Tests:** `ShardNumbers.NamesTheGapOrTheRepeat` and `test_one_safetensors_shard_of_several_is_refused`.
 
-## Three more cases
+## More cases
 
-A third tester found these, which version 0.5.0 has too.
+Two more testers found these, which version 0.5.0 has too.
 
 | case | cause | fix |
 |---|---|---|
 | `rank1-node0 rank2-node1` was accepted. | The node number passed for a counter from 0. | The later number must also count within the first value of the earlier one. `host1/p0 host2/p1` has the same form, and now needs `--order given`. |
 | Gaps under directories with hexadecimal names were accepted. | A random name ended the check of everything after it. | Nothing ends the check. Hashes and UUIDs are masked first, and the digits of other random names lead to a refusal. |
 | A complete `I-of-N` list in several directories was refused. | Each directory was counted alone. | The count follows the numbers across directories. |
+| `east-part-0 north-part-1 west-part-3` was accepted. | Numbers were compared only between otherwise equal names. | They are also compared if they follow the same word, or one is below twice the file count. |
+| `node0/gpu0 node1/gpu0 node1/gpu1` was accepted. | The last shard of a directory was missing. | If the shards have equal sizes, a directory must not have fewer than the next. |
 
-A single `part-1.npy` is still accepted: one file shows no sign of being a shard.
+With unequal sizes, such a list equals that of ranks which wrote different numbers of files. A single `part-1.npy` is still accepted: one file shows no sign of being a shard.

@@ -28,16 +28,21 @@ bool has_letter_after_digit(std::string_view word) {
   return !std::ranges::is_partitioned(word, absl::ascii_isalpha);
 }
 
-// Words that all start with 0 may be a hexadecimal counter.
+// In random words, the letters are at differing offsets. A word such as 001 is from a hexadecimal counter.
 bool is_random_word(std::span<const PathWords> paths, size_t index) {
-  const auto is_hexadecimal = [&](const PathWords& words) {
-    return index < words.size() && words[index].size() == paths.front()[index].size() &&
-           std::ranges::all_of(words[index], absl::ascii_isxdigit);
-  };
-  return paths.front()[index].size() >= kMinRandomNameLength && std::ranges::all_of(paths, is_hexadecimal) &&
-         std::ranges::any_of(paths, [&](const PathWords& words) { return words[index].front() != '0'; }) &&
-         std::ranges::any_of(paths,
-                             [&](const PathWords& words) { return has_letter_after_digit(words[index]); });
+  const std::string_view first_word = paths.front()[index];
+  bool has_inner_letter = false;
+  bool has_other_form = false;
+  for (const PathWords& words : paths) {
+    if (index >= words.size()) return false;
+    const std::string_view word = words[index];
+    if (word.size() != first_word.size() || !std::ranges::all_of(word, absl::ascii_isxdigit) ||
+        word.find_first_not_of('0') >= word.size() - 1)
+      return false;
+    has_inner_letter |= has_letter_after_digit(word);
+    has_other_form |= !std::ranges::equal(word, first_word, {}, absl::ascii_isdigit, absl::ascii_isdigit);
+  }
+  return first_word.size() >= kMinRandomNameLength && has_inner_letter && has_other_form;
 }
 
 std::string mask_words(const std::string& path, const PathWords& words, std::span<const size_t> indices) {

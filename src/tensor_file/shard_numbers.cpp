@@ -1,5 +1,6 @@
 #include "tensor_file/shard_numbers.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -24,6 +25,7 @@ struct PathComponent {
 
 struct ParsedShard : ShardExtent {
   std::vector<PathComponent> components;
+  size_t shard_count = 0;  // Of the whole input.
   const ParsedShard* previous = nullptr;
   const ParsedShard* next = nullptr;
 };
@@ -71,17 +73,35 @@ std::optional<uint64_t> find_corresponding_number(const ParsedShard& shard, size
   return has_equal_text ? other_suffix.front().number : std::nullopt;
 }
 
+std::string_view get_last_word(std::string_view text) {
+  const auto end = std::find_if(text.rbegin(), text.rend(), absl::ascii_isalpha);
+  return {std::find_if_not(end, text.rend(), absl::ascii_isalpha).base(), end.base()};
+}
+
+// Like find_corresponding_number, but the paths may also differ in words, such as host names. The two numbers
+// must then follow the same word, or one must be small enough to count the shards.
+std::optional<uint64_t> find_similar_number(const ParsedShard& shard, size_t depth,
+                                            const ParsedShard* other) {
+  if (other == nullptr || other->components.size() != shard.components.size())
+    return find_corresponding_number(shard, depth, other);
+  const PathComponent& own = shard.components[depth];
+  const auto& [text, number] = other->components[depth];
+  if (get_last_word(text) == get_last_word(own.text) || std::min(number, own.number) < 2 * shard.shard_count)
+    return number;
+  return find_corresponding_number(shard, depth, other);
+}
+
 // Returns whether the number at `depth`, which all of `run` share, counts the shards before or after `run`.
 // In a file name that has a shard number already, a further number may be random.
 bool is_counter_of_neighbors(ShardRun run, size_t depth, bool is_one_shard) {
   const auto counts_toward = [&](const ParsedShard& shard, const ParsedShard* ParsedShard::*direction) {
     const ParsedShard* neighbor = shard.*direction;
-    const std::optional<uint64_t> number = find_corresponding_number(shard, depth, neighbor);
+    const std::optional<uint64_t> number = find_similar_number(shard, depth, neighbor);
     if (!number) return false;
     const uint64_t own_number = shard.components[depth].number.value_or(0);
     if (!is_one_shard && *number != own_number) return std::min(*number, own_number) < kMinTimestamp;
     const ParsedShard* second = neighbor->*direction;
-    if (!find_corresponding_number(shard, depth, second)) return false;
+    if (!find_similar_number(shard, depth, second)) return false;
     const auto difference = std::ranges::mismatch(neighbor->components, second->components, {},
                                                   &PathComponent::number, &PathComponent::number);
     return std::cmp_equal(neighbor->components.end() - difference.in1, shard.components.size() - depth);
@@ -109,8 +129,9 @@ std::optional<uint64_t> find_declared_count(const ParsedShard& shard, size_t dep
 absl::Status check_first_number(const std::vector<ShardRun>& runs, size_t depth) {
   const ParsedShard& first = runs.front().front();
   const uint64_t number = first.components[depth].number.value_or(0);
-  if (number == 0 || find_corresponding_number(first, depth, first.previous) == number - 1)
-    return absl::OkStatus();
+  // Several shards of one name may as well have a counter of their own.
+  const auto find_number = runs.size() == 1 ? find_similar_number : find_corresponding_number;
+  if (number == 0 || find_number(first, depth, first.previous) == number - 1) return absl::OkStatus();
   // The names may end in random text.
   if (first.previous != nullptr && depth < first.previous->components.size() &&
       first.previous->components[depth].text == first.components[depth].text &&
@@ -136,8 +157,7 @@ absl::Status check_sequence(const std::vector<ShardRun>& runs, size_t depth) {
   const auto is_end_row = [&](ShardRun run) {
     const ParsedShard& first = run.front();
     return get_number(run) == run.back().first_row + run.back().row_count &&
-           find_corresponding_number(first, depth, first.previous).value_or(first.first_row) ==
-               first.first_row;
+           find_similar_number(first, depth, first.previous).value_or(first.first_row) == first.first_row;
   };
   if (std::ranges::all_of(runs, is_first_row)) return absl::OkStatus();
   if (const ParsedShard& first = runs.front().front(); std::ranges::all_of(runs, is_end_row)) {
@@ -160,8 +180,8 @@ size_t count_continuing_shards(const ParsedShard& shard, size_t depth, int step)
   size_t shard_count = 0;
   for (const ParsedShard* other = shard.*direction; other != nullptr; other = other->*direction) {
     expected_number += step;
-    if (find_corresponding_number(shard, depth, other) != expected_number ||
-        find_corresponding_number(shard, depth + 1, other) != shard.components[depth + 1].number)
+    if (find_similar_number(shard, depth, other) != expected_number ||
+        find_similar_number(shard, depth + 1, other) != shard.components[depth + 1].number)
       break;
     ++shard_count;
   }
@@ -181,6 +201,27 @@ absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t dept
   if (count == shard_count) return absl::OkStatus();
   return make_invalid_argument("{} declares {} shards, but the input has {}, ending with {}", first.path,
                                *count, shard_count, runs.back().back().path);
+}
+
+// Shards of equal size whose numbers restart in each of `runs` form a grid, such as nodes by GPUs.
+absl::Status check_grid(const std::vector<ShardRun>& runs, size_t depth) {
+  const auto get_later_components = [&](ShardRun run) {
+    return std::span(run.front().components).subspan(depth + 1);
+  };
+  for (size_t index = 1; index < runs.size(); ++index) {
+    const ShardRun previous = runs[index - 1];
+    const ShardRun run = runs[index];
+    if (previous.size() >= run.size() ||
+        !std::ranges::equal(get_later_components(previous), get_later_components(run), {},
+                            &PathComponent::number, &PathComponent::number))
+      continue;
+    const auto [smallest, largest] = std::ranges::minmax_element(
+        ShardRun(previous.data(), previous.size() + run.size()), {}, &ParsedShard::row_count);
+    if (largest->row_count - smallest->row_count > 1) continue;
+    return make_invalid_argument("a shard is missing after {}, since the input has {}", previous.back().path,
+                                 run.back().path);
+  }
+  return absl::OkStatus();
 }
 
 // The paths of `shards` are equal before the component `depth`. `is_one_shard` is set if that part of the
@@ -211,6 +252,7 @@ absl::Status check_components(ShardRun shards, size_t depth, bool is_one_shard) 
       BATCHSTORE_RETURN_IF_ERROR(
           check_components(run, depth + 1, is_in_file_name && (is_one_shard || is_counter)));
     }
+    BATCHSTORE_RETURN_IF_ERROR(check_grid(runs, depth));
   }
   return absl::OkStatus();
 }
@@ -223,7 +265,7 @@ absl::Status check_shard_numbers(std::span<const ShardExtent> shards) {
   paths = mask_random_names(std::move(paths));
   std::vector<ParsedShard> parsed_shards;
   for (const ShardExtent& shard : shards)
-    parsed_shards.push_back({shard, split_path(paths[parsed_shards.size()])});
+    parsed_shards.push_back({shard, split_path(paths[parsed_shards.size()]), shards.size()});
   for (size_t index = 1; index < parsed_shards.size(); ++index) {
     parsed_shards[index].previous = &parsed_shards[index - 1];
     parsed_shards[index - 1].next = &parsed_shards[index];

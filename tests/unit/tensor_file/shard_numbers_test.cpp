@@ -38,8 +38,12 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
       {"rank0-p0.npy", "rank0-p1.npy", "rank1-p0.npy"},
       {"part-0-9f3a.npy", "part-1-27bc.npy"},
       {"3fa.npy", "7c1.npy"},
-      {"3fa5/p0", "3fa5/p1", "7ca9/p2"},
-      {"3fa5/p0", "3fa5/p1", "7ca9/p0", "7ca9/p1"},
+      {"east-p-0", "north-p-1", "west-p-2"},
+      {"east-p-0-of-2", "west-p-1-of-2"},
+      {"east-rows-0", "north-rows-100", "west-rows-200"},
+      {"items-v1", "users-v1"},
+      {"3fa5/p0", "3fa5/p1", "71a9/p2"},
+      {"3fa5/p0", "3fa5/p1", "71a9/p0", "71a9/p1"},
       {"3fa85f64-5717-4562-b3fc-2c963f66afa6/p0", "7f9e6679-742d-40de-944b-e07fc1f9afa9/p1"},
       {"a/p-0-of-3", "a/p-1-of-3", "b/p-2-of-3"},
       {"d0/p-1-of-2", "d1/p-2-of-2"},
@@ -49,6 +53,8 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
   for (const auto& paths : cases) EXPECT_EQ(check_paths(paths), absl::OkStatus());
   const std::vector<ShardExtent> end_rows = {{"until-100.npy", 0, 100}, {"until-150.npy", 100, 50}};
   EXPECT_EQ(check_shard_numbers(end_rows), absl::OkStatus());
+  const std::vector<ShardExtent> unequal_ranks = {{"r0/p0", 0, 70}, {"r1/p0", 70, 100}, {"r1/p1", 170, 20}};
+  EXPECT_EQ(check_shard_numbers(unequal_ranks), absl::OkStatus());
 }
 
 TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
@@ -67,6 +73,14 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"p-0-3fa", "p-1-27b", "p-1-9ce"}, "p-1-27b and p-1-9ce are the same shard"},
       {{"a/p-0-of-4", "a/p-1-of-4", "b/p-2-of-4"}, "declares 4 shards, but the input has 3"},
       {{"a/p-0-of-3", "a/p-1-of-3", "b/p-2-of-4"}, "declares 3 shards, but the input has 2"},
+      {{"east-p-0", "north-p-1", "west-p-3"}, "shard 2 is missing before west-p-3"},
+      {{"north-1", "west-2"}, "shard 0 is missing before north-1"},
+      {{"east-rows-0", "north-rows-100", "west-rows-400"}, "is missing before west-rows-400"},
+      {{"east-rows-0", "north-rows-100", "west-rows-300"}, "is missing before west-rows-300"},
+      {{"a/p-0-east", "b/p-2-west"}, "shard 1 is missing before b/p-2-west"},
+      {{"items-0", "users-1", "users-2"}, "shard 0 is missing before users-1"},
+      {{"p-08a", "p-10a"}, "shard 9 is missing between"},
+      {{"node0/gpu0", "node1/gpu0", "node1/gpu1"}, "a shard is missing after node0/gpu0"},
       {{"d1/p0", "d2/p0"}, "shard 0 is missing before d1/p0"},
       {{"d0/p0", "d0/p1", "d1/p3", "d1/p4"}, "shard 2 is missing before d1/p3"},
       {{"d0/p0", "d0/p1", "d0/p2", "d1/p1", "d1/p2"}, "shard 0 is missing before d1/p1"},
