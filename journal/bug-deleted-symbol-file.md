@@ -13,6 +13,8 @@ The first version stopped the server if the copy met a read error, which a rando
 
 **Cost.** One directory listing per second while scrubs run. The copy needs the file's space again, and holds up symbol writes, which may evict the server.
 
-**Limit.** A deleted log file is still noticed only at the next start, which then rebuilds the store.
+**The log and the checkpoint.** A server also kept acknowledging writes into a deleted log file. After each batch, and before its syncs complete, the log now compares
+both files with their names, for four `statx` calls. It copies a deleted file back under a temporary name, since a partial copy would pass for a shorter log. If the
+name refers to another file, which may be someone's last copy, the server stops. The periodic check also runs without scrubs, and replaces a deleted checkpoint.
 
-**Test.** `FileDamageTest.AScrubRestoresASymbolFileThatWasDeletedWhileOpen`.
+**Tests.** `FileDamageTest.*` and `test_write_after_the_deletion_of_the_log_survives_a_crash`.

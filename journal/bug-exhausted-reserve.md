@@ -1,4 +1,4 @@
-# With an exhausted reserve, a drop freed nothing and a start waits
+# With an exhausted reserve, a drop freed nothing and a start waited
 
 **Found by** the simulator ([full disks](full-disks.md#an-exhausted-reserve)), and then documented as a limit.
 
@@ -10,7 +10,9 @@ restore is durable, because it may hold the table's only current symbols.
 
 **Cost.** One more log sync per restore.
 
-**Open.** A server that starts without any space still waits. An open must write a checkpoint with a new log salt, and slots that were only in the log. Serving
-before that needs a store that runs from memory without a log, which is possible but was not built.
+**The start.** An open must write the slots that were only in the log, and a checkpoint with a new log salt, so a server without space did not listen. Those steps
+now move to the head of the write queue if they find no space. Meanwhile the write buffer serves the slots, and the log writes nothing, so a crash finds the old
+checkpoint and log. To the protocol this is a running server whose log lacks space. The slots take memory, at most as much as the log.
 
-**Tests.** `StalledDisk.ADropFreesDisksWhoseReservesAreExhausted`. `test_server_starts_without_any_disk_space` is expected to fail.
+**Tests.** `StalledDisk.ADropFreesDisksWhoseReservesAreExhausted`, `FullDiskOpenTest.*`, `ExhaustedDisks.RestartedServersServeLookups` and
+`test_server_starts_without_any_disk_space`.

@@ -7,6 +7,7 @@
 | With rolling snapshots, a corrupt symbol was not found in four periods | One cursor moved to ever higher table ids, and never wrapped | Each table has its own pass, paced to end within the period (`ScrubSchedule`) |
 | No scrub ran while lookups used the whole budget | Scrubs took only spare tokens | The round gate reserves rounds for a scrub that has waited for a heartbeat interval. Up to 256 scrubs wait at once. |
 | A Clang build never scrubbed after a restart, and used a whole core | One comparison read the clock on both sides, in an unspecified order | Whether an urgent scrub is due no longer depends on the clock |
+| A server that restarted more often than the period missed symbols | Each start began a pass at a random symbol | The position after the last finished scrub is saved every second, in a file that 0.5.0 ignores |
 | An index page was "repaired" 115 times and stayed damaged | The repair found the page cache's copy intact, and wrote one entry | The whole page is rewritten from the page cache, if that copy verifies |
 
 Discarding the damaged page would also have worked, but the cached copy may be the last good one.
@@ -14,7 +15,8 @@ Discarding the damaged page would also have worked, but the cached copy may be t
 **Cost.** Under full load, lookups lose the tokens that the scrub needs: by calculation 2% with the defaults and 62 million symbols. Each scrub takes time
 proportional to the number of tables.
 
-**Limit.** The position of a pass is not stored, so a restart begins a new pass at a random symbol.
+**Limit.** The period counts only the time in which the server serves. A power loss can set the positions back by the
+kernel's writeback delay.
 
 **Tests.** `MaintenanceShare.*` in `tests/simulation/scenarios/maintenance_share_test.cpp`, and
 `DeviceErrorTest.AnIndexPageThatIsDamagedOnTheDeviceIsRewrittenFromThePageCache`. No test built with GCC can show the order of evaluation.

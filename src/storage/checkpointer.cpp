@@ -12,7 +12,10 @@ namespace {
 // A busy store spends disk space on its log rather than take checkpoints more often than this.
 constexpr Duration kMinInterval = std::chrono::seconds(2);
 constexpr uint64_t kMaxLogFactor = 16;
-// Log files keep their size, so a store with few writes takes a checkpoint at this interval, once its log has
+// Folds and writes pause at 1.5 times this size, and syncs at twice this size. That leaves 32 of 128 MiB for
+// preallocation and for the entries that wait in memory.
+constexpr uint64_t kDefaultMaxGenerationBytes = uint64_t{48} << 20U;
+// To free the log's space, a store with few writes takes a checkpoint at this interval, once its log has
 // 1 / kMaxLogFactor of the limit.
 constexpr Duration kMaxInterval = std::chrono::seconds(30);
 // Bounds the imports that a crash can undo.
@@ -30,6 +33,7 @@ CapturedState capture_state(StoreObserver& observer, const StoreIndex& index) {
 Checkpointer::Checkpointer(const StoreParts& store, uint64_t min_log_bytes, CheckpointSize last_size)
     : store_(store),
       min_log_bytes_(min_log_bytes),
+      max_generation_bytes_(std::max(kDefaultMaxGenerationBytes, 3 * min_log_bytes)),
       stagger_factor_(draw_stagger_factor(store.runtime)),
       last_size_(last_size),
       stored_pending_bytes_(last_size.pending_bytes),
@@ -56,13 +60,22 @@ void Checkpointer::sync_imports(Callback on_durable) {
 
 void Checkpointer::request_compaction() {
   if (is_running_ || estimate_compaction_gain() < get_min_compaction_gain()) return;
+  request_checkpoint();
+}
+
+void Checkpointer::request_checkpoint() {
   needs_compaction_ = true;
   schedule_if_due();
+}
+
+bool Checkpointer::is_log_full() const {
+  return previous_generation_bytes_ + store_.log.get_generation_bytes() >= max_generation_bytes_ * 3 / 2;
 }
 
 bool Checkpointer::is_due() const {
   if (needs_compaction_ || !waiters_.empty() || imported_bytes_ >= kMaxUnsyncedImportBytes) return true;
   const uint64_t log_bytes = store_.log.get_generation_bytes();
+  if (log_bytes >= max_generation_bytes_) return true;
   // Under bulk puts each checkpoint copies megabytes of pending bytes, so those beyond one batch count twice.
   const uint64_t bulk_bytes = std::max<uint64_t>(last_size_.pending_bytes, kFullBatchBytes) - kFullBatchBytes;
   if (log_bytes < 2 * (last_size_.total_bytes + bulk_bytes)) return false;
@@ -101,12 +114,9 @@ void Checkpointer::start_checkpoint() {
   CapturedState state = capture_state(store_.observer, store_.index);
   const bool has_imports = std::exchange(imported_bytes_, 0) != 0;
   const auto size = std::make_shared<CheckpointSize>();
-  const bool is_compaction = std::exchange(needs_compaction_, false);
-  if (is_compaction) {
-    BATCHSTORE_PROBE("storage.compaction");
-    store_.log.truncate_obsolete_file();
-  }
-  const LogStart log_start = store_.log.start_generation();
+  if (std::exchange(needs_compaction_, false)) BATCHSTORE_PROBE("storage.compaction");
+  previous_generation_bytes_ = store_.log.get_generation_bytes();
+  const LogStart log_start = store_.log.start_generation(2 * max_generation_bytes_);
   store_.buffer.run_after_flush(
       [this, state = std::move(state), log_start, size]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
@@ -119,12 +129,13 @@ void Checkpointer::start_checkpoint() {
         stored_pending_bytes_ = size->pending_bytes;
         return absl::OkStatus();
       },
-      [this, is_compaction, has_imports, log_start, size, waiters = std::exchange(waiters_, {})]() mutable {
+      [this, has_imports, log_start, size, waiters = std::exchange(waiters_, {})]() mutable {
         last_size_ = *size;
-        if (is_compaction) store_.log.truncate_obsolete_file();
+        store_.log.truncate_obsolete_file();
         if (has_imports) store_.log.append_entry(RequireCheckpointEntry{log_start.position.generation});
         is_running_ = false;
         cloned_bytes_ = 0;
+        previous_generation_bytes_ = 0;
         for (Callback& on_durable : waiters) store_.log.sync(std::move(on_durable));
         schedule_if_due();
       });

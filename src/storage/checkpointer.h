@@ -34,8 +34,13 @@ class Checkpointer {
   uint64_t get_cloned_bytes() const { return cloned_bytes_; }
   // Calls `on_durable`, never inline, once all imports and log entries so far are durable.
   void sync_imports(Callback on_durable);
-  // Schedules a checkpoint after which the log files are truncated, unless that would free little space.
+  // Schedules a checkpoint, which truncates the log, unless that would free little space.
   void request_compaction();
+  void request_checkpoint();
+  // Implements SymbolStore::is_log_full.
+  bool is_log_full() const;
+  // Call if the checkpoint of the open was written after the construction.
+  void set_last_size(CheckpointSize size) { last_size_ = size; }
 
   // Returns the size of the last checkpoint without its pending bytes.
   uint64_t get_permanent_bytes() const { return last_size_.total_bytes - last_size_.pending_bytes; }
@@ -52,6 +57,8 @@ class Checkpointer {
 
   const StoreParts store_;
   const uint64_t min_log_bytes_;
+  const uint64_t max_generation_bytes_;
+  uint64_t previous_generation_bytes_ = 0;  // Until the running checkpoint has replaced them.
   double stagger_factor_;        // Scales the log size and the interval at which the next checkpoint is due.
   uint64_t imported_bytes_ = 0;  // Since the last capture.
   uint64_t cloned_bytes_ = 0;

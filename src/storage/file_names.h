@@ -12,6 +12,8 @@ inline constexpr const char* kNextCheckpointName = "next-checkpoint";
 // While this file exists, the store is being created or erased, and counts as empty.
 inline constexpr const char* kIncompleteName = "incomplete";
 inline constexpr const char* kReserveName = "reserve";
+inline constexpr const char* kScrubPositionsName = "scrub-positions";
+inline constexpr const char* kNextLogName = "next-log";
 inline constexpr const char* kLogPrefix = "log-";
 inline constexpr const char* kSymbolsPrefix = "symbols-";
 

@@ -37,6 +37,9 @@ class File {
   // Fills `output` from the page cache, or returns false and possibly starts the device read.
   virtual bool try_read(uint64_t offset, MutableBytes output) = 0;
   virtual absl::StatusOr<uint64_t> get_size() = 0;
+  // Fails with NotFound if the name that opened the file was deleted, and with FailedPrecondition if it now
+  // refers to another file.
+  virtual absl::Status check_name() = 0;
   // Returns the alignment that write_durably requires: a power of two from 512 to kBlockBytes.
   virtual size_t get_sector_bytes() = 0;
 

@@ -16,8 +16,28 @@ struct BatchHeader {
   uint64_t payload_checksum = 0;
   uint64_t sequence = 0;
   uint64_t payload_bytes = 0;
+  // A multiple of kBlockBytes, minus the batch's number of zero sectors up to kBlockBytes - 1.
   uint64_t min_file_bytes = 0;
 };
+
+constexpr size_t kAtomicWriteBytes = 512;
+
+// `bytes` has at most kAtomicWriteBytes.
+bool has_only_zeros(Bytes bytes) {
+  static constexpr std::array<std::byte, kAtomicWriteBytes> kZeros{};
+  return std::memcmp(bytes.data(), kZeros.data(), bytes.size()) == 0;
+}
+
+// Counts the sectors after the header's whose payload bytes are all zero.
+uint64_t count_zero_sectors(Bytes payload) {
+  uint64_t sector_count = 0;
+  for (size_t offset = kAtomicWriteBytes - sizeof(BatchHeader); offset < payload.size();
+       offset += kAtomicWriteBytes) {
+    if (has_only_zeros(payload.subspan(offset, std::min(kAtomicWriteBytes, payload.size() - offset))))
+      ++sector_count;
+  }
+  return sector_count;
+}
 
 uint64_t compute_header_checksum(BatchHeader header, uint64_t salt) {
   header.header_checksum = salt;
@@ -68,7 +88,7 @@ Buffer encode_empty_log(const LogHeader& header) {
   return encoded;
 }
 
-absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start) {
+absl::StatusOr<LogHeader> check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start) {
   uint64_t checksum = 0;
   LogHeader header;
   if (!wire::consume_value(encoded, checksum) || !wire::consume_value(encoded, header) ||
@@ -77,7 +97,7 @@ absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosit
   }
   if (header.salt == start.cursor.salt && header.file_index == file_index &&
       header.min_generation <= start.generation) {
-    return absl::OkStatus();
+    return header;
   }
   return absl::DataLossError(
       fmt::format("the file does not belong to the checkpoint: it is file {} of log {:#x} from generation {} "
@@ -126,6 +146,10 @@ Bytes Batch::encode(BatchCursor cursor, uint64_t min_file_bytes, size_t size) {
   const MutableBytes encoded = memory_.get_bytes().first(size);
   std::ranges::fill(encoded.subspan(sizeof header + payload_bytes_), std::byte{0});
   header.payload_checksum = hash_bytes(encoded.subspan(sizeof header, payload_bytes_));
+  if (min_file_bytes != 0) {
+    header.min_file_bytes -=
+        std::min(count_zero_sectors(encoded.subspan(sizeof header, payload_bytes_)), kBlockBytes - 1);
+  }
   header.header_checksum = compute_header_checksum(header, cursor.salt);
   wire::encode_into(encoded.data(), header);
   return encoded;
@@ -133,7 +157,7 @@ Bytes Batch::encode(BatchCursor cursor, uint64_t min_file_bytes, size_t size) {
 
 absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchCursor& cursor,
                            BatchVisitor visit_batch) {
-  auto [offset, file_bytes, alignment] = range;
+  auto [offset, file_bytes, alignment, was_erased] = range;
   ReadWindow window(read_file, file_bytes);
   bool is_past_end = false;  // From the first gap on, headers are only searched for proof of damage.
   while (offset + alignment <= file_bytes) {
@@ -147,8 +171,13 @@ absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchC
       return absl::DataLossError(fmt::format("batch {} is damaged, and batch {} follows at offset {}",
                                              cursor.sequence, header.sequence, offset));
     }
+    if (!is_past_end && !is_valid && was_erased && !has_only_zeros(*block)) {
+      return absl::DataLossError(
+          fmt::format("the header of batch {} at offset {} is damaged", cursor.sequence, offset));
+    }
     if (!is_past_end && is_valid && header.sequence == cursor.sequence) {
-      if (header.min_file_bytes > file_bytes || header.payload_bytes > file_bytes - offset - sizeof header) {
+      const uint64_t min_file_bytes = round_up(header.min_file_bytes, kBlockBytes);
+      if (min_file_bytes > file_bytes || header.payload_bytes > file_bytes - offset - sizeof header) {
         return absl::DataLossError(fmt::format("the file was truncated to {} bytes", file_bytes));
       }
       const absl::StatusOr<Bytes> payload = window.read_range(offset + sizeof header, header.payload_bytes);
@@ -158,6 +187,10 @@ absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchC
         ++cursor.sequence;
         offset += get_batch_bytes(header.payload_bytes, alignment);
         continue;
+      }
+      if (was_erased && count_zero_sectors(*payload) <= min_file_bytes - header.min_file_bytes) {
+        return absl::DataLossError(fmt::format(
+            "batch {} is damaged at offset {}, although it lacks no sector", cursor.sequence, offset));
       }
       BATCHSTORE_PROBE("storage.torn_log_batch");
     }

@@ -49,7 +49,7 @@ struct LogHeader {
 // Returns the kEmptyLogBytes of a log file without batches.
 Buffer encode_empty_log(const LogHeader& header);
 // Fails with DataLoss unless `encoded` is the header of the file `file_index` of a log that includes `start`.
-absl::Status check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start);
+absl::StatusOr<LogHeader> check_log_header(Bytes encoded, uint64_t file_index, const LogPosition& start);
 
 // Its memory is aligned for direct I/O, and can be reused.
 class Batch {
@@ -61,7 +61,7 @@ class Batch {
   bool is_full() const { return get_payload_bytes() >= kFullBatchBytes; }
   size_t get_encoded_bytes(size_t alignment) const { return get_batch_bytes(get_payload_bytes(), alignment); }
   // Returns the checksummed encoding, padded with zeros to `size` bytes. It is valid until the next call.
-  // `min_file_bytes` is a size that the file has durably.
+  // `min_file_bytes` is a multiple of kBlockBytes that the file has durably.
   Bytes encode(BatchCursor cursor, uint64_t min_file_bytes, size_t size);
   void clear() { payload_bytes_ = 0; }
 
@@ -83,10 +83,11 @@ struct BatchRange {
   uint64_t first_offset = 0;
   uint64_t file_bytes = 0;
   uint64_t alignment = 0;
+  bool was_erased = false;  // The batches were written over zeros, so a torn one has further zero sectors.
 };
 
 // Visits the consecutive intact batches of `range`, and advances `cursor` past them. Ignores a torn
-// last batch. Fails with DataLoss if a later batch follows the damage, or if the file was truncated.
+// last batch. Fails with DataLoss on damage that no torn write can cause.
 absl::Status parse_batches(FileReader read_file, const BatchRange& range, BatchCursor& cursor,
                            BatchVisitor visit_batch);
 

@@ -81,6 +81,22 @@ class PosixFile final : public File {
     return attributes.st_size;
   }
 
+  // Asks only for the inode: a query of the timestamps can make the next write update them.
+  absl::Status check_name() override {
+    struct statx opened {};
+    struct statx named {};
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) != 0 ||
+        ::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) != 0) {
+      return make_errno_status("stat", path_);
+    }
+    if (opened.stx_ino == named.stx_ino && opened.stx_dev_major == named.stx_dev_major &&
+        opened.stx_dev_minor == named.stx_dev_minor) {
+      return absl::OkStatus();
+    }
+    return make_failed_precondition("{} was replaced by another file while the server had it open",
+                                    path_.string());
+  }
+
   // Linux reports no alignment before version 6.1, or for a file system without direct I/O.
   size_t get_sector_bytes() override {
     if (is_memory_backed_) return kMinSectorBytes;

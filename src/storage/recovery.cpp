@@ -26,23 +26,47 @@ std::vector<std::string> find_orphan_files(std::vector<std::string> names, const
 }
 
 // The checkpoint first says that no log follows it, so that a crash may leave the log files in any state.
+// Each step is idempotent.
+void plan_new_log(RecoveredStore& store, CapturedState state, const std::string& temporary_name) {
+  const StoreDirectory directory = store.directory;
+  SymbolFiles* symbol_files = store.symbol_files.get();
+  const LogStart log_start = store.log_start;
+  store.remaining_steps.emplace_back([symbol_files, symbols = store.unwritten_symbols] {
+    BATCHSTORE_RETURN_IF_ERROR(symbol_files->write_logged_batch(*symbols));
+    return symbol_files->sync_files();
+  });
+  store.remaining_steps.emplace_back([=, state = std::move(state), size = store.checkpoint_size]() mutable {
+    BATCHSTORE_ASSIGN_OR_RETURN(
+        *size, write_checkpoint(directory, temporary_name, state, symbol_files->get_deferred_writes(),
+                                {log_start.position}));
+    return absl::OkStatus();
+  });
+  store.remaining_steps.emplace_back([=] { return install_checkpoint(directory, temporary_name); });
+  store.remaining_steps.emplace_back([=, log_files = store.log_files]() mutable {
+    for (size_t index = 0; index < log_files.size(); ++index) {
+      BATCHSTORE_RETURN_IF_ERROR(reset_log_file(log_files[index], {log_start.position.cursor.salt, index, 0},
+                                                directory.get_reserve()));
+    }
+    return enable_log(directory, log_start);
+  });
+}
+
 absl::Status start_new_log(RecoveredStore& store, StoreObserver& observer, const std::string& temporary_name,
                            uint64_t salt) {
   const StoreDirectory& directory = store.directory;
-  store.log_start = {.position = {.cursor = {.salt = salt}}};
-  CapturedState state = capture_state(observer, store.index);
-  BATCHSTORE_ASSIGN_OR_RETURN(store.checkpoint_size,
-                              write_checkpoint(directory, temporary_name, state,
-                                               store.symbol_files->get_deferred_writes(), store.log_start));
-  BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(directory, temporary_name));
   for (size_t index = 0; index < store.log_files.size(); ++index) {
     LogFile& log = store.log_files[index];
     BATCHSTORE_ASSIGN_OR_RETURN(log.file, directory.open_file(get_log_name(index), OpenMode::kCreate));
-    BATCHSTORE_RETURN_IF_ERROR(reset_log_file(log, {salt, index, 0}, directory.get_reserve()));
+    log.durable_bytes = kEmptyLogBytes;
   }
-  BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
-  store.log_start.batch_alignment = store.log_files[0].file->get_sector_bytes();
-  BATCHSTORE_RETURN_IF_ERROR(enable_log(directory, store.log_start));
+  store.log_start = {{.cursor = {.salt = salt}}, store.log_files[0].file->get_sector_bytes()};
+  plan_new_log(store, capture_state(observer, store.index), temporary_name);
+  for (; !store.remaining_steps.empty(); store.remaining_steps.pop_front()) {
+    const absl::Status status = store.remaining_steps.front()();
+    // A new store has nothing to serve meanwhile.
+    if (absl::IsResourceExhausted(status) && temporary_name != kIncompleteName) break;
+    BATCHSTORE_RETURN_IF_ERROR(status);
+  }
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<std::string> names, directory.list_files());
   store.orphan_files = find_orphan_files(std::move(names), store.index);
   return absl::OkStatus();
@@ -56,7 +80,10 @@ absl::Status replay_into_observer(RecoveredStore& store, StoreObserver& observer
   const absl::Status status =
       replay_records(store.directory, [&](Bytes record) { observer.replay_record(record); });
   BATCHSTORE_RETURN_IF_ERROR(observer.check_replayed_records());
-  return status.ok() ? replay_store(store.directory, *store.symbol_files, store.index) : status;
+  BATCHSTORE_RETURN_IF_ERROR(status);
+  BATCHSTORE_ASSIGN_OR_RETURN(*store.unwritten_symbols,
+                              replay_store(store.directory, *store.symbol_files, store.index));
+  return absl::OkStatus();
 }
 
 }  // namespace

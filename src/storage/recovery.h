@@ -11,7 +11,11 @@ struct RecoveredStore {
   StoreIndex index;
   LogFiles log_files;
   LogStart log_start;
-  CheckpointSize checkpoint_size;
+  // The steps of the open that found no disk space, in order. The log must not be written before they
+  // succeed.
+  std::deque<Job> remaining_steps;
+  std::shared_ptr<LoggedBatch> unwritten_symbols = std::make_shared<LoggedBatch>();  // A step writes them.
+  std::shared_ptr<CheckpointSize> checkpoint_size = std::make_shared<CheckpointSize>();  // A step sets it.
   std::vector<std::string> orphan_files;  // Symbol files of no table.
   bool has_other_stores = false;
 };

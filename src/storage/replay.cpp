@@ -35,9 +35,10 @@ class Replayer {
     }
     if (symbol_files_ == nullptr) return absl::OkStatus();
     BATCHSTORE_RETURN_IF_ERROR(rewrite_last_batch());
-    BATCHSTORE_RETURN_IF_ERROR(symbol_files_->write_logged_batch(last_batch_writes_));
-    return symbol_files_->sync_files();
+    return write_replayed_symbols();
   }
+
+  LoggedBatch take_unwritten_symbols() { return std::move(last_batch_writes_); }
 
  private:
   struct BatchLocation {
@@ -79,8 +80,9 @@ class Replayer {
     if (checkpoint.format_version > 1) {
       Buffer header(kLogHeaderBytes);
       BATCHSTORE_RETURN_IF_ERROR(read_and_confirm_errors(directory_, *file, 0, header));
-      BATCHSTORE_RETURN_IF_ERROR(
-          check_log_header(header, position.generation % 2, checkpoint.log_start.position));
+      BATCHSTORE_ASSIGN_OR_RETURN(const LogHeader fields, check_log_header(header, position.generation % 2,
+                                                                           checkpoint.log_start.position));
+      range.was_erased = fields.min_generation + 1 >= position.generation;
       range.first_offset = kLogHeaderBytes;
     }
     const auto read_file = [&](uint64_t offset, MutableBytes output) {
@@ -88,11 +90,19 @@ class Replayer {
     };
     return parse_batches(read_file, range, position.cursor, [&](uint64_t offset, Bytes payload) {
       // This batch proves that its predecessor is durable, so the predecessor's slots may be overwritten.
-      if (symbol_files_ != nullptr)
-        BATCHSTORE_RETURN_IF_ERROR(symbol_files_->write_logged_batch(std::exchange(last_batch_writes_, {})));
+      BATCHSTORE_RETURN_IF_ERROR(write_replayed_symbols());
       last_batch_ = {file, offset, get_batch_bytes(payload.size(), range.alignment)};
       return replay_batch(payload);
     });
+  }
+
+  // Once the disk is full, all further symbols accumulate in last_batch_writes_.
+  absl::Status write_replayed_symbols() {
+    if (symbol_files_ == nullptr || lacks_space_) return absl::OkStatus();
+    const absl::Status status = symbol_files_->write_logged_batch(last_batch_writes_);
+    if (status.ok()) last_batch_writes_ = {};
+    lacks_space_ = absl::IsResourceExhausted(status);
+    return lacks_space_ ? absl::OkStatus() : status;
   }
 
   absl::Status replay_batch(Bytes payload) {
@@ -153,6 +163,7 @@ class Replayer {
   uint64_t checkpoint_generation_ = 0;
   BatchLocation last_batch_;
   LoggedBatch last_batch_writes_;
+  bool lacks_space_ = false;
 };
 
 }  // namespace
@@ -162,8 +173,12 @@ absl::Status replay_records(const StoreDirectory& directory, absl::FunctionRef<v
   return Replayer(directory, nullptr, index, replay_record).replay_files();
 }
 
-absl::Status replay_store(const StoreDirectory& directory, SymbolFiles& symbol_files, StoreIndex& index) {
-  return Replayer(directory, &symbol_files, index, [](Bytes) {}).replay_files();
+absl::StatusOr<LoggedBatch> replay_store(const StoreDirectory& directory, SymbolFiles& symbol_files,
+                                         StoreIndex& index) {
+  const auto ignore_record = [](Bytes) {};
+  Replayer replayer(directory, &symbol_files, index, ignore_record);
+  BATCHSTORE_RETURN_IF_ERROR(replayer.replay_files());
+  return replayer.take_unwritten_symbols();
 }
 
 }  // namespace batchstore::storage

@@ -18,7 +18,8 @@ constexpr std::string_view kNumberPrefix = ".store";
 std::optional<uint32_t> parse_store_number(const std::string& full_name) {
   const std::string name = full_name.substr(0, full_name.find('.'));
   if (name != kCheckpointName && name != kNextCheckpointName && name != kIncompleteName &&
-      name != get_log_name(0) && name != get_log_name(1) && !name.starts_with(kSymbolsPrefix)) {
+      name != kNextLogName && name != get_log_name(0) && name != get_log_name(1) &&
+      !name.starts_with(kSymbolsPrefix)) {
     return std::nullopt;
   }
   const std::string suffix = full_name.substr(name.size());

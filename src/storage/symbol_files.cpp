@@ -190,7 +190,7 @@ absl::Status SymbolFiles::sync_files() {
 absl::Status SymbolFiles::restore_deleted_files() {
   // Without a directory there is nothing to restore the files to.
   const absl::StatusOr<std::vector<std::string>> names = directory_.list_files();
-  if (!names.ok() || names->empty()) return absl::OkStatus();
+  if (!names.ok()) return absl::OkStatus();
   const absl::btree_set<std::string> existing_names(names->begin(), names->end());
   std::unique_lock lock(mutex_);
   for (const auto& [segment, file] : open_files_) {

@@ -1,9 +1,12 @@
 #include "storage/symbol_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/check.h"
 #include "common/errors.h"
 #include "storage/file_names.h"
 #include "storage/recovery.h"
+#include "storage/scrub_positions.h"
 #include "storage/space_monitor.h"
 #include "storage/symbol_reader.h"
 #include "storage/symbol_writer.h"
@@ -13,6 +16,7 @@ namespace storage {
 namespace {
 
 constexpr Duration kFileCheckInterval = std::chrono::seconds(1);
+constexpr Duration kIdleFileCheckInterval = std::chrono::seconds(10);
 
 class FileSymbolStore final : public SymbolStore {
  public:
@@ -24,7 +28,7 @@ class FileSymbolStore final : public SymbolStore {
         symbol_files_(std::move(recovered.symbol_files)),
         cache_(std::move(symbol_cache)),
         index_(std::move(recovered.index)),
-        log_(files, runtime, *reserve_, std::move(recovered.log_files), recovered.log_start,
+        log_(files, runtime, recovered.directory, std::move(recovered.log_files), recovered.log_start,
              get_failure_handler()),
         buffer_(files, runtime, *symbol_files_, log_,
                 std::min<uint64_t>(options.checkpoint_log_bytes / 4, kFullBatchBytes), get_failure_handler()),
@@ -33,11 +37,13 @@ class FileSymbolStore final : public SymbolStore {
         pages_(*symbol_files_, buffer_, reads_, std::move(index_cache)),
         reader_(files, *symbol_files_, index_, buffer_, reads_, pages_, cache_,
                 options.hit_rate_window_reads),
-        checkpointer_(parts_, options.checkpoint_log_bytes, recovered.checkpoint_size),
+        checkpointer_(parts_, options.checkpoint_log_bytes, *recovered.checkpoint_size),
         space_(parts_, checkpointer_),
         writer_(index_, log_, buffer_, pages_, cache_, checkpointer_),
+        scrub_positions_(files, parts_),
         merges_added_buckets_(options.merges_added_buckets),
         has_other_stores_(recovered.has_other_stores) {
+    if (!recovered.remaining_steps.empty()) finish_open_later(recovered);
     for (std::string& name : recovered.orphan_files) remove_files_later(std::move(name));
   }
 
@@ -85,15 +91,19 @@ class FileSymbolStore final : public SymbolStore {
     checkpointer_.record_change();
   }
 
-  void sync(Callback on_durable) override { log_.sync(std::move(on_durable)); }
+  void sync(Callback on_durable) override {
+    schedule_file_check(kFileCheckInterval);
+    log_.sync(std::move(on_durable));
+  }
 
   void flush(Callback on_written) override {
+    schedule_file_check({});
     log_.seal_entries();
     buffer_.run_after_flush(&absl::OkStatus, std::move(on_written));
   }
 
   void read_symbol(TableId table, StripeId stripe, ReadMode mode, SymbolCallback on_symbol) override {
-    if (mode == ReadMode::kFromDevice) schedule_file_check();
+    if (mode == ReadMode::kFromDevice) schedule_file_check(kFileCheckInterval);
     reader_.read_symbol(index_.resolve_stripe(table, stripe), stripe, mode, std::move(on_symbol));
   }
 
@@ -185,6 +195,14 @@ class FileSymbolStore final : public SymbolStore {
     return std::nullopt;
   }
 
+  std::optional<StripeId> find_scrub_position(TableId table) const override {
+    return scrub_positions_.find_position(table);
+  }
+
+  void set_scrub_position(TableId table, StripeId stripe) override {
+    scrub_positions_.set_position(table, stripe);
+  }
+
   uint64_t get_symbol_count() const override {
     uint64_t symbol_count = 0;
     for (const auto& [id, table] : index_.get_tables()) symbol_count += table.get_symbol_count();
@@ -201,7 +219,10 @@ class FileSymbolStore final : public SymbolStore {
     return log_.get_buffered_bytes() + buffer_.get_buffered_bytes() + checkpointer_.get_cloned_bytes();
   }
 
+  bool is_log_full() const override { return checkpointer_.is_log_full(); }
+
   StoreSpace get_space() override {
+    schedule_file_check(kIdleFileCheckInterval);
     if (log_.lacks_space() || buffer_.lacks_space()) truncate_discarded_files();
     return space_.get_space();
   }
@@ -250,12 +271,37 @@ class FileSymbolStore final : public SymbolStore {
     return index_.resolve_stripe(table_id, stripe);
   }
 
-  // A scrub reads through an open descriptor, which outlives the file's name.
-  void schedule_file_check() {
-    if (parts_.runtime.get_time() < next_file_check_time_) return;
-    next_file_check_time_ = Duration::max();
-    buffer_.submit_job([this] { return symbol_files_->restore_deleted_files(); },
-                       [this] { next_file_check_time_ = parts_.runtime.get_time() + kFileCheckInterval; });
+  // The write queue runs the steps before any other job, and repeats them until the disk has space.
+  void finish_open_later(RecoveredStore& recovered) {
+    log_.suspend_writes();
+    for (Job& step : recovered.remaining_steps) buffer_.submit_job(std::move(step), [] {});
+    buffer_.add_replayed_batch(std::move(recovered.unwritten_symbols));
+    buffer_.submit_job(&absl::OkStatus, [this, size = recovered.checkpoint_size] {
+      checkpointer_.set_last_size(*size);
+      log_.resume_writes();
+    });
+  }
+
+  // Reads and writes use open descriptors, which outlive the files' names.
+  void schedule_file_check(Duration interval) {
+    if (is_checking_files_ || parts_.runtime.get_time() < last_file_check_time_ + interval) return;
+    is_checking_files_ = true;
+    log_.schedule_file_check();
+    const auto lacks_checkpoint = std::make_shared<bool>(false);
+    buffer_.submit_job(
+        [this, lacks_checkpoint] {
+          *lacks_checkpoint =
+              absl::IsNotFound(parts_.directory.open_file(kCheckpointName, OpenMode::kExisting).status());
+          return symbol_files_->restore_deleted_files();
+        },
+        [this, lacks_checkpoint] {
+          is_checking_files_ = false;
+          last_file_check_time_ = parts_.runtime.get_time();
+          if (!*lacks_checkpoint) return;
+          spdlog::error("the file {} was deleted; writing a new one",
+                        parts_.directory.get_full_name(kCheckpointName));
+          checkpointer_.request_checkpoint();
+        });
   }
 
   // The other queues wait for space. The names must exist until the drop is durable, and the removal then
@@ -307,8 +353,10 @@ class FileSymbolStore final : public SymbolStore {
   Checkpointer checkpointer_;
   SpaceMonitor space_;
   SymbolWriter writer_;
+  ScrubPositions scrub_positions_;
   absl::btree_set<std::string> discarded_prefixes_;  // Of files that are neither removed nor truncated yet.
-  Duration next_file_check_time_ = Duration::min();
+  Duration last_file_check_time_ = Duration::min();
+  bool is_checking_files_ = false;
   bool merges_added_buckets_;
   bool has_other_stores_;
   bool has_failed_ = false;

@@ -19,6 +19,9 @@ class FileSystem;  // The data directory; see storage/file_system.h.
 
 inline constexpr uint64_t kMaxStripeCount = uint64_t{1} << 40U;
 
+// A crash of the process undoes the changes of the scrub positions of at most this long.
+inline constexpr Duration kScrubPositionSaveInterval = std::chrono::seconds(1);
+
 struct TableShape {
   TableId id = 0;
   uint32_t symbol_bytes = 0;
@@ -104,6 +107,7 @@ struct StoreOptions {
   // Log growth that triggers a checkpoint. The store raises it to twice the size of the last checkpoint,
   // and up to 16-fold while checkpoints would be less than 2 s apart. After 30 s, 1/16 of it suffices. After
   // open and sync_imports, the first threshold and those 30 s are scaled by a random factor from 0.5 to 1.5.
+  // Three times this value, or 48 MiB if that is more, always triggers one.
   uint64_t checkpoint_log_bytes = uint64_t{4} << 20U;
   size_t max_open_files = 512;  // Symbol files; a table has one for each TiB of its address space.
   uint64_t cache_bytes = uint64_t{32} << 20U;        // For verified symbols; allocated as it is used.
@@ -125,7 +129,7 @@ class SymbolStore {
   // Opens the oldest intact store in the directory, or creates one if there is none. Fails with DataLoss if a
   // file is missing or damaged beyond what kCorrupt can express, and with FailedPrecondition if the format is
   // unknown. Neither prevents a later open, for example after that file is restored. Blocks. The references
-  // must outlive the store.
+  // must outlive the store. On a full disk an existing store opens for reads, and its syncs wait for space.
   static absl::StatusOr<std::unique_ptr<SymbolStore>> open(FileSystem& files, Runtime& runtime,
                                                            StoreObserver& observer,
                                                            const StoreOptions& options);
@@ -206,11 +210,16 @@ class SymbolStore {
 
   // Returns the lowest stripe at or after `stripe` whose symbol is not absent.
   virtual std::optional<StripeId> find_next_symbol(TableId table, StripeId stripe) const = 0;
+  // The stripe at which the table's scrub continues. It survives restarts.
+  virtual std::optional<StripeId> find_scrub_position(TableId table) const = 0;
+  virtual void set_scrub_position(TableId table, StripeId stripe) = 0;
   virtual uint64_t get_symbol_count() const = 0;
   virtual uint64_t get_table_symbol_count(TableId table) const = 0;
   // Returns the memory that is freed once the changes so far and the running checkpoint are written out, for
   // backpressure.
   virtual uint64_t get_buffered_bytes() const = 0;
+  // Returns whether the caller should postpone changes until a checkpoint has truncated the log.
+  virtual bool is_log_full() const = 0;
   // Returns an estimate, and refreshes it and the reserve in the background. Call it many times per second.
   virtual StoreSpace get_space() = 0;
   // Returns whether syncs wait because both the disk and the reserve are exhausted.

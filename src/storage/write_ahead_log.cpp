@@ -4,6 +4,8 @@
 
 #include "common/check.h"
 #include "common/errors.h"
+#include "storage/file_names.h"
+#include "storage/log_restoration.h"
 #include "storage/write_timing.h"
 
 namespace batchstore::storage {
@@ -30,14 +32,6 @@ absl::Status allocate_space(LogFile& log, uint64_t required_bytes, SpaceReserve&
   return absl::OkStatus();
 }
 
-// Frees the space that a burst left behind. `expected_bytes` is the size of the previous generation.
-absl::Status shrink_file(LogFile& log, uint64_t expected_bytes) {
-  const uint64_t size = round_up(expected_bytes + kMaxGrowthBytes, kBlockBytes);
-  if (log.durable_bytes <= 4 * size) return absl::OkStatus();
-  log.durable_bytes = size;
-  return log.file->truncate(size);
-}
-
 }  // namespace
 
 absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve& reserve) {
@@ -46,10 +40,10 @@ absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve&
   return reserve.run_with_reserve([&] { return log.file->write_durably(0, encode_empty_log(header)); });
 }
 
-WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& reserve, LogFiles log_files,
-                             const LogStart& start, FailureHandler on_failure)
+WriteAheadLog::WriteAheadLog(FileSystem& files, Runtime& runtime, const StoreDirectory& directory,
+                             LogFiles log_files, const LogStart& start, FailureHandler on_failure)
     : runtime_(runtime),
-      reserve_(reserve),
+      directory_(directory),
       alignment_(start.batch_alignment),
       on_failure_(std::move(on_failure)),
       jobs_(files, runtime, JobQueue::kLog, on_failure_),
@@ -95,10 +89,10 @@ void WriteAheadLog::seal_entries() {
   write_next_batch();
 }
 
-LogStart WriteAheadLog::start_generation() {
+LogStart WriteAheadLog::start_generation(uint64_t max_total_bytes) {
   if (open_batch_.get_payload_bytes() != 0) close_batch();
   ++open_position_.generation;
-  previous_generation_bytes_ = std::exchange(generation_bytes_, 0);
+  max_end_offset_ = max_total_bytes - std::min(max_total_bytes, std::exchange(generation_bytes_, 0));
   write_next_batch();
   return {open_position_, alignment_};
 }
@@ -107,8 +101,23 @@ void WriteAheadLog::truncate_obsolete_file() {
   if (is_stopped_) return;
   const LogHeader header{open_position_.cursor.salt, (open_position_.generation + 1) % 2,
                          open_position_.generation};
-  submit_job([this, header] { return reset_log_file(log_files_[header.file_index], header, reserve_); },
-             [] {});
+  submit_job(
+      [this, header] {
+        return reset_log_file(log_files_[header.file_index], header, directory_.get_reserve());
+      },
+      [] {});
+  max_end_offset_ = UINT64_MAX;
+  write_next_batch();
+}
+
+void WriteAheadLog::schedule_file_check() {
+  if (!is_stopped_ && !is_suspended_ && jobs_.is_empty())
+    submit_job([this] { return restore_deleted_files(); }, [] {});
+}
+
+void WriteAheadLog::resume_writes() {
+  is_suspended_ = false;
+  commit_timer_->set_deadline(Duration::zero());
 }
 
 void WriteAheadLog::stop() {
@@ -131,11 +140,13 @@ void WriteAheadLog::close_batch() {
 }
 
 void WriteAheadLog::write_next_batch() {
-  if (is_writing_) return;
+  if (is_writing_ || is_suspended_) return;
   if (closed_batches_.empty()) {
     if (waiters_.empty() || waiters_.back().end_sequence <= durable_sequence_) return;
     close_batch();
   }
+  const ClosedBatch& next = closed_batches_.front();
+  if (next.position.generation == open_position_.generation && next.end_offset > max_end_offset_) return;
   is_writing_ = true;
   Batch unused = std::exchange(active_batch_, std::move(closed_batches_.front())).batch;
   closed_batches_.pop_front();
@@ -161,14 +172,8 @@ void WriteAheadLog::write_inline() {
 }
 
 void WriteAheadLog::write_on_thread() {
-  submit_job(
-      [this, expected_bytes = previous_generation_bytes_] {
-        LogFile& log = log_files_[active_batch_.position.generation % 2];
-        if (active_batch_.offset == kLogHeaderBytes)
-          BATCHSTORE_RETURN_IF_ERROR(shrink_file(log, expected_bytes));
-        return write_batch(log, active_batch_);
-      },
-      [this] { finish_batch(); });
+  submit_job([this] { return write_batch(log_files_[active_batch_.position.generation % 2], active_batch_); },
+             [this] { finish_batch(); });
 }
 
 void WriteAheadLog::submit_job(Job job, Callback on_success) {
@@ -221,7 +226,7 @@ absl::Status WriteAheadLog::write_batch(LogFile& log, ClosedBatch& closed) {
   const uint64_t offset = closed.offset;
   // min_file_bytes then covers the next batch's header too, so that no truncation goes unnoticed.
   if (closed.end_offset >= log.durable_bytes)
-    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, closed.end_offset, reserve_));
+    BATCHSTORE_RETURN_IF_ERROR(allocate_space(log, closed.end_offset, directory_.get_reserve()));
   // The zeros share the batch's write. A write of their own would delay the slowest holder of most rows.
   const bool appends_zeros = closed.end_offset - offset < kLargeBatchBytes &&
                              log.durable_bytes - closed.end_offset <= kLargeBatchBytes;
@@ -235,10 +240,17 @@ absl::Status WriteAheadLog::write_batch(LogFile& log, ClosedBatch& closed) {
   absl::Status status = write_encoded();
   if (absl::IsResourceExhausted(status)) {
     encoded = encoded.first(closed.end_offset - offset);  // Drops the zeros.
-    status = reserve_.run_with_reserve(write_encoded);
+    status = directory_.get_reserve().run_with_reserve(write_encoded);
   }
   log.durable_bytes = std::max<uint64_t>(log.durable_bytes, offset + encoded.size());
-  return status;
+  return status.ok() ? restore_deleted_files() : status;
+}
+
+absl::Status WriteAheadLog::restore_deleted_files() {
+  for (size_t index = 0; index < log_files_.size(); ++index)
+    BATCHSTORE_RETURN_IF_ERROR(
+        restore_log_if_deleted(directory_, get_log_name(index), log_files_[index].file));
+  return absl::OkStatus();
 }
 
 }  // namespace batchstore::storage

@@ -7,7 +7,7 @@
 
 #include "storage/job_sequence.h"
 #include "storage/log_format.h"
-#include "storage/space_reserve.h"
+#include "storage/store_directory.h"
 
 namespace batchstore::storage {
 
@@ -23,7 +23,7 @@ absl::Status reset_log_file(LogFile& log, const LogHeader& header, SpaceReserve&
 class WriteAheadLog {
  public:
   // The files hold no batches, and `start` is sequence 0 of generation 0.
-  WriteAheadLog(FileSystem& files, Runtime& runtime, SpaceReserve& reserve, LogFiles log_files,
+  WriteAheadLog(FileSystem& files, Runtime& runtime, const StoreDirectory& directory, LogFiles log_files,
                 const LogStart& start, FailureHandler on_failure);
 
   void append_entry(const LogEntry& entry);
@@ -33,10 +33,16 @@ class WriteAheadLog {
   void sync(Callback on_durable);
   // Appends an empty batch, which proves that the entries so far were durable. A later sync waits for it.
   void seal_entries();
-  // Directs later entries to the start of the other file, whose entries a checkpoint must have replaced.
-  LogStart start_generation();
+  // Directs later entries to the start of the other file, which must have been truncated. Until the next
+  // truncation, batches that would take both generations beyond `max_total_bytes` wait.
+  LogStart start_generation(uint64_t max_total_bytes);
   // Frees the space of the other file, whose entries a checkpoint must have replaced.
   void truncate_obsolete_file();
+  // Restores deleted log files, as each batch does before it counts as durable.
+  void schedule_file_check();
+  // Between these calls no batch is written, and the log counts as lacking space.
+  void suspend_writes() { is_suspended_ = true; }
+  void resume_writes();
   // Discards all unwritten and later entries, and completes no further sync.
   void stop();
 
@@ -45,7 +51,7 @@ class WriteAheadLog {
   uint64_t get_buffered_bytes() const { return closed_bytes_ + open_batch_.get_payload_bytes(); }
   // Returns by how much the files are larger than empty ones. Thread-safe.
   uint64_t get_file_bytes() const { return file_bytes_; }
-  bool lacks_space() const { return jobs_.lacks_space(); }
+  bool lacks_space() const { return is_suspended_ || jobs_.lacks_space(); }
 
  private:
   struct ClosedBatch {
@@ -70,10 +76,11 @@ class WriteAheadLog {
   void write_if_idle();
   void schedule_idle_write();
   absl::Status write_batch(LogFile& log, ClosedBatch& closed);
+  absl::Status restore_deleted_files();
   void submit_job(Job job, Callback on_success);
 
   Runtime& runtime_;
-  SpaceReserve& reserve_;
+  const StoreDirectory directory_;
   const size_t alignment_;
   FailureHandler on_failure_;
   JobSequence jobs_;
@@ -87,10 +94,11 @@ class WriteAheadLog {
   uint64_t durable_sequence_ = 0;  // All batches with a lower sequence number are durable.
   uint64_t idle_sequence_ = 0;     // The open batch's sequence number when idle_timer_ was set.
   uint64_t generation_bytes_ = 0;
+  uint64_t max_end_offset_ = UINT64_MAX;  // For the batches of the current generation.
   uint64_t closed_bytes_ = 0;
-  uint64_t previous_generation_bytes_ = 0;
   bool last_batch_has_entries_ = false;
   bool is_writing_ = false;
+  bool is_suspended_ = false;
   bool is_stopped_ = false;
   std::unique_ptr<Timer> commit_timer_;
   std::unique_ptr<Timer> idle_timer_;

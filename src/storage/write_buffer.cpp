@@ -72,6 +72,12 @@ void WriteBuffer::run_after_flush(Job job, Callback on_success) {
   });
 }
 
+void WriteBuffer::add_replayed_batch(std::shared_ptr<LoggedBatch> batch) {
+  buffered_bytes_ += batch->get_memory_bytes();
+  logged_batches_.insert(logged_batches_.begin(), std::move(batch));
+  submit_job(&absl::OkStatus, [this] { release_oldest_batch(); });
+}
+
 Bytes WriteBuffer::find_slot(const CreateTableEntry& table, StripeId stripe) const {
   const InstanceKey bucket{table.instance, stripe / table.shape.bucket_stripes};
   for (const auto& batch : std::views::reverse(logged_batches_)) {

@@ -29,6 +29,9 @@ class WriteBuffer {
   void run_after_flush(Job job, Callback on_success);
   // Like run_after_flush, but follows only the jobs that were submitted so far.
   void submit_job(Job job, Callback on_success);
+  // Serves reads from `batch`, which the jobs submitted so far write, until they have succeeded. Call it
+  // before any slot is added.
+  void add_replayed_batch(std::shared_ptr<LoggedBatch> batch);
   // Writes nothing more. The buffered slots stay readable.
   void stop() { is_stopped_ = true; }
 

@@ -1,6 +1,7 @@
-"""Known limits of a single server's store."""
+"""Faults of a single server's store."""
 
 import shutil
+import struct
 
 import batchstore
 import numpy as np
@@ -38,17 +39,37 @@ def start_server_and_find_message(cluster, message):
     return message in log_file.read_text()
 
 
+def find_batch_of_row(log_content):
+    """Returns the start and end offsets of the first batch that contains ROWS."""
+    start_offset = 4096
+    while True:
+        end_offset = start_offset + 40 + struct.unpack_from("<Q", log_content, start_offset + 24)[0]
+        if end_offset > log_content.index(ROWS.tobytes()):
+            return start_offset, end_offset
+        start_offset = end_offset + -end_offset % 512
+
+
+def test_damaged_last_batch_of_the_only_holder_is_detected(start_cluster):
+    cluster = start_cluster(1)
+    log_file = write_row_and_kill_server(cluster) / "log-0"
+    content = bytearray(log_file.read_bytes())
+    _, end_offset = find_batch_of_row(content)
+    content[content.index(ROWS.tobytes())] ^= 1
+    log_file.write_bytes(content[:end_offset].ljust(len(content), b"\0"))
+    assert start_server_and_find_message(cluster, "the store is damaged")
+
+
 @pytest.mark.xfail(strict=True, raises=KnownLimitError, reason="the disk equals one from before the write")
 def test_erased_log_tail_of_the_only_holder_is_detected(start_cluster):
     cluster = start_cluster(1)
     log_file = write_row_and_kill_server(cluster) / "log-0"
     content = log_file.read_bytes()
-    log_file.write_bytes(content[: content.index(ROWS.tobytes())].ljust(len(content), b"\0"))
+    start_offset, _ = find_batch_of_row(content)
+    log_file.write_bytes(content[:start_offset].ljust(len(content), b"\0"))
     if not start_server_and_find_message(cluster, "the store is damaged"):
         raise KnownLimitError("the server dropped a synced batch without an error")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownLimitError, reason="opening a store writes a checkpoint")
 def test_server_starts_without_any_disk_space(start_cluster, tmp_path):
     cluster = start_cluster(1)
     data_directory = write_row_and_kill_server(cluster)
@@ -57,7 +78,19 @@ def test_server_starts_without_any_disk_space(start_cluster, tmp_path):
     with mount_small_disk(data_directory):
         shutil.copytree(tmp_path / "data", data_directory, dirs_exist_ok=True)
         fill_disk(data_directory)
-        is_waiting = start_server_and_find_message(cluster, "the start waits for disk space")
-        cluster.run_command("down")
-    if is_waiting:
-        raise KnownLimitError("the server serves no reads until the disk has space")
+        try:
+            assert not start_server_and_find_message(cluster, "the start waits for disk space")
+            with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+                np.testing.assert_array_equal(client.open_table("items").get([0]), ROWS)
+        finally:
+            cluster.run_command("down")
+
+
+def test_write_after_the_deletion_of_the_log_survives_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    for name in ("log-0", "log-1"):
+        (cluster.directory / "nodes" / SERVER_NAME / "data" / name).unlink()
+    write_row_and_kill_server(cluster)
+    assert not start_server_and_find_message(cluster, "the store is damaged")
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        np.testing.assert_array_equal(client.open_table("items").get([0]), ROWS)

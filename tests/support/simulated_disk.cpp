@@ -144,6 +144,13 @@ std::vector<std::string> SimulatedDisk::list_files(const std::string& name_prefi
   return names;
 }
 
+uint64_t SimulatedDisk::get_file_bytes(const std::string& name_prefix) const {
+  uint64_t file_bytes = 0;
+  for (const std::string& name : list_files(name_prefix))
+    file_bytes += state_->directory.entries.at(name)->get_size();
+  return file_bytes;
+}
+
 uint64_t SimulatedDisk::get_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [name, inode] : state_->directory.entries) used_bytes += inode->get_used_bytes();

@@ -85,6 +85,8 @@ class SimulatedDisk {
   void zero_block_on_device(const std::string& name, uint64_t block_index);
 
   std::vector<std::string> list_files(const std::string& name_prefix = "") const;
+  // Returns the total size of the files whose names start with `name_prefix`.
+  uint64_t get_file_bytes(const std::string& name_prefix) const;
   // Returns the total size of the sectors that are not all zero.
   uint64_t get_used_bytes() const;
   // Returns the part of DiskBehavior::capacity_bytes that is taken.

@@ -16,8 +16,8 @@ uint64_t count_overlapping_bytes(uint64_t block_index, uint64_t offset, uint64_t
 
 class SimulatedFile final : public File {
  public:
-  SimulatedFile(SimulatedFileSystem& files, std::shared_ptr<SimulatedInode> inode)
-      : files_(files), disk_(files.get_disk()), inode_(std::move(inode)) {}
+  SimulatedFile(SimulatedFileSystem& files, std::string name, std::shared_ptr<SimulatedInode> inode)
+      : files_(files), disk_(files.get_disk()), name_(std::move(name)), inode_(std::move(inode)) {}
 
   absl::Status read(uint64_t offset, MutableBytes output) override {
     ++disk_.device_read_count;
@@ -42,6 +42,12 @@ class SimulatedFile final : public File {
 
   absl::StatusOr<uint64_t> get_size() override { return inode_->get_size(); }
   size_t get_sector_bytes() override { return disk_.behavior.sector_bytes; }
+
+  absl::Status check_name() override {
+    const auto entry = disk_.directory.entries.find(name_);
+    if (entry == disk_.directory.entries.end()) return absl::NotFoundError(name_);
+    return entry->second == inode_ ? absl::OkStatus() : make_failed_precondition("{} was replaced", name_);
+  }
 
   absl::Status write(uint64_t offset, Bytes data) override {
     BATCHSTORE_RETURN_IF_ERROR(files_.begin_write(inode_->count_unallocated_bytes(offset, data.size())));
@@ -106,6 +112,7 @@ class SimulatedFile final : public File {
 
   SimulatedFileSystem& files_;
   SimulatedDiskState& disk_;
+  std::string name_;
   std::shared_ptr<SimulatedInode> inode_;
 };
 
@@ -123,7 +130,7 @@ absl::StatusOr<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::
     BATCHSTORE_RETURN_IF_ERROR(begin_write(0));
     disk_->directory.apply_change({.new_name = name, .inode = std::make_shared<SimulatedInode>()});
   }
-  return std::make_shared<SimulatedFile>(*this, disk_->directory.entries.at(name));
+  return std::make_shared<SimulatedFile>(*this, name, disk_->directory.entries.at(name));
 }
 
 absl::StatusOr<std::vector<std::string>> SimulatedFileSystem::list_files() {

@@ -8,15 +8,20 @@ constexpr Duration kMaxScrubLag = std::chrono::seconds(1);
 
 }  // namespace
 
-// The start is random, so that frequent restarts favor no symbols and no tables.
+// A resumed pass first makes up for the scrubs whose position was not saved, and for the wait for its next
+// symbol. A new one starts at random, so that servers and tables are not in step.
 ScrubSchedule::Pass ScrubSchedule::make_first_pass(const TableEntry& table, uint64_t symbol_count) const {
   Runtime& runtime = context_.environment.runtime;
   const Duration period = context_.get_timing().scrub_period;
-  const uint64_t elapsed_ticks = runtime.generate_random() % (period.count() / symbol_count + 1);
-  const Duration start_time = context_.get_time() - Duration(elapsed_ticks);
-  return {.next_stripe = runtime.generate_random() % table.placement.get_stripe_count(),
-          .last_due_time = start_time,
-          .end_time = start_time + period};
+  const uint64_t interval_ticks = period.count() / symbol_count;
+  const std::optional<StripeId> position = store_.find_scrub_position(table.spec.id);
+  const Duration start_time =
+      context_.get_time() - (position ? Duration(interval_ticks) + kScrubPositionSaveInterval
+                                      : Duration(runtime.generate_random() % (interval_ticks + 1)));
+  return {
+      .next_stripe = position ? *position : runtime.generate_random() % table.placement.get_stripe_count(),
+      .last_due_time = start_time,
+      .end_time = start_time + period};
 }
 
 Duration ScrubSchedule::update_passes() {
@@ -51,7 +56,18 @@ StripeKey ScrubSchedule::pop_symbol() {
     pass.scrubbed_count = 0;
     pass.end_time = pass.last_due_time + context_.get_timing().scrub_period;
   }
+  started_scrubs_.push_back({{due_table_, *stripe}});
   return {due_table_, *stripe};
+}
+
+// The stored position passes no symbol whose scrub is unfinished.
+void ScrubSchedule::finish_symbol(StripeKey stripe) {
+  std::ranges::find_if(started_scrubs_, [&](const StartedScrub& scrub) {
+    return scrub.stripe == stripe && !scrub.is_finished;
+  })->is_finished = true;
+  for (; !started_scrubs_.empty() && started_scrubs_.front().is_finished; started_scrubs_.pop_front())
+    store_.set_scrub_position(started_scrubs_.front().stripe.table,
+                              started_scrubs_.front().stripe.stripe + 1);
 }
 
 }  // namespace batchstore

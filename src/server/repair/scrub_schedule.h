@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "server/server_context.h"
 #include "storage/symbol_store.h"
 
@@ -11,12 +13,14 @@ namespace batchstore {
 
 class ScrubSchedule {
  public:
-  ScrubSchedule(const ServerContext& context, const SymbolStore& store) : context_(context), store_(store) {}
+  ScrubSchedule(const ServerContext& context, SymbolStore& store) : context_(context), store_(store) {}
 
   // Adapts the passes to the current tables. Returns when the next symbol is due, or Duration::max().
   Duration update_passes();
   // Returns that symbol. Call it right after an update_passes whose result has been reached.
   StripeKey pop_symbol();
+  // Call once a symbol from pop_symbol has been read.
+  void finish_symbol(StripeKey stripe);
 
  private:
   struct Pass {
@@ -26,11 +30,17 @@ class ScrubSchedule {
     Duration end_time{};
   };
 
+  struct StartedScrub {
+    StripeKey stripe;
+    bool is_finished = false;
+  };
+
   Pass make_first_pass(const TableEntry& table, uint64_t symbol_count) const;
 
   const ServerContext& context_;
-  const SymbolStore& store_;
+  SymbolStore& store_;
   absl::btree_map<TableId, Pass> passes_;
+  std::deque<StartedScrub> started_scrubs_;  // In the order of pop_symbol.
   TableId due_table_ = 0;
   Duration due_time_{};
 };

@@ -80,7 +80,11 @@ void Scrubber::start_device_reads() {
       ++status_.symbols_scrubbed;
       --active_count_;
       --device_read_count_;
-      if (scrub.is_urgent) is_reading_ = false;
+      if (scrub.is_urgent) {
+        is_reading_ = false;
+      } else {
+        schedule_.finish_symbol(scrub.stripe);
+      }
       schedule_next_symbol();
       start_device_reads();
     });

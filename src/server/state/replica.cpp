@@ -207,7 +207,8 @@ DiskState Replica::get_disk_state() const {
 }
 
 bool Replica::needs_write_pause() const {
-  return awaits_shared_space() || (get_burst_bytes() == 0 && store_->get_space().writable_bytes > 0);
+  return awaits_shared_space() || store_->is_log_full() ||
+         (get_burst_bytes() == 0 && store_->get_space().writable_bytes > 0);
 }
 
 uint64_t Replica::get_burst_bytes() const {

@@ -49,8 +49,10 @@ class Replica : private StoreObserver {
   // Returns false, with no effect, if its index page is unreadable.
   [[nodiscard]] bool write_symbol(const TableEntry& table, StripeId stripe, Bytes symbol);
   void finish_oldest_restore();
-  // Folds and repairs pause while this holds, which bounds the installed symbols that are not yet written.
-  bool is_write_buffer_full() const { return store_->get_buffered_bytes() > kMaxBufferedBytes; }
+  // Folds and repairs pause while this holds, which bounds the log and the symbols that are not yet written.
+  bool is_write_buffer_full() const {
+    return store_->get_buffered_bytes() > kMaxBufferedBytes || store_->is_log_full();
+  }
 
   DiskState get_disk_state() const;
   // Returns whether the group's writes must wait while folds and a checkpoint free disk space.

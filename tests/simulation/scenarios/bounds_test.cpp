@@ -85,8 +85,12 @@ TEST_F(UnboundedState, LogIsTruncated) {
                  .limits = {.deduplication_capacity = 64, .checkpoint_log_bytes = 64 << 10}});
   const SimulatedDisk& disk = cluster_->servers[get_plain_server(kRow)].get_disk();
   const auto measure_usage = [&](int put_count) {
-    for (; put_count > 0; --put_count, run_for(2ms)) write_row(WriteKind::kPut, kRow);
-    return disk.get_used_bytes();
+    uint64_t max_used_bytes = 0;
+    for (; put_count > 0; --put_count, run_for(2ms)) {
+      write_row(WriteKind::kPut, kRow);
+      max_used_bytes = std::max(max_used_bytes, disk.get_used_bytes());
+    }
+    return max_used_bytes;
   };
   const uint64_t early_bytes = measure_usage(500);
   EXPECT_LT(measure_usage(2000), early_bytes * 5 / 4);

@@ -148,12 +148,17 @@ TEST_F(FullDisk, WithExhaustedReservesServesReadsAndResumesWhenSpaceReturns) {
   EXPECT_THAT(read_values(source_), testing::Each(4));
 }
 
-TEST_F(FullDisk, DelaysTheStartOfServersAndLosesNoAcknowledgedWrite) {
+TEST_F(FullDisk, DelaysOnlyTheStartOfAnEmptyServerAndLosesNoAcknowledgedWrite) {
   create_source({.row_count = 600, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
   set_disk_capacities(0);
   run_for(20s);
   restart_cluster_after_power_loss();
+  run_for(5s);
+  EXPECT_EQ(get_probe_count("server.start_awaits_space"), 0);
+  cluster_->servers[0].crash();
+  cluster_->servers[0].get_disk().wipe();
+  cluster_->servers[0].start();
   run_for(5s);
   EXPECT_GT(get_probe_count("server.start_awaits_space"), 0);
   set_disk_capacities(DiskBehavior{}.capacity_bytes);

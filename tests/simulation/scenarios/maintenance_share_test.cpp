@@ -39,6 +39,31 @@ TEST_F(MaintenanceShare, TheScrubberKeepsItsPeriodWhileLookupsUseTheWholeBudget)
   EXPECT_GE(get_scrub_count() - initial_count, cluster_->servers[0].get_status().symbol_count);
 }
 
+// Each round damages one block, which a pass from a random symbol would miss with a probability of 1/4.
+TEST_F(MaintenanceShare, TheScrubberKeepsItsPeriodAcrossRestarts) {
+  constexpr Duration kLongScrubPeriod = 20s;
+  start_cluster({.code = "replica3", .timing = {.scrub_period = kLongScrubPeriod}});
+  create_source({.row_count = 3000, .dimension = 256});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  run_for(20s);
+  ServerNode& server = cluster_->servers[0];
+  for (int round_index = 0; round_index < 12; ++round_index) {
+    server.crash();
+    server.start();  // Empties the log, whose replay could repair the damage.
+    ASSERT_TRUE(server.get_disk().flip_random_bit("symbols-"));
+    const uint64_t initial_count = get_probe_count("server.corrupt_symbol_read");
+    for (int restart_count = 0; get_probe_count("server.corrupt_symbol_read") == initial_count;
+         ++restart_count) {
+      ASSERT_LT(restart_count, 5) << "round " << round_index;
+      server.crash();
+      server.start();
+      wait_until([&] { return server.get_status().is_serving; });
+      run_for(kLongScrubPeriod / 5 + 100ms);
+    }
+    run_for(5s);
+  }
+}
+
 TEST_F(MaintenanceShare, AServerRejoinsAfterARestoreWhileLookupsUseTheWholeBudget) {
   start_cluster({.read_budget = 500});
   create_source({.row_count = 3000, .dimension = 4});

@@ -66,6 +66,23 @@ TEST_F(StalledDisk, AFullDiskWithADamagedStoreBlocksNoWrite) {
   for (int count = 0; count < 40; ++count) ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
 }
 
+TEST_F(StalledDisk, SlowCheckpointsKeepTheLogWithin128MiB) {
+  start_cluster({.code = "replica1", .read_budget = 0});
+  create_source({.row_count = 512, .dimension = 16384});
+  get_behavior(0).write_job_delay = 300ms;
+  const SimulatedDisk& disk = cluster_->servers[0].get_disk();
+  uint64_t max_log_bytes = 0;
+  for (int count = 1; count <= 5; ++count) {
+    const PendingCall put = start_put(ids_, static_cast<float>(count));
+    while (!put->has_value()) {
+      run_for(1ms);
+      max_log_bytes = std::max(max_log_bytes, disk.get_file_bytes("log-"));
+    }
+    ASSERT_EQ(wait_for_call(put), ErrorCode::kOk);
+  }
+  EXPECT_LE(max_log_bytes, uint64_t{128} << 20U);
+}
+
 class ExhaustedDisks : public StalledDisk, public testing::WithParamInterface<ServerId> {};
 
 TEST_P(ExhaustedDisks, LookupsContinueAfterATakeover) {
@@ -87,6 +104,26 @@ TEST_P(ExhaustedDisks, LookupsContinueAfterATakeover) {
   EXPECT_EQ(put_value(ids_, 3), ErrorCode::kOk);
   restart_cluster_after_power_loss();
   EXPECT_THAT(read_values(source_), testing::Each(3));
+}
+
+TEST_P(ExhaustedDisks, RestartedServersServeLookups) {
+  start_cluster({});
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  run_for(2s);
+  for (ServerId id = 0; id < GetParam(); ++id) get_behavior(id).capacity_bytes = 0;
+  for (ServerNode& server : cluster_->servers) server.crash();
+  for (ServerNode& server : cluster_->servers) server.start();
+  for (int count = 0; count < 2; ++count) {
+    run_for(5s);
+    EXPECT_THAT(read_values(source_), testing::Each(1));
+    CoordinatorNode& leader = *cluster_->find_leader(0);
+    leader.crash();
+    leader.start();
+  }
+  for (ServerId id = 0; id < GetParam(); ++id) get_behavior(id) = {};
+  run_for(3s);
+  EXPECT_EQ(put_value(ids_, 2), ErrorCode::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(DiskCounts, ExhaustedDisks, testing::Values(2, 4, 7));

@@ -39,6 +39,40 @@ TEST_F(FileDamageTest, ReadErrorsDoNotFailTheRestorationOfADeletedFile) {
   EXPECT_EQ(read_symbol(kShape, 500), 500U);
 }
 
+TEST_F(FileDamageTest, ASyncAfterTheDeletionOfALogFileIsDurable) {
+  for (const uint64_t file_index : {0, 1}) {
+    write_synced_symbols(1, 2);
+    ASSERT_TRUE(disk.remove_random_file(storage::get_log_name(file_index)));
+    write_synced_symbols(3 + file_index, 3 + file_index);
+    disk.lose_power();
+    ASSERT_EQ(reopen_store(), absl::OkStatus());
+    for (uint64_t tag = 1; tag <= 3 + file_index; ++tag) EXPECT_EQ(read_symbol(kShape, tag % 4), tag);
+  }
+}
+
+TEST_F(FileDamageTest, AReplacedLogFileFailsTheStoreAndIsNotOverwritten) {
+  const std::string name = storage::get_log_name(0);
+  const Buffer content = make_symbol(1, kBlockBytes);
+  ASSERT_TRUE(disk.remove_random_file(name));
+  write_file(name, 0, content);
+  write_symbol(kShape, 1, 1);
+  EXPECT_FALSE(sync_store());
+  EXPECT_TRUE(absl::IsFailedPrecondition(observer.failure));
+  EXPECT_TRUE(read_file(name, 0, kBlockBytes) == content);
+}
+
+TEST_F(FileDamageTest, AnIdleStoreRestoresAllItsDeletedFiles) {
+  write_synced_symbols(1, 2);
+  wait_until_idle();
+  for (const std::string& name : disk.list_files()) ASSERT_TRUE(files->remove_file(name).ok());
+  ASSERT_TRUE(files->sync_directory().ok());
+  store->get_space();
+  wait_until_idle();
+  disk.lose_power();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kShape, 2), 2U);
+}
+
 TEST_F(FileDamageTest, DamageToTheLastEntriesAfterAFlushIsNoTornWrite) {
   write_synced_symbols(1, 2);
   ASSERT_TRUE(flush_store());

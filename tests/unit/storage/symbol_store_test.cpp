@@ -191,8 +191,10 @@ TEST_F(SymbolStoreTest, DamageBeforeALaterBatchIsDataLoss) {
 }
 
 TEST_F(SymbolStoreTest, ATornLastBatchIsDropped) {
-  write_synced_symbols(1, 3);
-  write_file("log-0", 3 * kBlockBytes + 50, Buffer(8, std::byte{0xff}));
+  write_synced_symbols(1, 2);
+  for (uint64_t tag = 3; tag < 8; ++tag) write_symbol(kShape, tag, tag);
+  ASSERT_TRUE(sync_store());
+  write_file("log-0", 3 * kBlockBytes + 512, Buffer(512));
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_THAT(observer.record_ids, ElementsAre(1, 2));
 }
