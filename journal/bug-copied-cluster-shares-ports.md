@@ -11,7 +11,10 @@ and their acknowledged writes went to the copy.
 even if the original is stopped, and no other command starts a node before that. A directory that was renamed, has replaced the owner at its
 path, or has no record keeps its ports if all are free, and otherwise moves all.
 
-**Cost.** A move to another file system counts as a copy, so clients must read `cluster.toml` again. A copy from release 0.5.0 has no record, so it
-keeps the ports if it starts while the whole original is stopped.
+**Cost.** A move to another file system counts as a copy, so clients must read `cluster.toml` again.
 
-**Tests.** The two tests of copied directories in `tests/cluster/test_diverged_histories.py`.
+**A copy from release 0.5.0** has no record, and its bytes equal the original's. But the file of its etcd certificate was created later than the certificate, so `up` moves its ports too.
+That needs a file system with creation times, and a copy made at least 2 s after the cluster. Moving the ports of every directory without a record would have cut off the clients of each upgraded cluster.
+Until `up` has run in a copy, its `cluster.toml` is a valid client file of the original.
+
+**Tests.** The tests of copied directories in `tests/cluster/test_diverged_histories.py`.

@@ -33,3 +33,5 @@ A start of the whole cluster makes one catalog change. A group that restarts wit
   stalls answers the list from its old state, so both current members discarded their data. A full disk prevented the start, and a rollback to 0.5.0 changed the name.
   The member list is now read after a linearizable read on the same endpoint, also for moved and empty members.
 - **Refusing every majority that needs old copies** failed `LateMount.LosesNoRow`: four of seven disks returned after their servers had been rebuilt on the mount points.
+
+All tests ran with etcd 3.4.23. The available packages of Debian 12 and conda-forge had no newer version.

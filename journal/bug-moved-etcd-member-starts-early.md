@@ -9,6 +9,6 @@ yet, and the member ran with its removed identity.
 
 **Fix.** The command first restarts the running members and waits for their quorum, and then starts the others.
 
-**Cost.** One more start and wait. If the running members are no majority, all still start together.
+**Cost.** One more start and wait. If the running members are no majority, all start together, and those that are down once etcd has a quorum start again.
 
-**Test.** That test, which then passed in 10 of 10 concurrent runs.
+**Test.** That test, which then passed in 10 of 10 concurrent runs. Its second case stops all members, and delays their quorum.

@@ -22,8 +22,12 @@ its higher epoch deposed the leader.
 A list of terms instead of branches: ordinary takeovers would exhaust it, and a coordinator of 0.5.0 would leave gaps in it.
 
 **Cost.** Up to 772 bytes per view. A diverged server stays out until an operator removes its directory. That includes a server that was
-silent during a rebuild and alone had a later view. A disk that has missed 64 restarts of its whole group counts as an ancestor. Where both
-histories were written by 0.5.0, only their catalogs distinguish them. The Spin model has one history and a correct etcd, so it is unchanged.
+silent during a rebuild and alone had a later view. Where both
+histories were written by 0.5.0, only their catalogs distinguish them. `tests/model/histories.pml` checks the rules.
+
+**After 64 restarts.** At first, a view that was older than all listed branches counted as an ancestor, so a tester (a model) saw a discarded disk pass. Now it counts as diverged.
+A full list first discards the ids of branches in which no known disk is, so a member that was merely down for that long still rejoins. A former member that has no position, and is down
+during a start more than 64 restarts later, needs an empty directory. The scenario is `DivergedHistory.ManyRestartsConfuseNoDiscardedDiskWithAnOldOne`.
 
 **Tests.** `tests/cluster/test_diverged_histories.py`, `tests/unit/metadata/rebuild_checks_test.cpp` and the scenario
 `DivergedHistory.AServerWithAHigherEpochFromADiscardedHistoryDeposesNoLeader`.

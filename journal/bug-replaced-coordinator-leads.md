@@ -10,7 +10,8 @@ old servers and spares beside it, it deposed the real leader every few seconds. 
 **Fix.** A leader stores its revision in the view. A standby with a lower one does not claim the view, and status reports why. Servers log the view,
 so they also refuse such a coordinator after a restart, including one of release 0.5.0. A standby with a higher revision than the view's takes over.
 
-**Limit.** A coordinator of 0.5.0 does not check the view, so beside a majority of old servers it can still depose leaders. Keep such a host off.
+**A host that still runs 0.5.0** does not check the view, and took over 5 times in 25 s beside a majority of old servers. But its standby stays passive while any server reports a recent message of
+the leader, and the current servers had refused to tell it. They now answer its probes while their leader is healthy, and the same run had no takeover. It can still delay the takeover after a real failure.
 
 **Cost.** One field in the view. After a move, each coordinator reads the view once at its start.
 

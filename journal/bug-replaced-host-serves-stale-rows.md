@@ -12,8 +12,11 @@ the newest view from the servers, and refuses if the silent members, those on ot
 Only the operator can know that such a host is dead, and states it with `--confirm-stopped`. A host that boots again is harmless, since
 its coordinator starts as a standby; see [the next bug](bug-replaced-coordinator-leads.md).
 
-**Limit.** The check sees the moment of the command. It does not cover a majority that is cut off from the new leader after the check and before
-that leader has fenced it, which takes more than f faults.
+At first, the check saw only the moment of the edit, and a repetition skipped it. A server that was cut off afterwards could complete the old majority. Now the command restarts the
+coordinators first, and starts the moved servers only when every quorum has a server whose view has the new `address_revision`. `tests/model/addresses.pml` checks that rule, and so does
+`test_moved_servers_start_only_after_the_earlier_quorums_are_fenced`.
+
+**Limit.** Only the first check applies if the operator starts the moved servers, or if exactly half of a group is silent, since it then has no leader without them.
 
 **Cost.** The command needs the node secret, and one more option for a host that holds a quorum.
 

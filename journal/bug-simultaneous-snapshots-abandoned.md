@@ -11,3 +11,15 @@
 **Cost.** A client's command can be overtaken by the steps of the operations that started before it.
 
 **Test.** The scenario `ExportSnapshot.SimultaneousCreationsAllSucceed`.
+
+## Open: a slow etcd
+
+The seal needs several consecutive requests to etcd within the 1 s for which writes may pause. In the simulator, with two groups and a uniform delay per request:
+
+| longest delay | one snapshot | abandoned of 128 | the same, if no creation starts while another is unsealed |
+|---:|---|---:|---:|
+| 100 ms | succeeds | 0, in 124 s | 0, in 107 s |
+| 200 ms | succeeds | 48 | 15 |
+| 300 ms | abandoned | 120 | 101 |
+
+The last column's change was not kept: it polls etcd, and cannot do better than a single snapshot. Only a longer write pause would. `ExportSnapshot.ACreationSucceedsWithASlowEtcd` is expected to fail.

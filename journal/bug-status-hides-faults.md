@@ -10,6 +10,9 @@
 
 `deploy` does not restart coordinators for a file that none of them has yet, since that would complete an expansion whose servers have not replied.
 
-**Limit.** Until that `deploy`, the standby may still take over with its earlier budget. Refusing it would turn the leader's failure into an outage, and adopting the later budget needs a revision in `cluster.toml`. `tests/cluster/test_read_budget_change.py` has the case as an expected failure.
+Until that `deploy`, the standby [adopts the later budget](bug-read-budget-reverts.md).
+
+**Not reproduced.** `status` does not read `lacks_restore_source`, but each lost symbol of a snapshot is also a pending repair, so the server shows as `catching_up`.
+`test_snapshot_with_unreadable_rows_is_not_restored` checks that.
 
 **Tests.** `tests/cluster/test_topology_checks.py` and `test_commands_refuse_the_nodes_of_another_pid_namespace`.

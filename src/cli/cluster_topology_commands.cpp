@@ -84,6 +84,7 @@ absl::Status run_change(const ChangeArguments& arguments, EditFunction edit_conf
   ChangeOptions options = arguments.change;
   options.directory = arguments.directory;
   options.departing_host = arguments.host;
+  if (!arguments.is_confirmed_stopped) options.replacement_host = arguments.replacement.name;
   options.role = role;
   BATCHSTORE_RETURN_IF_ERROR(change_topology(options, edit_config));
   if (!options.is_plan_only) fmt::print("ready: {}\n", (options.directory / kClusterFileName).string());
@@ -128,7 +129,7 @@ absl::Status run_replace_host(const ChangeArguments& arguments) {
 
 absl::Status run_remove_host(const ChangeArguments& arguments) {
   const auto edit_config = [&](ClusterSession& session, const ClusterStatus& status) {
-    return remove_host(session, status, arguments.host, arguments.allows_data_loss, arguments.change.timeout);
+    return remove_host(session, status, arguments.host, arguments.allows_data_loss, arguments.change);
   };
   return run_change(arguments, edit_config, Role::kNode);
 }
@@ -136,6 +137,7 @@ absl::Status run_remove_host(const ChangeArguments& arguments) {
 absl::Status run_set_read_budget(const ChangeArguments& arguments) {
   return run_change(arguments, [&](ClusterSession& session, const ClusterStatus& /*status*/) {
     TopologyEdit edit{session.get_config()};
+    if (edit.config.read_budget != arguments.read_budget) ++edit.config.address_revision;
     edit.config.read_budget = arguments.read_budget;
     return edit;
   });

@@ -94,7 +94,7 @@ struct ClusterConfig {
   uint32_t group_count = 0;
   std::vector<NodeConfig> coordinators;
   std::vector<NodeConfig> gateways;  // Without any, clients ask the leaders.
-  uint32_t address_revision = 0;     // Increases when nodes move to other hosts.
+  uint32_t address_revision = 0;     // Increases when nodes move or the read budget changes.
   EtcdConfig etcd;
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;

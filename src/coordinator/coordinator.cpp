@@ -16,7 +16,14 @@ namespace {
 class CoordinatorProcess final : public Coordinator, private NetworkHandler {
  public:
   explicit CoordinatorProcess(CoordinatorEnvironment environment)
-      : environment_(std::move(environment)),
+      : config_(environment.config),
+        environment_{config_,
+                     std::move(environment.layout),
+                     environment.index,
+                     environment.runtime,
+                     environment.network,
+                     environment.metadata,
+                     std::move(environment.get_etcd_health)},
         cleanup_timer_(environment_.runtime.create_timer([this] { finish_term(); })) {}
 
   absl::Status open() {
@@ -41,7 +48,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
       if (links_.get_link(server).has_diverged) status.diverged_servers.push_back(server);
     }
     status.server_count = environment_.config.servers.size();
-    status.topology_hash = links_.get_topology().get_hash();
+    status.topology_hash = file_topology_hash_;
     if (environment_.get_etcd_health) status.etcd = environment_.get_etcd_health();
     return status;
   }
@@ -151,16 +158,18 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     });
   }
 
+  ClusterConfig config_;  // The cluster file, with any later read budget that the standby has adopted.
   CoordinatorEnvironment environment_;
   CoordinatorStatus status_;
   absl::Status last_refusal_;
   ServerLinks links_{environment_, *this};
+  uint64_t file_topology_hash_ = links_.get_topology().get_hash();
   LeaderAnnouncer announcer_{environment_.network, links_.get_topology()};
   CatalogService catalog_{environment_, status_, [this] {
                             if (is_leader()) leader_->handle_catalog_change();
                           }};
   CoordinatorContext context_{environment_, status_, links_, catalog_};
-  Standby standby_{context_,
+  Standby standby_{context_, config_,
                    [this](const ViewProposal& view, int64_t revision) { start_leading(view, revision); }};
   std::unique_ptr<Leader> leader_;
   std::optional<OperationService> operations_;

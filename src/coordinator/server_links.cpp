@@ -23,6 +23,13 @@ std::optional<ServerId> ServerLinks::find_server(ConnectionId connection) const 
   return entry == connections_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+void ServerLinks::update_topology() {
+  topology_ = TopologyFrame(make_topology(environment_.config, topology_.get_sender_group()));
+  for (const ServerId server : servers_) {
+    if (links_.at(server).connection != 0) close_link(server);
+  }
+}
+
 bool ServerLinks::prepare_link(ServerId server, Duration min_timeout) {
   const Timing& timing = environment_.config.timing;
   const Duration now = environment_.runtime.get_time();

@@ -42,6 +42,8 @@ class ServerLinks {
 
   // The first frame of each connection.
   const TopologyFrame& get_topology() const { return topology_; }
+  // Call after a change of the configuration. Closes all connections.
+  void update_topology();
 
   // Reconnects if it is time to. Returns false if a message should not be sent now. A connection that is
   // silent for less than `min_timeout` is kept.

@@ -22,9 +22,10 @@ bool has_table_change_since(const Catalog& catalog, uint64_t generation) {
 
 }  // namespace
 
-Standby::Standby(const CoordinatorContext& context,
+Standby::Standby(const CoordinatorContext& context, ClusterConfig& config,
                  absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected)
     : context_(context),
+      config_(config),
       on_elected_(std::move(on_elected)),
       timer_(context.environment.runtime.create_timer([this] { run_tick(); })) {
   const auto& coordinators = context.environment.config.coordinators;
@@ -65,6 +66,7 @@ void Standby::run_tick() {
   const Duration interval = context_.get_timing().heartbeat_interval;
   observe_term();
   monitor_metadata_store();
+  poll_read_budget();
   // The newest sample is up to one interval old.
   const bool is_suspicious =
       get_leader_silence() > context_.get_timing().get_takeover_timeout() / 2 + interval ||
@@ -88,6 +90,32 @@ void Standby::monitor_metadata_store() {
     return reply.leader_stamp.health == LeaderHealth::kBlocked;
   };
   count_replies(is_blocked) != 0 ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
+}
+
+// Servers refuse a coordinator that has missed `set-read-budget`.
+void Standby::poll_read_budget() {
+  if (context_.get_time() < next_budget_poll_time_ ||
+      count_replies([](const LeaderProbeReply&) { return true; }) >= context_.get_majority())
+    return;
+  next_budget_poll_time_ = Duration::max();
+  context_.environment.metadata.read_key(
+      get_view_key(context_.get_group()), [this](const absl::StatusOr<MetadataEntry>& entry) {
+        next_budget_poll_time_ = context_.get_time() + context_.get_timing().get_takeover_timeout();
+        const absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
+        if (stored.ok() && !is_campaigning_) adopt_read_budget(stored->value);
+      });
+}
+
+bool Standby::adopt_read_budget(const GroupView& view) {
+  if (view.address_hash == 0 || config_.address_revision < view.move_revision ||
+      config_.address_revision >= view.address_revision)
+    return false;
+  spdlog::warn("cluster.toml is outdated; using read_budget {} instead of {}", view.read_budget,
+               config_.read_budget);
+  config_.read_budget = view.read_budget;
+  config_.address_revision = view.address_revision;
+  context_.links.update_topology();
+  return true;
 }
 
 void Standby::observe_term() {
@@ -173,7 +201,10 @@ void Standby::read_view() {
         absl::StatusOr<StoredValue<GroupView>> stored = decode_metadata<GroupView>(entry);
         if (!stored.ok()) return abandon_campaign(stored.status());
         const GroupView& view = stored->value;
-        may_have_newer_addresses_ = view.address_revision < context_.environment.config.address_revision;
+        may_have_newer_addresses_ =
+            view.address_revision < config_.address_revision && view.address_hash != address_hash_;
+        if (adopt_read_budget(view))
+          return abandon_campaign(absl::AbortedError("the read budget has changed"));
         const auto is_stored = [&](const ViewProposal& claim) {
           return claim.view.leader_id == view.leader_id;
         };
@@ -297,7 +328,10 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   };
   if (std::cmp_less(std::ranges::count_if(view.members, can_be_fenced), context_.get_majority()))
     return abandon_campaign(absl::AbortedError("no majority of the view's members answers"));
-  view.address_revision = context_.environment.config.address_revision;
+  if (may_have_newer_addresses_ || view.address_hash == 0) view.move_revision = config_.address_revision;
+  view.address_revision = config_.address_revision;
+  view.address_hash = address_hash_;
+  view.read_budget = config_.read_budget;
   view.term = ++view.epoch;
   const uint64_t previous_leader_id =
       std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
@@ -306,7 +340,12 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   };
   if (std::ranges::none_of(context_.links.get_servers(), has_heard_leader)) {
     if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
-    append_branch(view.branches, {view.epoch, view.leader_id});
+    std::vector<Epoch> server_epochs;
+    for (const ServerId server : context_.links.get_servers())
+      server_epochs.push_back(context_.links.get_link(server).probe_reply.epoch);
+    // The last known epoch of a member that is down.
+    for (const Member& member : view.members) server_epochs.push_back(get_stamp_epoch(member.required_index));
+    append_branch(view.branches, {view.epoch, view.leader_id}, server_epochs);
   }
   if (claims_.size() == kMaxClaimCount) claims_.erase(claims_.begin());
   claims_.push_back(make_proposal(context_, view));

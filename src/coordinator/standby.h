@@ -12,7 +12,9 @@ namespace batchstore {
 class Standby {
  public:
   // `on_elected` receives the first view of the new term and its revision in the metadata store.
-  Standby(const CoordinatorContext& context, absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected);
+  // `config` is that of `context`, in which the standby updates the read budget.
+  Standby(const CoordinatorContext& context, ClusterConfig& config,
+          absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected);
 
   void start_watching();
   // Call when a server has said that its connection from the leader has closed.
@@ -24,6 +26,9 @@ class Standby {
   void run_tick();
   void probe_servers(bool probes_all);
   void monitor_metadata_store();
+  void poll_read_budget();
+  // Returns whether `view` has a later address revision that differs only in the read budget.
+  bool adopt_read_budget(const GroupView& view);
   void observe_term();
   // Returns whether the server's reply is at most `lease_duration` old.
   bool has_recent_reply(ServerId server) const;
@@ -50,6 +55,9 @@ class Standby {
   void abandon_campaign(const absl::Status& cause);
 
   const CoordinatorContext& context_;
+  ClusterConfig& config_;
+  uint64_t address_hash_ = hash_addresses(config_);
+  Duration next_budget_poll_time_{};
   absl::AnyInvocable<void(ViewProposal, int64_t)> on_elected_;
   std::unique_ptr<Timer> timer_;
   Duration rank_delay_;

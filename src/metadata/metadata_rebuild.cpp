@@ -53,6 +53,15 @@ GroupView find_newest_view(const ClusterConfig& config, GroupId group, const Rep
   return view;
 }
 
+std::vector<Epoch> list_server_epochs(const ClusterConfig& config, GroupId group, const Replies& replies) {
+  std::vector<Epoch> epochs;
+  for (ServerId server = 0; server < replies.size(); ++server) {
+    const std::optional<MetadataReply>& reply = replies[server];
+    if (reply && config.servers[server].group == group) epochs.push_back(reply->view.epoch);
+  }
+  return epochs;
+}
+
 // Returns whether the disk behind `reply` lacks an epoch or a commit in which `member` of `view` has taken
 // part.
 bool is_old_disk(const MetadataReply& reply, const GroupView& view, const Member& member) {
@@ -117,7 +126,8 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
     if (!status.ok())
       return add_error_context(fmt::format("cannot rebuild the view of group {}", group), status);
     // A disk that returns with a later view of the old history must not be overwritten.
-    append_branch(view.branches, {view.epoch + 1, mix_bits(view.leader_id + view.epoch)});
+    append_branch(view.branches, {view.epoch + 1, mix_bits(view.leader_id + view.epoch) | 1U},
+                  list_server_epochs(config, group, replies));
     view.term = view.epoch += kCounterMargin;
     view.leader_id = 0;
   }

@@ -47,7 +47,8 @@ class HttpEndpoint : public MetricsEndpoint {
         MHD_destroy_response);
     if (!response) return MHD_NO;
     MHD_add_response_header(response.get(), "Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-    return MHD_queue_response(connection, is_scrape ? MHD_HTTP_OK : MHD_HTTP_NOT_FOUND, response.get());
+    const unsigned scrape_status = text.empty() ? MHD_HTTP_SERVICE_UNAVAILABLE : MHD_HTTP_OK;
+    return MHD_queue_response(connection, is_scrape ? scrape_status : MHD_HTTP_NOT_FOUND, response.get());
   }
 
   // A stalled loop yields no samples. Scrapes share the pending callback, so at most one is posted.

@@ -78,6 +78,9 @@ struct GroupView {
   uint32_t skip_limit = 0;        // w: the holders of a row that may lack one of its commits.
   PositionSet witnesses;          // A majority of them can confirm the term.
   uint32_t address_revision = 0;  // Of the leader's cluster file. No coordinator with a lower one may lead.
+  uint32_t move_revision = 0;     // The later address revisions have changed only the read budget.
+  uint64_t address_hash = 0;      // Of the leader's nodes. If it is 0, the adjacent fields are unset.
+  uint32_t read_budget = 0;
   std::vector<SnapshotCut> snapshot_cuts;
   std::vector<RestoreCut> restore_cuts;  // Per table at most one that is final, and then one that is not.
   std::vector<Branch> branches;

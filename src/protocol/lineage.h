@@ -13,21 +13,22 @@ inline constexpr const char* kDivergenceAdvice =
 // branch begins whenever all servers have restarted.
 struct Branch {
   Epoch first_epoch = 0;
-  uint64_t id = 0;  // Random.
+  uint64_t id = 0;  // Random, or 0 for consecutive branches whose ids have been discarded.
   BATCHSTORE_FIELDS(first_epoch, id)
 };
 
 // The history of a view.
 struct Lineage {
   Epoch epoch = 0;
-  std::vector<Branch> branches;  // The last kMaxBranchCount, in order.
+  std::vector<Branch> branches;  // At most kMaxBranchCount, in order.
   BATCHSTORE_FIELDS(epoch, branches)
 };
 
-void append_branch(std::vector<Branch>& branches, const Branch& branch);
+// Makes space by discarding the oldest ids, and last those of the branches that contain `server_epochs`.
+void append_branch(std::vector<Branch>& branches, const Branch& branch,
+                   std::span<const Epoch> server_epochs = {});
 
-// Returns whether neither view descends from the other. A view that is older than all branches of a full list
-// counts as an ancestor.
+// Returns false only if one view is known to descend from the other.
 bool have_diverged(const Lineage& left, const Lineage& right);
 
 }  // namespace batchstore

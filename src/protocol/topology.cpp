@@ -35,4 +35,10 @@ Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
   return topology;
 }
 
+uint64_t hash_addresses(ClusterConfig config) {
+  config.read_budget = config.address_revision = 0;
+  std::erase_if(config.servers, [](const NodeConfig& server) { return server.is_removed; });
+  return make_topology(config, 0).hash;
+}
+
 }  // namespace batchstore

@@ -37,6 +37,9 @@ BATCHSTORE_DECLARE_PROTOBUF(Topology);
 
 Topology make_topology(const ClusterConfig& config, GroupId sender_group);
 
+// Returns the hash of the topology without its read budget and address revision.
+uint64_t hash_addresses(ClusterConfig config);
+
 // Returns a hash of the servers' groups, in order.
 uint64_t hash_group_assignment(std::span<const NodeConfig> servers);
 

@@ -80,8 +80,10 @@ class ServerProcess final : public Server, private NetworkHandler {
         send_message(environment_.network, connection, topology_.describe_coordinators(request.group));
       });
     }
-    return topology_.admit_frame(connection, frame, replica_.get_state().get_view().address_revision) &&
-           follower_->dispatch_frame(connection, frame);
+    if (topology_.admit_frame(connection, frame, replica_.get_state().get_view().address_revision))
+      return follower_->dispatch_frame(connection, frame);
+    return dispatch_message<LeaderProbe>(
+        frame, [&](const LeaderProbe& probe) { return follower_->handle_outdated_probe(connection, probe); });
   }
 
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {

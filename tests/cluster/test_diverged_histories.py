@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 
 import batchstore
 import pytest
@@ -157,5 +158,21 @@ def test_a_copied_directory_starts_no_node_on_a_port_of_the_original(cluster, tm
     copy_directory(cluster.directory, copy.directory)
     try:
         assert "is a copy" in copy.get_error("start-node", "coordinator-0")
+    finally:
+        copy.destroy()
+
+
+def test_only_the_copy_of_a_directory_without_a_port_owner_moves_its_ports(cluster, tmp_path):
+    cluster.run_command("down")
+    (cluster.directory / "port-owner").unlink()
+    time.sleep(2)  # Certificates have a resolution of one second.
+    copy = Cluster(tmp_path / "copied-cluster")
+    copy_directory(cluster.directory, copy.directory)
+    addresses = {node["address"] for node in cluster.list_nodes()}
+    try:
+        copy.run_command("up")
+        assert not addresses & {node["address"] for node in copy.list_nodes()}
+        cluster.run_command("up")
+        assert addresses == {node["address"] for node in cluster.list_nodes()}
     finally:
         copy.destroy()

@@ -1,6 +1,9 @@
 """Each new etcd has its own identity, so it shares no member with an earlier one."""
 
+import base64
+import contextlib
 import http.client
+import json
 import shutil
 import ssl
 from pathlib import Path
@@ -12,16 +15,18 @@ from support.local_cluster import wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
 
 
-def read_etcd_cluster_id(cluster, index):
-    """Returns None unless the member runs. Its peer port answers without a quorum."""
+def connect_to_member(cluster, index, address_key):
     etcd = tomllib.loads(cluster.cluster_file.read_text())["etcd"]
     context = ssl.create_default_context(cafile=cluster.directory / etcd["ca_file"])
     context.load_cert_chain(
         cluster.directory / etcd["member_certificate_file"], cluster.directory / etcd["member_key_file"]
     )
-    connection = http.client.HTTPSConnection(
-        etcd["members"][index]["peer_address"], context=context, timeout=10
-    )
+    return http.client.HTTPSConnection(etcd["members"][index][address_key], context=context, timeout=10)
+
+
+def read_etcd_cluster_id(cluster, index):
+    """Returns None unless the member runs. Its peer port answers without a quorum."""
+    connection = connect_to_member(cluster, index, "peer_address")
     try:
         connection.request("GET", "/members")
         return connection.getresponse().getheader("X-Etcd-Cluster-ID")
@@ -92,3 +97,10 @@ def test_a_member_that_missed_a_rebuild_rejoins_only_without_its_data(tmp_path):
                 client.create_table(f"table-{rebuild_index}", 10, 1)
     finally:
         cluster.destroy()
+
+
+def test_etcd_accepts_the_full_catalog_of_128_groups(start_cluster):
+    value = base64.b64encode(bytes(1024 * (16 * 128 + 320))).decode()
+    with contextlib.closing(connect_to_member(start_cluster(1), 0, "address")) as connection:
+        connection.request("POST", "/v3/kv/put", json.dumps({"key": "a2V5", "value": value}))
+        assert connection.getresponse().status == 200

@@ -65,6 +65,9 @@ def test_an_outdated_directory_changes_no_host(cluster, tmp_path, hosts, ssh_opt
         assert f"ssh failed on {hosts[2]}" in cluster.run_command("deploy", *ssh_option).stderr
     (tmp_path / "hosts" / f"{hosts[2]}.down").unlink()
     files = read_host_files(tmp_path)
+    assert "has a later address_revision" in before_budget.get_error("set-read-budget", 3000, *ssh_option)
+    text = before_budget.cluster_file.read_text()
+    before_budget.cluster_file.write_text(text.replace("address_revision = 0", "address_revision = 1"))
     assert "never had this host's" in before_budget.get_error("set-read-budget", 3000, *ssh_option)
     assert "node.secret" in before_rotation.get_error("deploy", *ssh_option)
     assert read_host_files(tmp_path) == files

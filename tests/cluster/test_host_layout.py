@@ -36,7 +36,10 @@ def test_the_removal_of_a_host_without_servers_can_be_repeated(cluster, hosts):
     assert hosts[4] in cluster.get_error("remove-host", hosts[4], *options)
 
 
-def test_an_etcd_member_moves_back_to_a_host_with_its_obsolete_data(cluster, tmp_path, hosts):
+@pytest.mark.parametrize("has_quorum", [True, False])
+def test_an_etcd_member_moves_back_to_a_host_with_its_obsolete_data(
+    cluster, tmp_path, hosts, has_quorum, monkeypatch
+):
     nodes = [node for node in cluster.list_nodes() if node["address"].startswith(f"{hosts[3]}:")]
     (data_directory,) = (node["data_dir"] for node in nodes if node["role"] == "etcd")
     names = [node["name"] for node in nodes]
@@ -48,6 +51,12 @@ def test_an_etcd_member_moves_back_to_a_host_with_its_obsolete_data(cluster, tmp
     cluster.run_command("stop-node", *names)
     shutil.rmtree(data_directory)
     shutil.move(tmp_path / "old-disk", data_directory)
+    if not has_quorum:
+        cluster.run_command("stop-node", "etcd-0", "etcd-1", "etcd-2")
+        wrapper = tmp_path / "etcd"  # The quorum forms only after the moved member has asked for it.
+        wrapper.write_text(f'#!/bin/sh\n[ "$1" = --version ] || sleep 3\nexec {shutil.which("etcd")} "$@"\n')
+        wrapper.chmod(0o755)
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
     cluster.run_command("replace-host", hosts[4], hosts[3], *options)
     wait_until(lambda: not cluster.list_nodes(state="down"), "all etcd members reply")
     assert hosts[5] in cluster.get_error("replace-host", hosts[5], hosts[0], *options)

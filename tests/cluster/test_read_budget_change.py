@@ -4,7 +4,6 @@ import shutil
 
 import batchstore
 import numpy as np
-import pytest
 from support.local_cluster import Cluster
 from support.workload import import_random_table
 
@@ -21,9 +20,6 @@ def test_lookups_succeed_while_only_one_group_has_lost_its_budget(start_cluster)
         np.testing.assert_array_equal(table.get(range(len(rows))), rows)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a leader takes the budget from its own file"
-)
 def test_a_standby_that_missed_the_change_keeps_the_new_budget(start_cluster, tmp_path):
     cluster = start_cluster(3, "--read-budget", 5000)
     shutil.copytree(cluster.directory / "secrets", tmp_path / "secrets")
@@ -39,5 +35,4 @@ def test_a_standby_that_missed_the_change_keeps_the_new_budget(start_cluster, tm
         read_budget = cluster.get_status()["read_budget"]
     finally:
         outdated_host.destroy()
-    if read_budget != 4000:
-        pytest.fail(f"the servers enforce a read budget of {read_budget} instead of 4000")
+    assert read_budget == 4000

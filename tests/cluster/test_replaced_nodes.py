@@ -51,6 +51,26 @@ def test_a_silent_host_with_a_quorum_is_replaced_only_if_confirmed_stopped(tmp_p
         cluster.destroy()
 
 
+def test_moved_servers_start_only_after_the_earlier_quorums_are_fenced(tmp_path, hosts):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
+    replace = ("replace-host", hosts[2], hosts[3], "--ssh", "false", "--timeout", 60)
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        names = [node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{hosts[2]}:")]
+        cluster.run_command("stop-node", *names)
+        cluster.run_command(*replace, "--plan-only")
+        cluster.signal_node("server-1", signal.SIGSTOP)
+        assert "enough to serve stale rows" in cluster.get_error(*replace)
+        assert cluster.get_node("server-2")["pid"] is None
+
+        cluster.signal_node("server-1", signal.SIGCONT)
+        cluster.run_command(*replace)
+        cluster.wait_until_healthy()
+    finally:
+        cluster.destroy()
+
+
 def test_an_idle_client_finds_the_coordinators_after_all_have_moved(start_cluster, hosts):
     cluster = start_cluster(3)
     table = create_filled_table(cluster)
@@ -66,7 +86,9 @@ def test_remove_host_refuses_spares_that_share_a_host_with_a_member(tmp_path, ho
         cluster.wait_until_healthy()
         remove = ("remove-host", hosts[0], "--plan-only", "--ssh", "false")
         assert "its loss could lose data" in cluster.get_error(*remove)
+        assert "drains no server" in cluster.get_error(*remove, "--allow-data-loss")
         assert cluster.list_nodes(drained=True) == []
+        cluster.run_command("replace", "server-0")
         cluster.run_command(*remove, "--allow-data-loss")
     finally:
         cluster.destroy()

@@ -95,3 +95,14 @@ def test_status_fails_with_a_file_that_lacks_a_group(start_cluster, tmp_path):
     cluster.run_command("expand", "--servers", 6, "--ssh", "false")
     cluster.run_command("stop-node", "coordinator-2", "coordinator-3")
     assert "cluster.toml is outdated" in Cluster(tmp_path).get_error("status")
+
+
+def test_no_command_restarts_a_node_while_etcd_is_down(start_cluster):
+    cluster = start_cluster(3)
+    cluster.run_command("stop-node", "etcd-0")
+    expected_pids = [node["pid"] for node in cluster.list_nodes()]
+    assert "etcd is down" in cluster.get_error("set-read-budget", 4000, "--timeout", 2, "--ssh", "false")
+    assert "etcd is down" in cluster.get_error("restart", "--timeout", 2, "--ssh", "false")
+    assert [node["pid"] for node in cluster.list_nodes()] == expected_pids
+    cluster.run_command("stop-node", cluster.list_nodes(state="leader")[0]["name"])
+    assert "has no leader: etcd is down" in cluster.get_error("status")

@@ -26,6 +26,7 @@ def test_snapshot_with_unreadable_rows_is_not_restored(start_cluster):
     wait_until(
         lambda: cluster.get_node("server-0").get("corrupt_symbols"), "the scrubber has found the damage"
     )
+    assert cluster.get_node("server-0")["state"] == "catching_up"
 
     with batchstore.connect(cluster.cluster_file, timeout=10) as client:
         with pytest.raises(batchstore.Error, match="nothing was restored"):

@@ -87,6 +87,10 @@ add_model_instance(gateway watermarks MACROS WATERMARKS=1 RECONNECTS=2
 add_model_instance(gateway change_log MACROS CACHE=1 MESSAGES=3 RULES ASK_LEADER DISCARD_AT_GAP CONTINUE_PER_CACHE)
 add_model_instance(gateway hedges MACROS HEDGES=1 RULES HEDGE_READABLE HEDGE_PINS)
 
+add_model_instance(histories cold_copy MACROS DISCARDED_IDS
+  RULES BEGIN_BRANCH REFUSE_FENCE IGNORE_DIVERGED UNKNOWN_DIVERGES REFUSE_OLD_COPIES)
+add_model_instance(addresses replaced_host RULES CLAIM_REVISION FENCE_BEFORE_START)
+
 add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
 add_model_instance(replication old_disk_of_primary LARGE
   MACROS HOLDER_COUNT=3 WRITES=2 VIEWS=TAKEOVER OLD_LEADER OLD_DISK RESTARTING_HOLDER=0)

@@ -27,11 +27,11 @@ void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& c
 Status describe_missing_leader(std::string_view subject, const CoordinatorLinks& coordinators) {
   std::vector<std::string> descriptions;
   for (const auto& coordinator : coordinators) descriptions.push_back(coordinator->peer.describe_peer());
-  return {
-      ErrorCode::kUnavailable,
-      fmt::format("{} has no leader that answers, so its coordinators or half of its servers may be down; "
-                  "its coordinators are {}",
-                  subject, fmt::join(descriptions, ", "))};
+  return {ErrorCode::kUnavailable,
+          fmt::format(
+              "{} has no leader that answers, so etcd, its coordinators or half of its servers may be down; "
+              "its coordinators are {}",
+              subject, fmt::join(descriptions, ", "))};
 }
 
 }  // namespace batchstore::client

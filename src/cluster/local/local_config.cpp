@@ -69,8 +69,9 @@ absl::Status move_taken_ports(const std::filesystem::path& cluster_file, Cluster
   });
   BATCHSTORE_ASSIGN_OR_RETURN(const PortOwner owner, read_port_owner(cluster_file.parent_path()));
   // The original also needs the ports of its stopped nodes. They stay reserved, so none is assigned again.
-  const bool may_be_copy =
-      owner == PortOwner::kOtherDirectory || (owner == PortOwner::kUnknown && !taken_addresses.empty());
+  const bool may_be_copy = owner == PortOwner::kOtherDirectory ||
+                           (owner == PortOwner::kUnknown && !taken_addresses.empty()) ||
+                           is_unrecorded_copy(cluster_file.parent_path(), config.etcd);
   if (may_be_copy) taken_addresses = list_listen_addresses(config);
   if (taken_addresses.empty()) return absl::OkStatus();
   warnings.push_back(

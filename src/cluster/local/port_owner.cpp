@@ -1,14 +1,18 @@
 #include "cluster/local/port_owner.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "cluster/plan/cluster_creation.h"
+#include "cluster/plan/etcd_certificates.h"
 #include "config/text_file.h"
 
 namespace batchstore {
 namespace {
 
 constexpr size_t kMaxRecordBytes = 8192;
+// From signing a certificate to creating its file, with both times rounded down.
+constexpr std::time_t kMaxCertificateDelaySeconds = 1;
 
 // The inode number, a space and the canonical path.
 absl::StatusOr<std::string> make_record(const std::filesystem::path& directory) {
@@ -47,6 +51,17 @@ absl::Status write_port_owner(const std::filesystem::path& directory) {
   if (owner == PortOwner::kThisDirectory) return absl::OkStatus();
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string record, make_record(directory));
   return write_text_file(directory / kPortOwnerFileName, record);
+}
+
+bool is_unrecorded_copy(const std::filesystem::path& directory, const EtcdConfig& etcd) {
+  std::error_code error;
+  if (etcd.members.empty() || std::filesystem::exists(directory / kPortOwnerFileName, error)) return false;
+  const absl::StatusOr<std::time_t> issue_time = read_certificate_time(etcd);
+  struct statx attributes {};
+  return issue_time.ok() &&
+         statx(AT_FDCWD, etcd.certificate_file.c_str(), 0, STATX_BTIME, &attributes) == 0 &&
+         (attributes.stx_mask & STATX_BTIME) != 0 &&
+         attributes.stx_btime.tv_sec > *issue_time + kMaxCertificateDelaySeconds;
 }
 
 }  // namespace batchstore

@@ -6,6 +6,8 @@
 
 #include <filesystem>
 
+#include "config/cluster_config.h"
+
 namespace batchstore {
 
 inline constexpr const char* kPortOwnerFileName = "port-owner";
@@ -15,5 +17,9 @@ enum class PortOwner : uint8_t { kThisDirectory, kOtherDirectory, kUnknown };
 
 absl::StatusOr<PortOwner> read_port_owner(const std::filesystem::path& directory);
 absl::Status write_port_owner(const std::filesystem::path& directory);
+
+// Returns whether a directory without a record, as version 0.5.0 left it, is a copy: the file of its etcd
+// certificate was then created later than the certificate.
+bool is_unrecorded_copy(const std::filesystem::path& directory, const EtcdConfig& etcd);
 
 }  // namespace batchstore

@@ -89,9 +89,39 @@ absl::Status check_spare_hosts(const ClusterStatus& status, const std::string& h
   return absl::OkStatus();
 }
 
+// A spare that is not drained could still take a position.
+absl::Status check_positions_released(const ClusterStatus& status, const std::vector<Node>& servers) {
+  std::vector<std::string> names;
+  for (const Node& server : servers) {
+    if (status.get_node(server).position || !status.get_node(server).is_drained)
+      names.push_back(server.get_name());
+  }
+  if (names.empty()) return absl::OkStatus();
+  return make_failed_precondition(
+      "--plan-only drains no server; run `cluster drain` for each of these, and wait until spares have their "
+      "positions: {}",
+      fmt::join(names, " "));
+}
+
+// A member that moves starts without data, and copies it from the majority.
+absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatus& status,
+                                 const std::vector<Node>& nodes) {
+  const auto is_running_member = [&](const Node& node) {
+    return node.role == NodeRole::kEtcd && status.get_node(node).is_running();
+  };
+  const auto leaving_count = std::ranges::count_if(nodes, is_running_member);
+  const auto remaining_count = std::ranges::count_if(list_nodes(config), is_running_member) - leaving_count;
+  if (leaving_count == 0 || 2 * remaining_count > std::ssize(config.etcd.members)) return absl::OkStatus();
+  return make_failed_precondition("etcd has no majority without the host: {} of its {} members run elsewhere",
+                                  remaining_count, config.etcd.members.size());
+}
+
+}  // namespace
+
 // The moved servers keep their ids, so their votes count twice if the silent host is only suspended or cut
 // off. Every quorum of an earlier leader must therefore include a server that its successor can fence.
-absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::string& host) {
+absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::string& host,
+                                         uint32_t address_revision) {
   const ClusterConfig& config = session.get_config();
   const std::vector<NodeReply> replies =
       session.get_client().query_metadata(list_nodes(config, NodeRole::kServer));
@@ -109,41 +139,32 @@ absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::str
         view.members.push_back({.server = server});
     }
     PositionSet silent;
+    PositionSet unfenced;
     bool has_moved_member = false;
     for (Position position = 0; position < view.members.size(); ++position) {
       const ServerId server = view.members[position].server;
       if (server >= replies.size())
         return make_failed_precondition("cluster.toml is outdated: it lacks a member of group {}", group);
-      if (!replies[server].ok()) silent.insert(position);
+      const auto* reply = replies[server].ok() ? std::get_if<MetadataReply>(&*replies[server]) : nullptr;
+      if (reply == nullptr) silent.insert(position);
+      if (reply == nullptr || reply->view.address_revision < address_revision) unfenced.insert(position);
       has_moved_member |= is_on_host(config.servers[server], host);
     }
-    const bool is_quorum = silent.size() > view.members.size() / 2 ||
-                           (silent & view.witnesses).size() > view.witnesses.size() / 2;
+    // If exactly half of the members reply, no leader can fence them without the moved ones.
+    if (2 * silent.size() == view.members.size()) unfenced = silent;
+    const bool is_quorum = unfenced.size() > view.members.size() / 2 ||
+                           (unfenced & view.witnesses).size() > view.witnesses.size() / 2;
     if (!has_moved_member || !is_quorum) continue;
     return make_failed_precondition(
-        "{} of the {} members of group {} do not reply, enough to serve stale rows under an earlier leader "
-        "if {} "
-        "resumes; start the others, or make sure that the host's processes have ended and pass "
+        "{} of the {} members of group {} {}, enough to serve stale rows under an earlier leader "
+        "if the replaced host resumes; start the others, or make sure that the host's processes have ended "
+        "and pass "
         "--confirm-stopped",
-        silent.size(), view.members.size(), group, host);
+        unfenced.size(), view.members.size(), group,
+        unfenced == silent ? "do not reply" : "have no leader with the new addresses");
   }
   return absl::OkStatus();
 }
-
-// A member that moves starts without data, and copies it from the majority.
-absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatus& status,
-                                 const std::vector<Node>& nodes) {
-  const auto is_running_member = [&](const Node& node) {
-    return node.role == NodeRole::kEtcd && status.get_node(node).is_running();
-  };
-  const auto leaving_count = std::ranges::count_if(nodes, is_running_member);
-  const auto remaining_count = std::ranges::count_if(list_nodes(config), is_running_member) - leaving_count;
-  if (leaving_count == 0 || 2 * remaining_count > std::ssize(config.etcd.members)) return absl::OkStatus();
-  return make_failed_precondition("etcd has no majority without the host: {} of its {} members run elsewhere",
-                                  remaining_count, config.etcd.members.size());
-}
-
-}  // namespace
 
 absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const ClusterStatus& status,
                                           const std::string& host, const Host& replacement,
@@ -173,7 +194,8 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
 }
 
 absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterStatus& status,
-                                         const std::string& host, bool allows_data_loss, Duration timeout) {
+                                         const std::string& host, bool allows_data_loss,
+                                         const ChangeOptions& options) {
   const ClusterConfig& config = session.get_config();
   const auto is_host_server = [&](const NodeConfig& server) { return is_on_host(server, host); };
   BATCHSTORE_ASSIGN_OR_RETURN(const bool is_recorded, was_host_removed(session, host));
@@ -190,7 +212,8 @@ absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterS
   BATCHSTORE_RETURN_IF_ERROR(vacate_host(host, edit.config));
   std::vector<Node> servers = nodes;
   std::erase_if(servers, [](const Node& node) { return node.role != NodeRole::kServer; });
-  BATCHSTORE_RETURN_IF_ERROR(release_positions(session, servers, timeout));
+  BATCHSTORE_RETURN_IF_ERROR(options.is_plan_only ? check_positions_released(status, servers)
+                                                  : release_positions(session, servers, options.timeout));
   BATCHSTORE_RETURN_IF_ERROR(record_removed_host(session, host));
   return edit;
 }

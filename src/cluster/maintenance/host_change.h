@@ -6,6 +6,11 @@
 
 namespace batchstore {
 
+// Fails if a group with a member on `host` has a quorum of members that are silent, or whose view has a lower
+// revision than `address_revision`. Needs a session with Role::kNode.
+absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::string& host,
+                                         uint32_t address_revision = 0);
+
 // Gives the nodes of `host`, which must be down, the address of `replacement`. An empty rack keeps theirs.
 // Changes nothing if `replacement` has taken them already.
 // Needs a session with Role::kNode. Unless `is_confirmed_stopped`, it assumes that the silent nodes may
@@ -15,8 +20,10 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
                                           bool is_confirmed_stopped);
 
 // Waits until spares have taken the positions of the host's servers, marks those servers as removed, and
-// moves its other nodes to the remaining hosts. Needs a session with Role::kNode.
+// moves its other nodes to the remaining hosts. Needs a session with Role::kNode. With `is_plan_only`, the
+// servers must have been drained.
 absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterStatus& status,
-                                         const std::string& host, bool allows_data_loss, Duration timeout);
+                                         const std::string& host, bool allows_data_loss,
+                                         const ChangeOptions& options);
 
 }  // namespace batchstore

@@ -73,6 +73,10 @@ absl::StatusOr<uint32_t> count_allowed_restarts(const ClusterStatus& status,
       BATCHSTORE_RETURN_IF_ERROR(check_node_ready(node));
     }
   }
+  if (has_group(next.role) && status.groups[next.config->group].leader && is_etcd_down(status)) {
+    return absl::UnavailableError(
+        fmt::format("etcd is down, so {} could not serve after a restart", next.get_name()));
+  }
   if (next.role != NodeRole::kServer) return 1;
   const uint32_t missing_count = parameters.position_count - status.groups[next.config->group].in_sync_count;
   if (missing_count < get_restart_limit(parameters)) return get_restart_limit(parameters) - missing_count;

@@ -2,12 +2,14 @@
 // gap. So a change restarts only those.
 #include "cluster/maintenance/topology_change.h"
 
+#include "cluster/maintenance/host_change.h"
 #include "cluster/maintenance/maintenance.h"
 #include "cluster/maintenance/outdated_nodes.h"
 #include "cluster/plan/cluster_creation.h"
 #include "cluster/plan/etcd_certificates.h"
 #include "cluster/plan/plan_history.h"
 #include "cluster/plan/support_files.h"
+#include "cluster/polling.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
@@ -34,6 +36,8 @@ class TopologyChange {
     const ClusterStatus status = session_->query_status();
     BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
     BATCHSTORE_RETURN_IF_ERROR(check_wire_versions(status));
+    if (!options_.is_plan_only && !options_.repairs_cluster && is_etcd_down(status))
+      return make_failed_precondition("etcd is down; start the cluster first");
     if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
       return make_failed_precondition("group 0 has no leader; start the cluster first");
     BATCHSTORE_ASSIGN_OR_RETURN(const TopologyEdit edit, edit_config(*session_, status));
@@ -45,12 +49,12 @@ class TopologyChange {
   }
 
   absl::Status apply_files() {
-    BATCHSTORE_ASSIGN_OR_RETURN(session_,
-                                ClusterSession::open(directory_ / kClusterFileName, Role::kAdministrator));
+    BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, options_.role));
     BATCHSTORE_RETURN_IF_ERROR(start_added_servers());
     BATCHSTORE_RETURN_IF_ERROR(install_files(list_deployed_nodes(session_->get_config())));
     if (options_.repairs_cluster) BATCHSTORE_RETURN_IF_ERROR(repair_etcd());
     BATCHSTORE_RETURN_IF_ERROR(restart_conflicting_nodes(*session_, hosts_, options_.timeout));
+    BATCHSTORE_RETURN_IF_ERROR(fence_replaced_host());
     // A leader evicts the servers that do not reply, so the coordinators start last.
     for (const NodeRole role : {NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
       start_stopped_nodes(role);
@@ -243,9 +247,51 @@ class TopologyChange {
       const bool is_running = session_->get_client().query_status({member}).front().ok();
       (is_running ? running_members : stopped_members).push_back(member);
     }
-    if (2 * running_members.size() <= config.etcd.members.size()) return restart_etcd_members(members);
+    if (2 * running_members.size() <= config.etcd.members.size()) return restart_etcd_quorum(members);
     BATCHSTORE_RETURN_IF_ERROR(restart_etcd_members(running_members));
     return restart_etcd_members(stopped_members);
+  }
+
+  // A member that has started before the quorum may run with a removed identity, so it starts once more.
+  absl::Status restart_etcd_quorum(std::vector<Node> members) {
+    if (members.empty()) return absl::OkStatus();
+    stop_nodes(members);
+    start_nodes(members);
+    BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      const auto is_ready = [&](const Node& member) {
+        return check_node_ready(status.get_node(member)).ok();
+      };
+      return std::erase_if(members, is_ready) != 0 ? absl::OkStatus()
+                                                   : check_node_ready(status.get_node(members.front()));
+    }));
+    const ClusterStatus status = session_->query_status();
+    std::erase_if(members, [&](const Node& member) { return status.get_node(member).is_running(); });
+    return restart_etcd_members(members);
+  }
+
+  // A moved server votes under the id of its predecessor, which may resume. So it starts only after a leader
+  // with the new addresses has fenced each quorum that the predecessor could be part of.
+  absl::Status fence_replaced_host() {
+    const ClusterConfig& config = session_->get_config();
+    const auto check_fenced = [&] {
+      return check_earlier_leader_fenced(*session_, options_.replacement_host, config.address_revision);
+    };
+    if (options_.replacement_host.empty() || check_fenced().ok()) return absl::OkStatus();
+    BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_fenced(*session_, options_.replacement_host));
+    const ClusterStatus status = session_->query_status();
+    std::vector<Node> standbys = list_outdated_coordinators(config, status);
+    std::erase_if(standbys,
+                  [&](const Node& node) { return status.get_node(node).state == NodeState::kLeader; });
+    BATCHSTORE_RETURN_IF_ERROR(
+        restart_nodes_concurrently(*session_, hosts_, {.nodes = standbys, .timeout = options_.timeout}));
+    start_stopped_nodes(NodeRole::kCoordinator);
+    const std::vector<Node> leaders = list_outdated_coordinators(config, session_->query_status());
+    BATCHSTORE_RETURN_IF_ERROR(
+        restart_nodes_concurrently(*session_, hosts_, {.nodes = leaders, .timeout = options_.timeout}));
+    return wait_until(options_.timeout, [&] {
+      const absl::Status result = check_fenced();
+      return result.ok() ? result : absl::UnavailableError(result.message());
+    });
   }
 
   absl::Status restart_etcd_members(const std::vector<Node>& members) {

@@ -9,7 +9,7 @@ namespace batchstore {
 struct PlanOptions {
   std::filesystem::path directory;
   ClusterOptions cluster;
-  std::filesystem::path data_root = "/var/lib/batchstore";
+  std::filesystem::path data_root = kDefaultDataRoot;
   uint16_t first_port = 7400;
   // With endpoints, an existing etcd. Its files are copied into the plan.
   EtcdConfig existing_etcd;

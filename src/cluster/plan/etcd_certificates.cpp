@@ -134,4 +134,15 @@ absl::Status renew_member_certificate(const EtcdConfig& etcd) {
   return write_member_files(etcd, Identity(), authorities);
 }
 
+absl::StatusOr<std::time_t> read_certificate_time(const EtcdConfig& etcd) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(etcd.certificate_file, kMaxPemBytes));
+  const std::unique_ptr<BIO, decltype(&BIO_free)> buffer(BIO_new_mem_buf(text.c_str(), -1), BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr), X509_free);
+  std::tm start_time{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notBefore(certificate.get()), &start_time) != 1)
+    return get_openssl_error();
+  return timegm(&start_time) + kClockSkewSeconds;
+}
+
 }  // namespace batchstore

@@ -1,7 +1,9 @@
 // The TLS material of the etcd members that batchstore runs itself.
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <ctime>
 
 #include "config/cluster_config.h"
 
@@ -16,5 +18,8 @@ absl::Status write_etcd_certificates(const EtcdConfig& etcd);
 // Issues a certificate for the members' current hosts. No authority's key is kept, so a new authority signs
 // it, and is appended to ca_file.
 absl::Status renew_member_certificate(const EtcdConfig& etcd);
+
+// Returns the time at which the client certificate was issued, which is never renewed.
+absl::StatusOr<std::time_t> read_certificate_time(const EtcdConfig& etcd);
 
 }  // namespace batchstore

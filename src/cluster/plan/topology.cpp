@@ -174,6 +174,15 @@ class NodePlacer {
   std::map<std::string, uint32_t> port_counts_;
 };
 
+// An operator may have given some nodes other directories, such as one disk each.
+std::filesystem::path infer_data_root(const ClusterConfig& config) {
+  for (const Node& node : list_nodes(config)) {
+    std::filesystem::path root = node.config->data_directory.parent_path().parent_path();
+    if (node.config->data_directory == root / node.get_name() / "data") return root;
+  }
+  return kDefaultDataRoot;
+}
+
 }  // namespace
 
 // With 480 servers, the leaders were the bottleneck, and 8 gateways were not. A leader's tick grows with the
@@ -222,7 +231,7 @@ TopologyOptions infer_topology_options(const ClusterConfig& config) {
       .coordinators_per_group = static_cast<uint32_t>(config.coordinators.size() / config.group_count),
       .has_metrics = !server.metrics_address.empty(),
       .first_port = UINT16_MAX,
-      .data_root = server.data_directory.parent_path().parent_path()};
+      .data_root = infer_data_root(config)};
   for (const Node& node : list_nodes(config)) {
     options.first_port = std::min(options.first_port, parse_node_address(node.config->address).value().port);
   }

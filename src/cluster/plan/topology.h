@@ -8,6 +8,8 @@
 
 namespace batchstore {
 
+inline constexpr const char* kDefaultDataRoot = "/var/lib/batchstore";
+
 // Without either field, the gateways stay as they are.
 struct GatewayOptions {
   std::optional<uint32_t> count;  // The total.

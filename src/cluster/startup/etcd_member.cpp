@@ -51,6 +51,8 @@ absl::StatusOr<Command> make_etcd_command(const ClusterConfig& config, const Nod
                      // Every view is a new revision, and only the latest is ever read.
                      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
                      "--snapshot-count=10000", "--pre-vote=true",
+                     // A full catalog has 16 KiB per group. This is the most that etcd recommends.
+                     "--max-request-bytes=10485760",
                      "--logger=zap",  // At the level warn, etcd 3.4 logs a line for every gateway request.
                      "--log-level=error"};
   // A takeover waits for the election if etcd's leader failed together with the group's. A single member has

@@ -110,6 +110,10 @@ GroupId count_groups(const ClusterConfig& config, size_t server_count) {
   return group_count;
 }
 
+bool has_no_endpoint(const EtcdHealth& etcd) {
+  return etcd.endpoint_count != 0 && etcd.failed_endpoints.size() >= etcd.endpoint_count;
+}
+
 }  // namespace
 
 const char* get_state_name(NodeState state) {
@@ -180,12 +184,26 @@ GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& sta
   return count_groups(config, count_known_servers(config, status));
 }
 
+bool is_etcd_down(const ClusterStatus& status) {
+  std::vector<bool> member_failures;
+  std::vector<bool> coordinator_failures;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == NodeRole::kEtcd && node.state != NodeState::kUnknown)
+      member_failures.push_back(node.state == NodeState::kDown);
+    if (const CoordinatorStatus* reply = node.get_coordinator_status())
+      coordinator_failures.push_back(has_no_endpoint(reply->etcd));
+  }
+  const std::vector<bool>& failures = member_failures.empty() ? coordinator_failures : member_failures;
+  return !failures.empty() && std::ranges::count(failures, false) == 0;
+}
+
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
   const GroupStatus& state = status.groups[group];
   if (state.is_serving()) return absl::OkStatus();
   if (!state.leader) {
-    return absl::UnavailableError(fmt::format(
-        "group {} has no leader{}{}", group, state.metadata_error.empty() ? "" : ": ", state.metadata_error));
+    const std::string cause = is_etcd_down(status) ? "etcd is down" : state.metadata_error;
+    return absl::UnavailableError(
+        fmt::format("group {} has no leader{}{}", group, cause.empty() ? "" : ": ", cause));
   }
   return absl::UnavailableError(fmt::format(
       "group {} accepts no {} of some or all rows, with {} of {} servers in sync", group,
@@ -236,13 +254,7 @@ absl::Status check_cluster_serving(const ClusterStatus& status) {
                     status.groups[group].leader_status.full_disks.size()));
   }
   const EtcdHealth& etcd = status.etcd;
-  std::vector<NodeState> member_states;
-  for (const NodeStatus& node : status.nodes) {
-    if (node.node.role == NodeRole::kEtcd) member_states.push_back(node.state);
-  }
-  const bool is_down = (etcd.endpoint_count != 0 && etcd.failed_endpoints.size() >= etcd.endpoint_count) ||
-                       (!member_states.empty() &&
-                        std::ranges::count(member_states, NodeState::kDown) == std::ssize(member_states));
+  const bool is_down = has_no_endpoint(etcd) || is_etcd_down(status);
   if (!is_down && etcd.alarms.empty()) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("etcd {}, so no table can change and no failed node can be replaced",

@@ -85,4 +85,7 @@ absl::Status check_cluster_ready(const ClusterStatus& status, const std::vector<
 // Checks that every group serves, and that etcd accepts the writes that table changes and takeovers need.
 absl::Status check_cluster_serving(const ClusterStatus& status);
 
+// Returns whether no etcd member answers this command, or, if it cannot ask any, no coordinator.
+bool is_etcd_down(const ClusterStatus& status);
+
 }  // namespace batchstore

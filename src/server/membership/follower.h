@@ -24,6 +24,9 @@ class Follower {
                           [this](Position peer) { replicator_.handle_disconnect(peer); }}) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
+  bool handle_outdated_probe(ConnectionId connection, const LeaderProbe& probe) {
+    return monitor_.handle_outdated_probe(connection, probe);
+  }
   void handle_disconnect(ConnectionId connection);
   ServerStatus get_status() const;
   void merge_nodes(const Topology& topology) { peer_reader_->merge_nodes(topology); }

@@ -12,6 +12,7 @@ class AddressChange : public Scenario {
     read_row(kRow);
     new_config_ = cluster_->config;
     new_config_.address_revision = 1;
+    new_config_.gateways.push_back({.name = "gateway-0", .address = "moved-gateway:1"});
   }
 
   void TearDown() override {
@@ -61,6 +62,37 @@ TEST_F(AddressChange, AStandbyReplacesOnlyALeaderThatMissedIt) {
   old_leader.restart_with_config(new_config_);
   run_for(5s);
   EXPECT_EQ(cluster_->get_view(0).term, expected_term);
+}
+
+// A standby of version 0.5.0 has no other reason to leave the leader in place.
+TEST_F(AddressChange, ServersReportAHealthyLeaderToAStandbyThatMissedIt) {
+  cluster_->coordinators[1].restart_with_config(new_config_);
+  run_for(5s);
+  ASSERT_EQ(cluster_->find_leader(0), &cluster_->coordinators[1]);
+  intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kDeliver, new_config_.coordinators[0].name);
+  wait_for_interception();
+  cluster_->set_frame_hook(nullptr);
+}
+
+TEST_F(AddressChange, ARunningStandbyAdoptsALaterReadBudget) {
+  ClusterConfig config = cluster_->config;
+  config.address_revision = 1;
+  config.read_budget += 1000;
+  cluster_->coordinators[0].crash();
+  run_for(5s);
+  cluster_->coordinators[0].start();
+  run_for(5s);
+  cluster_->coordinators[0].pause();
+  cluster_->coordinators[1].restart_with_config(config);
+  run_for(5s);
+  cluster_->coordinators[0].resume();
+  run_for(5s);
+  ASSERT_EQ(cluster_->find_leader(0), &cluster_->coordinators[1]);
+  cluster_->coordinators[1].crash();
+  write_row(WriteKind::kPut, kRow);
+  read_row(kRow);
+  EXPECT_EQ(cluster_->get_view(0).read_budget, config.read_budget);
+  new_config_.address_revision = 2;
 }
 
 TEST_F(AddressChange, AnIdleClientLearnsTheCoordinatorsAddressesFromAServer) {

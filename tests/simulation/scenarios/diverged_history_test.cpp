@@ -71,6 +71,29 @@ TEST_F(DivergedHistory, AServerWithAHigherEpochFromADiscardedHistoryDeposesNoLea
   late_server.get_disk().wipe();
 }
 
+TEST_F(DivergedHistory, ManyRestartsConfuseNoDiscardedDiskWithAnOldOne) {
+  std::vector<DiskSnapshot> disks = copy_disks();
+  const auto entries = cluster_->world.metadata.entries;
+  restart_cluster_after_power_loss();
+  run_for(3s);
+  disks.pop_back();
+  restore_disks(disks);
+  cluster_->world.metadata.entries = entries;
+  const size_t old_server = disks.size() - 1;
+  for (size_t restart = 0; restart < kMaxBranchCount + 2; ++restart) {
+    restore_disks({});
+    for (size_t id = 0; id < old_server; ++id) cluster_->servers[id].start();
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+    write_row(WriteKind::kPut, kRow);
+  }
+  cluster_->servers[old_server].start();
+  cluster_->servers.back().start();
+  run_for(10s);
+  EXPECT_THAT(cluster_->find_leader(0)->get_status().diverged_servers, testing::ElementsAre(disks.size()));
+  cluster_->servers.back().crash();
+  cluster_->servers.back().get_disk().wipe();
+}
+
 // An etcd member that was not restored with the others serves the discarded content.
 TEST_F(DivergedHistory, NoCoordinatorAdoptsTheMetadataOfADiscardedHistory) {
   const std::vector<DiskSnapshot> disks = copy_disks();

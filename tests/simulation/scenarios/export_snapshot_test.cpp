@@ -1,4 +1,6 @@
 // The temporary snapshots of simultaneous exports, and of the parts of one export.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
@@ -20,6 +22,15 @@ TEST_F(ExportSnapshot, SimultaneousCreationsAllSucceed) {
                                        });
   }
   while (pending_count != 0) run_for(1s);
+}
+
+// A known issue: the seal needs several requests to etcd within the write pause of 1 s.
+TEST_F(ExportSnapshot, ACreationSucceedsWithASlowEtcd) {
+  start_cluster({.layout_server_count = 14});
+  const Duration delay = std::exchange(cluster_->world.metadata.max_processing_delay, 700ms);
+  const bool is_created = run_command(CreateSnapshots{{{table_->spec, "export"}}}).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_created), "is_created");
+  cluster_->world.metadata.max_processing_delay = delay;
 }
 
 TEST_F(ExportSnapshot, TheLeaseEndsWithTheLastPartAfterATakeover) {

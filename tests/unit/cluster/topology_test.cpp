@@ -25,6 +25,16 @@ TEST(Topology, CoordinatorGetsIoThreadsForTheFreeCoresOfItsHost) {
   EXPECT_EQ(choose_count({{"only", 7}}, 32), 0);
 }
 
+TEST(Topology, InfersTheDataRootOnlyFromPlannedDirectories) {
+  ClusterConfig config =
+      make_cluster_config("/", {{"only", 3}}, {}, {.etcd_member_count = 1, .data_root = "/srv/rows"}).value();
+  config.servers[0].data_directory = "/mnt/disk0";
+  EXPECT_EQ(infer_topology_options(config).data_root, "/srv/rows");
+  for (NodeConfig& server : config.servers) server.data_directory = "/mnt/" + server.name;
+  config.etcd.members.clear();
+  EXPECT_EQ(infer_topology_options(config).data_root, "/var/lib/batchstore");
+}
+
 TEST(Topology, SpreadsEachGroupOverHostsAndRacks) {
   std::vector<Host> hosts(240);
   for (size_t i = 0; i < hosts.size(); ++i)

@@ -1,0 +1,68 @@
+/* The nodes of a replaced host neither confirm an earlier leader nor depose a later one.
+ *
+ * There are three positions, which are also the witnesses. The replaced host has one coordinator and the first
+ * server, and may resume at any time. That server's successor has the same id and an empty disk. The old
+ * coordinator has address revision 0 and reaches the old servers, and the other one has revision 1 and reaches
+ * the new ones. Both reach etcd and the servers that stay. */
+
+#include "common.pml"
+
+#define CLAIM_REVISION 1     /* A standby claims no view that has a higher address revision than its own. */
+#define FENCE_BEFORE_START 2 /* Moved servers start only when each majority has a server with the new revision. */
+
+#define MOVED_COUNT 1
+#define TERM_LIMIT 4
+
+/* Processes 0 to 2 are the original servers, and the others are the successors of the moved ones. */
+#define PROCESS(revision, position) (revision == 1 && position < MOVED_COUNT -> position + 3 : position)
+byte server_terms[3 + MOVED_COUNT];
+byte updated_positions; /* Their original servers have logged a view with revision 1. */
+bool are_successors_running;
+byte stored_term;
+byte stored_revision;
+byte newest_open_term;
+
+bool is_revision_monotonic = true;
+bool is_lookup_fresh = true;
+
+#define REVISION _pid
+#define IS_RUNNING(position) (PROCESS(REVISION, position) < 3 || are_successors_running)
+#define CONFIRMS(position) (server_terms[PROCESS(REVISION, position)] == term)
+
+inline send_fence(position) {
+  d_step {
+    IS_RUNNING(position) && server_terms[PROCESS(REVISION, position)] < term ->
+    server_terms[PROCESS(REVISION, position)] = term;
+    INSERT(fenced_positions, position);
+    IF(REVISION == 1 && position >= MOVED_COUNT) INSERT(updated_positions, position) END;
+    IF(COUNT_BITS(fenced_positions) >= 2) RAISE_TO(newest_open_term, term) END
+  }
+}
+
+active [2] proctype coordinator() {
+  byte term;
+  byte fenced_positions;
+  do
+  :: d_step {
+      stored_term < TERM_LIMIT && REQUIRE(CLAIM_REVISION, REVISION >= stored_revision) ->
+      is_revision_monotonic = REVISION >= stored_revision;
+      assert(is_revision_monotonic);
+      stored_revision = REVISION;
+      stored_term++;
+      term = stored_term;
+      fenced_positions = 0
+    }
+  :: send_fence(0)
+  :: send_fence(1)
+  :: send_fence(2)
+  :: d_step {
+      COUNT_BITS(fenced_positions) >= 2 && CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) >= 2 ->
+      is_lookup_fresh = term == newest_open_term;
+      assert(is_lookup_fresh)
+    }
+  od
+}
+
+active proctype operator() {
+  d_step { REQUIRE(FENCE_BEFORE_START, COUNT_BITS(updated_positions) >= 2) -> are_successors_running = true }
+}

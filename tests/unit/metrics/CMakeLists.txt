@@ -1,0 +1,1 @@
+add_module_test(metrics batchstore_metrics)
