@@ -16,3 +16,6 @@ Until that `deploy`, the standby [adopts the later budget](bug-read-budget-rever
 `test_snapshot_with_unreadable_rows_is_not_restored` checks that.
 
 **Tests.** `tests/cluster/test_topology_checks.py` and `test_commands_refuse_the_nodes_of_another_pid_namespace`.
+
+**A false alarm.** An independent tester (a model) saw "etcd is down" because one standby had outdated certificates: `status` took the union of the coordinators' failed endpoints.
+Now every coordinator must fail on all of them (`ClusterStatusTest.EtcdIsDownOnlyIfNoCoordinatorReachesIt`).

@@ -14,6 +14,8 @@
 | `replace-host` back to a repaired machine always timed out. | The etcd member started from the data of its removed identity. | If the other members have a quorum and do not list its address, it renames that data and joins anew. |
 | With a member down, `compact-etcd` left the `NOSPACE` alarm. | It returned at the first failed defragmentation. | It skips that member with a warning. |
 | After etcd was rebuilt without a dead host, `replace-host` started that host's member as a separate cluster. | Without a quorum, the member took an unused entry of its name for its own. | The entry must have its peer address too. |
+| `remove-host` moved the only running coordinator to a dead host. | The placement ignored the hosts' state. | It skips hosts without a running node, and the command refuses if ssh fails on a chosen one. |
+| A refused `remove-host` had already drained the host. | The drain preceded the ssh checks. | It follows all checks. |
 
 **Cost.** After a move, an etcd member asks its peers before it starts, which can take about a second.
 

@@ -129,7 +129,8 @@ absl::Status run_replace_host(const ChangeArguments& arguments) {
 
 absl::Status run_remove_host(const ChangeArguments& arguments) {
   const auto edit_config = [&](ClusterSession& session, const ClusterStatus& status) {
-    return remove_host(session, status, arguments.host, arguments.allows_data_loss, arguments.change);
+    return remove_host(session, status, arguments.host, arguments.allows_data_loss,
+                       arguments.change.is_plan_only);
   };
   return run_change(arguments, edit_config, Role::kNode);
 }

@@ -106,3 +106,20 @@ def test_no_command_restarts_a_node_while_etcd_is_down(start_cluster):
     assert [node["pid"] for node in cluster.list_nodes()] == expected_pids
     cluster.run_command("stop-node", cluster.list_nodes(state="leader")[0]["name"])
     assert "has no leader: etcd is down" in cluster.get_error("status")
+
+
+def test_remove_host_relies_on_no_unreachable_host(tmp_path, hosts, ssh_option):
+    host_list = "".join(f"{host} 1\n" for host in hosts[:5])
+    cluster = plan_cluster(tmp_path, host_list, "--code=simplex3", "--deploy", *ssh_option)
+    remove = ("remove-host", hosts[0], "--timeout", 60, *ssh_option)
+    for host, cause in ((hosts[1], "must restart"), (hosts[2], "would move")):
+        marker = tmp_path / "hosts" / f"{host}.down"
+        marker.touch()
+        assert f"{cause}; nothing was changed" in cluster.get_error(*remove)
+        assert cluster.list_nodes(drained=True) == []
+        marker.unlink()
+
+    open_host(tmp_path, hosts[2]).run_command("down")
+    marker.touch()
+    cluster.run_command(*remove)
+    assert cluster.get_node("coordinator-0")["state"] != "down"

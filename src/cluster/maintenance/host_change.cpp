@@ -89,6 +89,14 @@ absl::Status check_spare_hosts(const ClusterStatus& status, const std::string& h
   return absl::OkStatus();
 }
 
+std::vector<std::string> list_silent_hosts(const ClusterConfig& config, const ClusterStatus& status) {
+  std::vector<std::string> hosts = list_hosts(config);
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state != NodeState::kDown) std::erase(hosts, get_host(*node.node.config));
+  }
+  return hosts;
+}
+
 // A spare that is not drained could still take a position.
 absl::Status check_positions_released(const ClusterStatus& status, const std::vector<Node>& servers) {
   std::vector<std::string> names;
@@ -194,8 +202,7 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
 }
 
 absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterStatus& status,
-                                         const std::string& host, bool allows_data_loss,
-                                         const ChangeOptions& options) {
+                                         const std::string& host, bool allows_data_loss, bool is_plan_only) {
   const ClusterConfig& config = session.get_config();
   const auto is_host_server = [&](const NodeConfig& server) { return is_on_host(server, host); };
   BATCHSTORE_ASSIGN_OR_RETURN(const bool is_recorded, was_host_removed(session, host));
@@ -209,11 +216,14 @@ absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterS
   BATCHSTORE_RETURN_IF_ERROR(check_etcd_majority(config, status, nodes));
   TopologyEdit edit{config, nodes};
   ++edit.config.address_revision;
-  BATCHSTORE_RETURN_IF_ERROR(vacate_host(host, edit.config));
+  BATCHSTORE_RETURN_IF_ERROR(vacate_host(host, edit.config, list_silent_hosts(config, status)));
   std::vector<Node> servers = nodes;
   std::erase_if(servers, [](const Node& node) { return node.role != NodeRole::kServer; });
-  BATCHSTORE_RETURN_IF_ERROR(options.is_plan_only ? check_positions_released(status, servers)
-                                                  : release_positions(session, servers, options.timeout));
+  if (is_plan_only) {
+    BATCHSTORE_RETURN_IF_ERROR(check_positions_released(status, servers));
+  } else {
+    edit.drained_servers = std::move(servers);
+  }
   BATCHSTORE_RETURN_IF_ERROR(record_removed_host(session, host));
   return edit;
 }

@@ -19,11 +19,10 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
                                           const std::string& host, const Host& replacement,
                                           bool is_confirmed_stopped);
 
-// Waits until spares have taken the positions of the host's servers, marks those servers as removed, and
+// Gives the positions of the host's servers to spares, marks those servers as removed, and
 // moves its other nodes to the remaining hosts. Needs a session with Role::kNode. With `is_plan_only`, the
 // servers must have been drained.
 absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterStatus& status,
-                                         const std::string& host, bool allows_data_loss,
-                                         const ChangeOptions& options);
+                                         const std::string& host, bool allows_data_loss, bool is_plan_only);
 
 }  // namespace batchstore

@@ -44,6 +44,9 @@ class TopologyChange {
     BATCHSTORE_RETURN_IF_ERROR(check_new_hosts(edit.config));
     BATCHSTORE_RETURN_IF_ERROR(check_new_addresses_free(edit.config));
     BATCHSTORE_RETURN_IF_ERROR(check_restarts_possible(edit.config, status));
+    BATCHSTORE_RETURN_IF_ERROR(check_moves_possible(edit));
+    if (!edit.drained_servers.empty())
+      BATCHSTORE_RETURN_IF_ERROR(release_positions(*session_, edit.drained_servers, options_.timeout));
     if (!options_.is_plan_only) stop_nodes(edit.stopped_nodes);
     return write_files(edit.config);
   }
@@ -102,6 +105,16 @@ class TopologyChange {
         return make_failed_precondition("ssh failed on {}, where {} must restart; nothing was changed", host,
                                         node.node.get_name());
       }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status check_moves_possible(const TopologyEdit& edit) const {
+    for (const Node& node : edit.stopped_nodes) {
+      const absl::StatusOr<Node> moved = find_node(edit.config, node.get_name());
+      if (!moved.ok() || moved->config->is_removed || hosts_.is_reachable(get_host(*moved->config))) continue;
+      return make_failed_precondition("ssh failed on {}, to which {} would move; nothing was changed",
+                                      get_host(*moved->config), node.get_name());
     }
     return absl::OkStatus();
   }

@@ -20,7 +20,8 @@ struct ChangeOptions {
 
 struct TopologyEdit {
   ClusterConfig config;
-  std::vector<Node> stopped_nodes;  // Of the earlier configuration.
+  std::vector<Node> stopped_nodes;    // Of the earlier configuration.
+  std::vector<Node> drained_servers;  // Likewise. Spares take their positions once all checks have passed.
 };
 
 using EditFunction = absl::FunctionRef<absl::StatusOr<TopologyEdit>(ClusterSession&, const ClusterStatus&)>;

@@ -265,13 +265,16 @@ void rename_host(const std::string& host, const Host& replacement, ClusterConfig
   update_etcd_endpoints(config.etcd);
 }
 
-absl::Status vacate_host(const std::string& host, ClusterConfig& config) {
+absl::Status vacate_host(const std::string& host, ClusterConfig& config,
+                         const std::vector<std::string>& silent_hosts) {
   const auto is_leaving = [&](const NodeConfig& node) { return is_on_host(node, host); };
   std::vector<Host> hosts = describe_hosts(config);
   if (std::erase_if(
           hosts, [&](const Host& other) { return normalize_host(other.name) == normalize_host(host); }) == 0)
     std::erase_if(config.gateways, is_leaving);
   if (hosts.empty()) return make_invalid_argument("{} is the cluster's only host", host);
+  const auto is_silent = [&](const Host& other) { return std::ranges::count(silent_hosts, other.name) != 0; };
+  if (!std::ranges::all_of(hosts, is_silent)) std::erase_if(hosts, is_silent);
   const TopologyOptions options = infer_topology_options(config);
   NodePlacer placer(hosts, options, config);
   for (NodeConfig& server : config.servers) server.is_removed |= is_leaving(server);

@@ -48,7 +48,9 @@ void rename_host(const std::string& host, const Host& replacement, ClusterConfig
 
 // Marks the servers of `host` as removed, and places its other nodes on the remaining hosts. A host that has
 // only gateways takes them with it.
-absl::Status vacate_host(const std::string& host, ClusterConfig& config);
+// No node moves to one of `silent_hosts`, unless all are silent.
+absl::Status vacate_host(const std::string& host, ClusterConfig& config,
+                         const std::vector<std::string>& silent_hosts = {});
 
 // Returns every address on which a node listens.
 std::vector<std::string*> list_listen_addresses(ClusterConfig& config);

@@ -110,8 +110,12 @@ GroupId count_groups(const ClusterConfig& config, size_t server_count) {
   return group_count;
 }
 
-bool has_no_endpoint(const EtcdHealth& etcd) {
-  return etcd.endpoint_count != 0 && etcd.failed_endpoints.size() >= etcd.endpoint_count;
+// One coordinator's report is not enough, since its certificates or endpoints may be outdated.
+bool is_etcd_unreachable(const ClusterStatus& status) {
+  return status.etcd.endpoint_count != 0 && std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
+           const CoordinatorStatus* reply = node.get_coordinator_status();
+           return reply == nullptr || reply->etcd.failed_endpoints.size() >= reply->etcd.endpoint_count;
+         });
 }
 
 }  // namespace
@@ -185,16 +189,13 @@ GroupId count_known_groups(const ClusterConfig& config, const ClusterStatus& sta
 }
 
 bool is_etcd_down(const ClusterStatus& status) {
-  std::vector<bool> member_failures;
-  std::vector<bool> coordinator_failures;
+  bool has_failed_member = false;
   for (const NodeStatus& node : status.nodes) {
-    if (node.node.role == NodeRole::kEtcd && node.state != NodeState::kUnknown)
-      member_failures.push_back(node.state == NodeState::kDown);
-    if (const CoordinatorStatus* reply = node.get_coordinator_status())
-      coordinator_failures.push_back(has_no_endpoint(reply->etcd));
+    if (node.node.role != NodeRole::kEtcd) continue;
+    if (node.state == NodeState::kUp) return false;
+    has_failed_member |= node.state == NodeState::kDown;
   }
-  const std::vector<bool>& failures = member_failures.empty() ? coordinator_failures : member_failures;
-  return !failures.empty() && std::ranges::count(failures, false) == 0;
+  return has_failed_member || is_etcd_unreachable(status);
 }
 
 absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
@@ -254,7 +255,7 @@ absl::Status check_cluster_serving(const ClusterStatus& status) {
                     status.groups[group].leader_status.full_disks.size()));
   }
   const EtcdHealth& etcd = status.etcd;
-  const bool is_down = has_no_endpoint(etcd) || is_etcd_down(status);
+  const bool is_down = is_etcd_unreachable(status) || is_etcd_down(status);
   if (!is_down && etcd.alarms.empty()) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("etcd {}, so no table can change and no failed node can be replaced",

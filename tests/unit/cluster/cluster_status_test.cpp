@@ -53,6 +53,15 @@ TEST_F(ClusterStatusTest, AServerIsInSyncOnlyIfItAndTheLeaderAgree) {
   EXPECT_EQ(status.groups[0].current_batch_size, 3);
 }
 
+TEST_F(ClusterStatusTest, EtcdIsDownOnlyIfNoCoordinatorReachesIt) {
+  leader.etcd = standby.etcd = {.endpoint_count = 1};
+  standby.etcd.failed_endpoints = {"https://etcd"};
+  EXPECT_EQ(check_cluster_serving(derive_status()), absl::OkStatus());
+  leader.etcd = standby.etcd;
+  EXPECT_THAT(std::string(check_cluster_serving(derive_status()).message()),
+              testing::HasSubstr("etcd is down"));
+}
+
 TEST_F(ClusterStatusTest, ASlowServerLowersTheBatchSizeOnce) {
   for (const Position position : {0, 1}) leader.slow.insert(position);
   down_servers = {1};
