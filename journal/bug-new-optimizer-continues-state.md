@@ -14,3 +14,6 @@
   another rank's initial checkpoint creates an empty state. Trainers that were all created before the state share it as before.
   It costs one catalog read per table and optimizer, and one lookup per step on a state that existed but was empty. An independent trainer that starts late needs `continue_state=True`.
   Test: `test_optimizer_of_a_new_trainer_starts_from_zeros_or_raises`.
+- **Resets:** An independent tester (a model) reset an optimizer by loading a new one's state dict, or by clearing `state`, and got -0.2227 instead of -0.1284. A cleared state
+  now counts as a new optimizer. A new optimizer's entries raise where they would show another's state, and pass its check on to an optimizer that adopts them.
+  Test: `test_reset_optimizer_starts_from_zeros_or_raises`.

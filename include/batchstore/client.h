@@ -160,6 +160,8 @@ struct TableWrite {
   OptimizerStep step;  // For kGradient.
   std::optional<Table>
       optimizer_state;  // For kGradient, except with kSgd: table.open_optimizer_state(step.kind).
+  // For kPut on Adam's state: bits 0, 1 and 2 keep the stored m, v and t. Servers of 0.5.0 ignore it.
+  uint8_t kept_state_parts = 0;
 };
 
 struct TableSnapshot {

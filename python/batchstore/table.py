@@ -61,6 +61,7 @@ class NativeRequest(NamedTuple):
     kind: CallKind
     step: _native.OptimizerStep | None
     optimizer_state: _native.Table | None = None
+    kept_state_parts: int = 0
 
 
 class Table:
@@ -294,6 +295,11 @@ class Table:
         return NativeRequest(
             self._get_native_table(), ids, buffer, versions, kind, convert_step(step) if step else None
         )
+
+    def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:
+        """Like put on an optimizer state. `kept_parts` is TableWrite::kept_state_parts."""
+        request = self._prepare_write(CallKind.put, convert_ids(ids), "rows", rows)
+        self._write_rows(request._replace(kept_state_parts=kept_parts), None)
 
     def _write_rows(
         self, request: NativeRequest, timeout: float | None, expected_version: int = 0

@@ -17,6 +17,7 @@ constexpr size_t kVersionsField = 3;
 constexpr size_t kKindField = 4;
 constexpr size_t kStepField = 5;
 constexpr size_t kOptimizerStateField = 6;
+constexpr size_t kKeptStatePartsField = 7;
 
 // Afterwards, Client::enqueue_writes need not read the catalog.
 void check_id_range_interruptibly(const TableWrite& write, Duration timeout) {
@@ -57,6 +58,7 @@ TableWrite BufferedOperation::retain_write(nb::handle request) {
       nb::cast<Table>(request[kTableField]), kind == CallKind::kAdd ? WriteType::kAdd : WriteType::kPut,
       retain_buffer<const int64_t>(request[kIdsField]), retain_buffer<const std::byte>(request[kValuesField]),
       retain_buffer<uint64_t>(request[kVersionsField])};
+  write.kept_state_parts = nb::cast<uint8_t>(request[kKeptStatePartsField]);
   if (kind != CallKind::kGradient) return write;
   write.type = WriteType::kGradient;
   write.step = nb::cast<OptimizerStep>(request[kStepField]);

@@ -183,7 +183,13 @@ bool apply_row_update(const TableOptions& table, const RowUpdate& update, uint64
                     has_state_of(OptimizerKind::kAdamWithoutStepCount)));
   if (update.replaces_state) {
     if (!is_all_finite(get_gradient_type(table.data_type), input)) return false;
-    std::ranges::copy(input, state.begin());
+    const size_t part_bytes = get_update_bytes(table, {});
+    uint64_t kept_parts = update.step.step_number - 1;
+    for (size_t offset = 0; offset < state.size(); offset += part_bytes, kept_parts >>= 1U) {
+      if ((kept_parts & 1U) != 0) continue;
+      std::ranges::copy(input.subspan(offset, std::min(part_bytes, state.size() - offset)),
+                        state.subspan(offset).begin());
+    }
     return true;
   }
   return visit_float_format(table.data_type, [&]<typename Format>(Format) {

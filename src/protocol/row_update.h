@@ -23,6 +23,14 @@ struct RowUpdate {
                     step.beta2, step.step_number, step.stochastic_rounding, state_table, replaces_state)
 };
 
+// Bit i of `kept_parts` keeps the stored elements whose index, divided by the parent's dimension, is i. It is
+// sent as step.step_number - 1, which servers of 0.5.0 ignore in a replacement.
+inline RowUpdate make_state_replacement(OptimizerKind kind, TableId state_table, uint8_t kept_parts) {
+  return {.step = {.kind = kind, .step_number = uint64_t{kept_parts} + 1},
+          .state_table = state_table,
+          .replaces_state = true};
+}
+
 std::string_view get_optimizer_name(OptimizerKind kind);
 
 // Returns the options of the state table. Its dimension is 0 for kSgd.

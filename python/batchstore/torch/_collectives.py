@@ -60,7 +60,8 @@ class CollectiveCounts:
 
     def can_other_ranks_be_reading(self) -> bool:
         """Whether no collective has followed this rank's last lookup or step."""
-        return self.is_synchronous and count_ranks() > 1 and count_collectives() == self._at_last_use
+        is_replica = count_ranks() > 1 and (self.is_synchronous or not self._is_independent)
+        return is_replica and count_collectives() == self._at_last_use
 
     def has_collective_since_gradient_began(self) -> bool:
         return count_collectives() not in (0, self._at_gradient)

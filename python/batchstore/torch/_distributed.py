@@ -265,7 +265,7 @@ def join_data_parallel() -> None:
     handles = [parameter.register_post_accumulate_grad_hook(hook) for parameter in dense_parameters]
     for weight in averaged_weights:
         weight.parallel_model = weakref.ref(model)
-        weight.collective_counts.is_synchronous = True
+        weight.join_group(model.process_group)
         with weight.require_gradient():
             handles.append(weight.register_post_accumulate_grad_hook(hook))
     weakref.finalize(model, lambda: [handle.remove() for handle in handles])

@@ -14,7 +14,7 @@ from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
 from batchstore.table_requests import Lookup
 from batchstore.torch._distributed import record_collective_count
 from batchstore.torch._version import disable_compilation, is_capturing_cuda_graph
-from batchstore.torch._weight import TableWeight
+from batchstore.torch._weight import TableWeight, check_replicas
 
 _MAX_RECORDED_WRITE_COUNT = 32
 
@@ -159,6 +159,7 @@ class PrefetchedInput:
         rows = self._reads.wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
             rows[index] = rows[index].index_copy(0, indices, new_rows)
+        check_replicas(weights)
         for input in self.inputs:  # Compiled graphs read them.
             if input.is_cuda:
                 input.record_stream(torch.cuda.current_stream(input.device))

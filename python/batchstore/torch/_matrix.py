@@ -11,13 +11,14 @@ import torch
 from batchstore._arrays import get_torch_dtype
 from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
+from batchstore.torch._inherited_state import InheritedState, make_foreign_state_error
 from batchstore.torch._memory import has_memory_for_copy, record_copy
-from batchstore.torch._rank_lock import hold_rank_lock
 
 if TYPE_CHECKING:
     from batchstore.torch._weight import TableWeight
 
 _CHUNK_ELEMENT_COUNT = 2**20  # Keeps each call far below the client's timeout.
+_ALL_STATE_PARTS = 0b111  # Adam's m, v and t.
 
 
 def find_changed_rows(old_rows: torch.Tensor, new_rows: torch.Tensor) -> torch.Tensor:
@@ -50,7 +51,8 @@ class TableMatrix:
         self.shape: tuple[int, ...] = tuple(weight.shape)
         self.dtype: torch.dtype = weight.dtype
         self.part_name = "rows"
-        self.replacement = threading.Event()  # Set by a load that replaces this tensor in a torch optimizer.
+        self.inherited_state: InheritedState | None = None  # Of the optimizer whose entry this is.
+        self.replacement = weight.replacement  # Set once a local tensor would no longer alias these values.
 
     def __deepcopy__(self, memo: object) -> "TableMatrix":
         """torch.distributed.checkpoint copies the attributes of each tensor that it stages."""
@@ -75,9 +77,13 @@ class TableMatrix:
     def check_not_replaced(self) -> None:
         if self.replacement.is_set():
             raise UnsupportedOperationError(
-                f"load_state_dict has overwritten the {self.part_name} of table {self._table.name!r}, to "
-                "which this entry referred. To keep an optimizer's state dict across a load, deepcopy it."
+                f"this view is outdated: a load, a conversion or Adam's first step has replaced the "
+                f"{self.part_name} of table "
+                f"{self._table.name!r}. To keep a state dict across that, deepcopy it first."
             )
+
+    def check_not_inherited(self, first_id: int, rows: torch.Tensor) -> None:
+        """Raises if `rows`, a result of read_rows, hold a state that their optimizer must not use."""
 
     def read_rows(self, first_id: int, row_count: int) -> torch.Tensor:
         """Raises UnsupportedOperationError if the rows cannot all be read, or would not fit in memory."""
@@ -115,8 +121,13 @@ class TableMatrix:
         self.check_not_replaced()
         if len(ids):
             self._check_no_pending_read()
+            self.weight.replica.begin_write(self)
             for chunk_ids, chunk in _split_rows(ids, rows):
                 self._put_chunk(chunk_ids, chunk.cpu())
+            self.expect_rows(ids, rows)
+
+    def expect_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
+        self.weight.replica.expect_rows(self, _split_rows(ids, rows))
 
     def _check_no_pending_read(self) -> None:
         counts = self.weight.collective_counts
@@ -145,8 +156,10 @@ class TableMatrix:
         self.weight.record_write(ids.numpy())  # Another rank may have stored the same rows already.
         with contextlib.suppress(UnwrittenRowError):
             rounded_rows = rows.to(get_torch_dtype(table.dtype)).to(self.dtype)
-            is_changed = find_changed_rows(self._get_chunk(ids), rounded_rows)
+            is_changed = find_changed_rows(old_rows := self._get_chunk(ids), rounded_rows)
             ids, rows = ids[is_changed], rows[is_changed]
+            if self.weight.requires_grad:
+                self.weight.replica.log_write(self, ids, old_rows[is_changed], rows)
         if not len(ids):
             return
         if not self.weight.requires_grad:
@@ -154,6 +167,7 @@ class TableMatrix:
                 f"the new values differ from table {table.name!r} in row {ids[0]}, and a frozen module "
                 "never writes. To overwrite the table, call requires_grad_() on the module first."
             )
+        self.weight.invalidate_detached_views()
         table.put(ids, rows)
 
 
@@ -192,6 +206,7 @@ class StateMatrix(TableMatrix):
         self.shape = (weight.shape[0], width)
         self.dtype = torch.promote_types(get_torch_dtype(weight.table.dtype), torch.float32)
         self.part_name = f"{kind} state from column {first_column}"
+        self.replacement = threading.Event()
         self._kind, self.initial_value = kind, initial_value
         self._columns = slice(first_column, first_column + width)
 
@@ -212,6 +227,12 @@ class StateMatrix(TableMatrix):
         if len(ids) == self.shape[0]:
             self._record_load()
 
+    def check_not_inherited(self, first_id: int, rows: torch.Tensor) -> None:
+        if self.inherited_state and self.inherited_state.state is not None:
+            ids = (rows != self.initial_value).any(dim=1).nonzero()[:, 0] + first_id
+            if self.inherited_state.shows_inherited_rows(ids.tolist()):
+                raise make_foreign_state_error(self._table, self._kind)
+
     def _record_load(self) -> None:
         for optimizer in self.weight.optimizers:
             if optimizer.kind == self._kind:
@@ -222,16 +243,17 @@ class StateMatrix(TableMatrix):
 
 
 def _put_state_parts(table: Table, ids: torch.Tensor, parts: dict[StateMatrix, torch.Tensor]) -> None:
-    """A put rewrites the columns outside `parts` too, so no other rank may change them after the get."""
-    is_partial = sum(matrix.shape[1] for matrix in parts) < table.dim
-    with hold_rank_lock(str(table.creation_id)) if is_partial else contextlib.nullcontext():
-        stored_rows, is_changed = table.get(ids), torch.zeros_like(ids, dtype=torch.bool)
-        for matrix, source in parts.items():
-            rows, columns = source.to(matrix.dtype), stored_rows[:, matrix._columns]
-            is_changed |= find_changed_rows(columns + matrix.initial_value, rows)
-            columns.copy_(rows - matrix.initial_value)
-        if is_changed.any():
-            table.put(ids[is_changed], stored_rows[is_changed])
+    """Each row's primary keeps the columns outside `parts`. Servers of 0.5.0 store the whole row."""
+    stored_rows, is_changed = table.get(ids), torch.zeros_like(ids, dtype=torch.bool)
+    for matrix, source in parts.items():
+        rows, columns = source.to(matrix.dtype), stored_rows[:, matrix._columns]
+        mask = find_changed_rows(old_rows := columns + matrix.initial_value, rows)
+        matrix.weight.replica.log_write(matrix, ids[mask], old_rows[mask], rows[mask])
+        is_changed |= mask
+        columns.copy_(rows - matrix.initial_value)
+    if is_changed.any():
+        written_parts = sum(1 << (matrix._columns.start // matrix.weight.shape[1]) for matrix in parts)
+        table._put_state_parts(ids[is_changed], stored_rows[is_changed], _ALL_STATE_PARTS - written_parts)
     next(iter(parts)).weight.record_write(ids.numpy())
 
 
@@ -239,12 +261,14 @@ def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:
     """Stores all rows of several `parts` of one optimizer state, with one put per row."""
     for matrix in parts:
         matrix._check_no_pending_read()
+        matrix.weight.replica.begin_write(matrix)
     widest = max(parts, key=lambda matrix: matrix.shape[1])
     for ids, _ in _split_rows(torch.arange(widest.shape[0], device="cpu"), parts[widest]):
         id_range = slice(int(ids[0]), int(ids[-1]) + 1)
         chunks = {matrix: rows[id_range].to("cpu", copy=True) for matrix, rows in parts.items()}
         _put_state_parts(widest.open_table(), ids, chunks)
-    for matrix in parts:
+    for matrix, rows in parts.items():
+        matrix.expect_rows(torch.arange(len(rows), device="cpu"), rows)
         matrix._record_load()
 
 

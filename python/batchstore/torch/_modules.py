@@ -190,7 +190,9 @@ class TableModule(torch.nn.Module):
             and entry is not weight
             and (view := self._make_entry()).check_source(key, entry)
         ):
-            view.copy_(entry.detach())
+            if metadata.get("assign_to_params_buffers") and not view.is_alias_of(entry):
+                weight.detach_views()
+            self._make_entry().copy_(entry.detach())
 
 
 def _fetch_for_compiler(

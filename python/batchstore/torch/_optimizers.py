@@ -15,7 +15,7 @@ from batchstore.errors import InvalidArgumentError, NotFoundError, UnsupportedOp
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
 from batchstore.table_requests import Gradient
-from batchstore.torch._inherited_state import InheritedState, find_inherited_state
+from batchstore.torch._inherited_state import InheritedState, find_stored_state, make_foreign_state_error
 from batchstore.torch._matrix import (
     MomentMatrix,
     StateMatrix,
@@ -113,14 +113,7 @@ class _StatefulOptimizer(TableOptimizer):
 
     @cached_property
     def _inherited_states(self) -> dict[TableWeight, InheritedState]:
-        """A load removes the weight's entry."""
         return {}
-
-    def add_param_group(self, param_group: Group) -> None:
-        super().add_param_group(param_group)
-        for group, weight in () if self._continues_state else list_weights(self):
-            if group is self.param_groups[-1] and (state := find_inherited_state(weight.table, self.kind)):
-                self._inherited_states[weight] = state
 
     def _get_state_width(self, weight: TableWeight) -> int:
         return int(weight.shape[1])
@@ -135,6 +128,10 @@ class _StatefulOptimizer(TableOptimizer):
         }
 
     def _initialize_state(self, group: Group, weight: TableWeight) -> None:
+        if "step" not in self.state[weight]:  # The optimizer is new, or its state was cleared.
+            stored_state = None if self._continues_state else find_stored_state(weight.table, self.kind)
+            self._inherited_states[weight] = InheritedState(stored_state)
+            self._empty_step_counts[weight] = 0
         super()._initialize_state(group, weight)
         state = self.state[weight]
         has_state = state["step"] or self._empty_step_counts[weight] is None
@@ -148,11 +145,21 @@ class _StatefulOptimizer(TableOptimizer):
 
     def _set_views(self, weight: TableWeight, views: dict[str, TableView]) -> None:
         self.state[weight].update(views)
-        self._exported_matrices.update(view._matrix for view in views.values())
+        for view in views.values():
+            self._exported_matrices.add(view._matrix)
+            view._matrix.inherited_state = self._inherited_states.get(weight)
+
+    def _take_inherited_state(self, weight: TableWeight, entry: Any) -> None:
+        """In torch, the entry of another new optimizer would hold zeros, whatever the table stores."""
+        state = entry._matrix.inherited_state if isinstance(entry, TableView) else None
+        if state and state.state is not None:
+            self._inherited_states[weight] = state
 
     def _validate_state(self) -> None:
         for group, weight in list_weights(self):
             state = self.state[weight]
+            for entry in state.values():
+                self._take_inherited_state(weight, entry)
             replaced_names = [
                 name
                 for name in state.keys() & {*self.state_names, _ROW_STEP}
@@ -187,6 +194,15 @@ class _StatefulOptimizer(TableOptimizer):
             weight.stepped_ids[self.kind] = ids
         if inherited_state := self._inherited_states.get(weight):
             inherited_state.record_step(ids.tolist())
+        for other in weight.optimizers if len(ids) else ():
+            if (
+                other.kind == self.kind
+                and not other._continues_state
+                and other._empty_step_counts[weight] is not None
+            ):
+                other._inherited_states.setdefault(
+                    weight, InheritedState(None)
+                ).state = self._state_tables.get(weight)
 
     def _would_use_foreign_state(self, group: Group, weight: TableWeight) -> bool:
         """A torch optimizer would start from zeros, and lr_decay needs the count of the stored steps."""
@@ -198,14 +214,12 @@ class _StatefulOptimizer(TableOptimizer):
         return state is not None and state.has_inherited_rows(_list_gradient_ids(weight))
 
     def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
+        for name in self.state_names if weight.replica.has_changes() else ():
+            weight.replica.check_rows(self._make_views(group, weight)[name]._matrix)
         if self._empty_step_counts[weight] not in (None, int(self.state[weight]["step"])):
             self._adopt_stored_state(weight)  # The step count was loaded in place.
         if not self._continues_state and self._would_use_foreign_state(group, weight):
-            raise UnsupportedOperationError(
-                f"table {weight.table.name!r} has the {self.kind} state of another optimizer. Resume it "
-                f"with load_state_dict, reset the state with table.drop_optimizer_state({self.kind!r}), "
-                "or pass continue_state=True to share it, as independent trainers do."
-            )
+            raise make_foreign_state_error(weight.table, self.kind)
 
     @cached_property
     def _state_tables(self) -> dict[TableWeight, Table]:
@@ -263,7 +277,9 @@ class _StatefulOptimizer(TableOptimizer):
 
         def extract_rows(_: object, saved_dict: dict[str, Any]) -> dict[str, Any]:
             saved_dict = self._extract_rows(saved_dict, copies)
-            for _view, entry in copies:
+            for view, entry in copies:
+                if view.is_alias_of(entry):
+                    self._take_inherited_state(view._matrix.weight, entry)
                 if isinstance(entry, TableView):
                     entry._matrix.check_not_replaced()
             old_matrices.extend(self._exported_matrices)
@@ -296,7 +312,8 @@ class _StatefulOptimizer(TableOptimizer):
 
     def _adopt_stored_state(self, weight: TableWeight) -> None:
         self._empty_step_counts[weight] = None
-        self._inherited_states.pop(weight, None)
+        if inherited_state := self._inherited_states.get(weight):
+            inherited_state.state = None
 
     def _record_loaded_step(self, weight: TableWeight) -> None:
         if self.state[weight]["step"]:
@@ -446,13 +463,23 @@ class SparseAdam(_StatefulOptimizer):
             state[_COUNTED_STEP] = _convert_count(state.get(_COUNTED_STEP, state["step"]))
 
     @cached_property
+    def _initial_matrices(self) -> weakref.WeakSet[TableMatrix]:
+        """Those of the state dicts from before the first step, which are empty in torch."""
+        return weakref.WeakSet()
+
+    @cached_property
     def _last_counts(self) -> dict[TableWeight, tuple[int, int]]:
         """The id of a row of the last step, and this optimizer's step count then."""
         return {}
 
     def _record_step(self, weight: TableWeight, ids: NDArray[np.int64]) -> None:
-        super()._record_step(weight, ids)
         state = self.state[weight]
+        if len(ids) and self._empty_step_counts[weight] is not None:
+            present = {each._matrix for each in state.values() if isinstance(each, TableView)}
+            for matrix in self._initial_matrices:
+                if matrix.weight is weight and matrix not in present:
+                    matrix.replacement.set()
+        super()._record_step(weight, ids)
         state[_COUNTED_STEP] = _convert_count(max(state["step"], state.get(_COUNTED_STEP, 0)))
         if len(ids):
             self._last_counts[weight] = int(ids[0]), state["step"]
@@ -520,6 +547,11 @@ class SparseAdam(_StatefulOptimizer):
         for key, state in state_dict.get("state", {}).items():
             if id(state) in initial_state_ids:
                 state_dict["state"][key] = dict(state)
+        for weight, state in self.state.items():
+            if self._empty_step_counts[weight] == 0:
+                self._initial_matrices.update(
+                    each._matrix for each in state.values() if isinstance(each, TableView)
+                )
         return state_dict
 
     def _list_copies(
@@ -528,7 +560,15 @@ class SparseAdam(_StatefulOptimizer):
         has_counts = _ROW_STEP in state and state.get("step", 0) >= float(state.get(_COUNTED_STEP, 0))
         if "exp_avg" in state and not has_counts:  # _record_loaded_step resets the counts.
             state = state | {_ROW_STEP: TableView(StepCountMatrix(weight), weight.device)}
-        is_reset = not state.get("step") and self.state[weight].get("step")
+        is_reset = not state.get("step") and (
+            self.state[weight].get("step")
+            or any(
+                isinstance(each, TableView)
+                and each._matrix.replacement.is_set()
+                and each._matrix in self._initial_matrices
+                for each in state.values()
+            )
+        )
         return [
             (view, torch.zeros(()) if is_reset and view.is_alias_of(entry) else entry)
             for view, entry in super()._list_copies(group, weight, state)

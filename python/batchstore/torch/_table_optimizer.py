@@ -26,8 +26,9 @@ from batchstore.torch._distributed import (
     find_process_group,
     wait_for_all_writes,
 )
+from batchstore.torch._replica import fetch_changes
 from batchstore.torch._version import disable_compilation
-from batchstore.torch._weight import TableWeight
+from batchstore.torch._weight import TableWeight, check_replicas
 
 Group = dict[str, Any]
 
@@ -55,6 +56,10 @@ def _collect_gradients(weights: list[TableWeight]) -> dict[TableWeight, torch.Te
     weights_by_table: dict[tuple[object, int], TableWeight] = {}
     for weight, gradient in gradients.items():
         table = weight.table
+        if gradient.is_sparse and gradient.sparse_dim() != 1 and not gradient._nnz():
+            gradient.sparse_resize_and_clear_(
+                gradient.shape, 1, 1
+            )  # zero_ of PyTorch 1.13 changes sparse_dim.
         if not gradient.is_sparse or gradient.sparse_dim() != 1:
             raise UnsupportedOperationError(
                 f"the gradient of table {table.name!r} must be sparse in its rows only"
@@ -211,7 +216,9 @@ class TableOptimizer(torch.optim.Optimizer):
                 ids_by_weight = {}
             raise
         finally:
+            fetch_changes(weight.replica for weight in ids_by_weight)
             for weight, ids in ids_by_weight.items():
+                weight.replica.end_step()
                 weight.record_write(ids)
                 self._record_step(weight, ids)
                 if weight.deferred_zero_grad:
@@ -225,9 +232,12 @@ class TableOptimizer(torch.optim.Optimizer):
         devices: dict[Any, torch.device] = {}
         for weight, process_group in process_groups.items():
             devices.setdefault(process_group, weight.device)
-            weight.collective_counts.is_synchronous = True
+            if not weight.collective_counts.is_synchronous:
+                weight.join_group(process_group)
         try:
+            check_replicas(weights)
             for group, weight in entries:
+                weight.replica.begin_step()
                 if weight.deferred_zero_grad:
                     weight.deferred_zero_grad.begin_step(weight)
                 if weight in sparse_gradients:
@@ -250,6 +260,7 @@ class TableOptimizer(torch.optim.Optimizer):
             for group, weight in entries:
                 if weight not in gradients:
                     continue
+                weight.invalidate_detached_views()
                 ids, values = gradients[weight]
                 if process_group := process_groups.get(weight):
                     share = slice(process_group.rank(), None, process_group.size())

@@ -11,6 +11,8 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 HAS_EXTENSION_API: bool = torch.__version__ >= "2.4"
 """Custom operators, and hooks on optimizers and on accumulated gradients."""
 
+_HAS_DATA_ACCESS_ERRORS = hasattr(torch._C, "_set_storage_data_ptr_access_error_msg")
+
 
 def disable_compilation(function: Function) -> Function:
     """Keeps torch.compile out of `function`. Unlike torch.compiler.disable, it imports Dynamo lazily."""
@@ -36,6 +38,13 @@ def is_in_torch_save() -> bool:
 
 def get_storage(tensor: torch.Tensor) -> Any:
     return tensor.untyped_storage() if torch.__version__ >= "2" else tensor.storage()
+
+
+def forbid_data_access(tensor: torch.Tensor, message: str) -> None:
+    """After `other.data = tensor`, kernels on `other` raise `message` and do not read a null pointer."""
+    if _HAS_DATA_ACCESS_ERRORS:
+        with torch._C.DisableTorchFunction():
+            torch._C._set_storage_data_ptr_access_error_msg(torch._C._storage_address(tensor), message)
 
 
 def count_ranks() -> int:

@@ -10,7 +10,8 @@ from torch.utils._pytree import tree_flatten, tree_map
 from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._matrix import ReinterpretedMatrix, StateMatrix, TableMatrix, find_changed_rows
 from batchstore.torch._raw_copy import RawCopy
-from batchstore.torch._version import count_ranks
+from batchstore.torch._replica import fetch_changes
+from batchstore.torch._version import count_ranks, find_method_call, forbid_data_access
 
 
 def _list_written_views(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> list["TableView"]:
@@ -44,6 +45,7 @@ class TableView(torch.Tensor):
             )
 
     def __init__(self, matrix: TableMatrix, *_: object) -> None:
+        forbid_data_access(self, "a view of a batchstore table has no memory; assign its clone() to .data")
         self._matrix = matrix
         self._buffer: tuple[torch.Tensor, RawCopy] | None = None  # Of the rows that it spans.
 
@@ -79,7 +81,9 @@ class TableView(torch.Tensor):
             return super().to(*arguments, **options)
         is_copy = options.pop("copy", False)
         device, dtype, *_ = torch._C._nn._parse_to(*arguments, **options)
-        if is_copy or dtype is not None:
+        # A torch optimizer casts the state that it loads, and must not train the table's.
+        is_loaded = dtype is not None and find_method_call(torch.optim.Optimizer, "load_state_dict")
+        if is_copy or is_loaded or dtype not in (None, self.dtype):
             return self._read_elements().to(device or self.device, dtype)
         device = torch.empty(0, device=device or self.device).device  # With its index.
         if device != self.device and device == self._matrix.weight.device:
@@ -183,7 +187,12 @@ class TableView(torch.Tensor):
         if is_operand:
             self._matrix.weight.collective_counts.record_view_read(self._matrix.part_name)
         ids = self._get_id_range()
-        return self._matrix.read_rows(ids.start, len(ids))
+        rows, replica = self._matrix.read_rows(ids.start, len(ids)), self._matrix.weight.replica
+        if is_operand:
+            self._matrix.check_not_inherited(ids.start, rows)
+            fetch_changes([replica])
+            replica.check_rows(self._matrix)
+        return rows
 
     def _select_elements(self, rows: torch.Tensor) -> torch.Tensor:
         return rows.as_strided(self.shape, self.stride(), self.storage_offset() % self._matrix.shape[1])
@@ -248,6 +257,8 @@ class TableView(torch.Tensor):
 
     def _overwrite_rows(self, source: torch.Tensor) -> torch.Tensor:
         """Unlike other operations, needs neither a copy of the table nor rows that can be read."""
+        if isinstance(source, TableView):
+            source._matrix.check_not_replaced()
         if not self.is_alias_of(source):
             rows = source._read_elements() if isinstance(source, TableView) else source.detach()
             self._matrix.write_rows(torch.arange(len(self), device="cpu"), rows.expand(self.shape))
@@ -267,6 +278,8 @@ class TableView(torch.Tensor):
         for key, old_view_rows in old_rows.items():
             new_rows = rows[key].cpu()
             indices = find_changed_rows(old_view_rows, new_rows).nonzero()[:, 0]
-            views[key]._matrix.write_rows(indices + views[key]._get_id_range().start, new_rows[indices])
+            ids = torch.arange(len(new_rows), device="cpu") + views[key]._get_id_range().start
+            views[key]._matrix.write_rows(ids[indices], new_rows[indices])
+            views[key]._matrix.expect_rows(ids, new_rows)  # Another rank may have changed the others.
         originals = {id(copies[key]): views[key] for key in old_rows}
         return tree_map(lambda value: originals.get(id(value), value), result)

@@ -2,8 +2,9 @@
 
 import contextlib
 import gc
+import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -21,7 +22,8 @@ from batchstore.torch._dense_optimizer import DeferredZeroGrad, leave_dense_opti
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
 from batchstore.torch._matrix import TableMatrix
 from batchstore.torch._raw_copy import RawCopies
-from batchstore.torch._version import disable_compilation, is_in_torch_save
+from batchstore.torch._replica import Replica, fetch_changes
+from batchstore.torch._version import disable_compilation, forbid_data_access, is_in_torch_save
 from batchstore.torch._view import TableView
 
 _GRAD = torch.Tensor.grad
@@ -52,6 +54,7 @@ class TableWeight(torch.nn.Parameter):
             )
 
     def __init__(self, table: Table, save_rows: bool | None, *_: object) -> None:
+        forbid_data_access(self, "a TableWeight has no memory; assign its detach().clone() to .data")
         self.table = table
         self._initial_save_rows = save_rows
         self.modules: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -64,6 +67,9 @@ class TableWeight(torch.nn.Parameter):
         self.stepped_ids: dict[str, NDArray[np.int64]] = {}  # Of the last step, by the kind of its optimizer.
         self.parallel_model: weakref.ref[Any] | None = None  # The newest DistributedDataParallel around it.
         self.collective_counts = CollectiveCounts()
+        self.replica = Replica(table.creation_id)
+        self.replacement = threading.Event()  # That of new views. See TableMatrix.
+        self._pending_replacements: list[threading.Event] = []
         _weights[id(self)] = self
 
     def __repr__(self) -> str:
@@ -87,7 +93,7 @@ class TableWeight(torch.nn.Parameter):
 
     def reduce_to_handle(self) -> tuple[Any, ...]:
         tensor_options = self.shape, self.dtype, self.device, self.requires_grad
-        return TableWeight, (self.table, self.save_rows, *tensor_options)
+        return _rebuild_weight, (self._was_trainable, self.table, self.save_rows, *tensor_options)
 
     @property
     def save_rows(self) -> bool | None:
@@ -167,10 +173,21 @@ class TableWeight(torch.nn.Parameter):
         gradient = _GRAD.__get__(self)
         return gradient is not None and (not gradient.is_sparse or gradient._nnz() != 0)
 
+    def detach_views(self) -> None:
+        """A local weight would get new memory, so the existing views are valid only until the next write."""
+        self._pending_replacements.append(self.replacement)
+        self.replacement = threading.Event()
+
+    def invalidate_detached_views(self) -> None:
+        replacements, self._pending_replacements = self._pending_replacements, []
+        for replacement in replacements:
+            replacement.set()
+
     def convert_to(self, dtype: torch.dtype, device: torch.device) -> None:
         """Like Module.to on a local parameter, keeps this object, to which optimizers may refer."""
         if (dtype, device) == (self.dtype, self.device):
             return
+        self.detach_views()
         gradient, self.grad = self.grad, None
         torch.Tensor.data.__set__(
             self, TableWeight(self.table, self.save_rows, self.shape, dtype, device, False)
@@ -198,6 +215,12 @@ class TableWeight(torch.nn.Parameter):
         """Makes the prefetched inputs and raw copies of this table read `ids` again. Thread-safe."""
         notify_observers(self.table.creation_id, ids)
 
+    def join_group(self, group: Any) -> None:
+        """From now on, the ranks of `group` train this weight as replicas of one model."""
+        self.collective_counts.is_synchronous = True
+        previous, self.replica = self.replica, Replica(self.table.creation_id)
+        self.replica.join_group(group, previous)
+
     def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(
             f"{operation} needs the elements of a weight whose rows are in table {self.table.name!r}. "
@@ -219,8 +242,21 @@ class TableWeight(torch.nn.Parameter):
         raise weight.make_error(str(func))
 
 
+def _rebuild_weight(was_trainable: bool, *arguments: Any) -> TableWeight:
+    weight = TableWeight(*arguments)
+    weight._was_trainable = was_trainable
+    return weight
+
+
 # multiprocessing shares a local weight's memory with the other process, which a handle matches.
 ForkingPickler.register(TableWeight, TableWeight.reduce_to_handle)
+
+
+def check_replicas(weights: Sequence[TableWeight]) -> None:
+    fetch_changes(weight.replica for weight in weights if weight._was_trainable)
+    for weight in weights:
+        if weight.replica.has_changes():
+            weight.replica.check_rows(TableMatrix(weight, is_writable=False))
 
 
 def _find_trainable_weight(table: Table) -> TableWeight | None:

@@ -106,7 +106,7 @@ CallPart make_write_part(const TableWrite& write) {
   const Table::State& table = write.table.get_state();
   std::optional<RowUpdate> update;
   if (const std::shared_ptr<const TableSpec> spec = table.binding->get_spec(); spec->parent_id != 0) {
-    update = {.step = {.kind = spec->optimizer}, .state_table = spec->id, .replaces_state = true};
+    update = make_state_replacement(spec->optimizer, spec->id, write.kept_state_parts);
   } else if (write.type == WriteType::kGradient) {
     update = {write.step,
               write.optimizer_state ? write.optimizer_state->get_state().binding->get_spec()->id : 0};

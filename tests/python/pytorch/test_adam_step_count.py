@@ -70,3 +70,14 @@ def test_step_lowered_after_a_load_into_a_bfloat16_module_takes_effect(table):
     optimizer.state[module.weight]["step"] = 1003  # In bfloat16, it equals 1005.
     step_row(module, optimizer)
     assert table.open_optimizer_state("adam").get(0)[-1] == 1004
+
+
+def test_initial_state_dict_does_not_show_later_steps(create_table):
+    module = Embedding(table := create_table(), freeze=False)
+    initial = (optimizer := SparseAdam(module)).state_dict()
+    step_row(module, optimizer)
+    with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
+        copy.deepcopy(initial)
+    for _ in range(2):
+        optimizer.load_state_dict(initial)
+    assert not table.open_optimizer_state("adam").get(0).any()

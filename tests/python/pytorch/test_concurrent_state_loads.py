@@ -1,10 +1,7 @@
 """Adam's entries share a stored row, so a write of one must not revert a concurrent write of another."""
 
-import contextlib
-import datetime
 from unittest import mock
 
-import pytest
 import torch
 from batchstore import Table
 from batchstore.torch import Embedding, SparseAdam
@@ -17,26 +14,27 @@ def test_load_state_dict_puts_only_rows_of_the_checkpoint(table):
     """Thus any interleaving of the loads of independent trainers stores the checkpoint."""
     optimizer = SparseAdam(Embedding(table, freeze=False))
     saved = optimizer.state_dict() | {"state": {0: ENTRIES | {"step": 1}}}
-    with mock.patch.object(Table, "put", autospec=True, side_effect=Table.put) as put:
+    with mock.patch.object(
+        Table, "_put_state_parts", autospec=True, side_effect=Table._put_state_parts
+    ) as put:
         optimizer.load_state_dict(saved)
+    assert put.called
     assert all((call.args[2] == 1).all() for call in put.call_args_list)
     assert (table.open_optimizer_state("adam").get(ALL_IDS) == 1).all()
 
 
 def check_concurrent_copies(rank, table, store_path):
-    """Rank 0 delays its put until rank 1 has written the other moment, or has been blocked for 2 s."""
+    """Rank 0 delays its put until rank 1 has written the other moment."""
     module, store = Embedding(table, freeze=False), torch.distributed.FileStore(store_path, 2)
-    state, original_put = SparseAdam(module).state[module.weight], Table.put
-    timeout = 2 if torch.distributed.is_initialized() else 120  # Only the lock can block rank 1.
+    state, original_put = SparseAdam(module).state[module.weight], Table._put_state_parts
 
     def delay_put(*arguments):
         store.set("has_read", "1")
-        with contextlib.suppress(RuntimeError):
-            store.wait(["has_written"], datetime.timedelta(seconds=timeout))
+        store.wait(["has_written"])
         return original_put(*arguments)
 
     if rank == 0:
-        with mock.patch.object(Table, "put", delay_put):
+        with mock.patch.object(Table, "_put_state_parts", delay_put):
             state["exp_avg"].copy_(ENTRIES["exp_avg"])
     else:
         store.wait(["has_read"])
@@ -49,7 +47,6 @@ def test_in_place_loads_of_ranks_do_not_revert_each_other(table, tmp_path):
     assert (table.open_optimizer_state("adam").get(ALL_IDS)[:, :8] == 1).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="processes without a group share no lock")
 def test_in_place_loads_of_independent_processes_do_not_revert_each_other(table, tmp_path):
     torch.multiprocessing.spawn(check_concurrent_copies, (table, str(tmp_path / "events")), nprocs=2)
     assert (table.open_optimizer_state("adam").get(ALL_IDS)[:, :8] == 1).all()

@@ -1,5 +1,6 @@
 """Checkpoints hold all optimizer state, and no step silently uses a state that does not match its count."""
 
+import collections
 import copy
 import pickle
 
@@ -269,3 +270,31 @@ def test_state_dict_from_before_a_load_does_not_show_the_loaded_state(table, opt
         with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
             use_state_dict(second)
     torch.testing.assert_close(copy.deepcopy(optimizer.state_dict())["state"], first["state"])
+
+
+@pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
+@pytest.mark.parametrize("is_created_early", [False, True])
+@pytest.mark.parametrize(
+    "reset_optimizer",
+    [
+        lambda optimizer, new: optimizer.load_state_dict(new.state_dict()),
+        lambda optimizer, new: optimizer.load_state_dict(copy.deepcopy(new.state_dict())),
+        lambda optimizer, new: setattr(optimizer, "state", new.state),
+        lambda optimizer, _: optimizer.__setstate__({"state": collections.defaultdict(dict)}),
+        lambda optimizer, new: optimizer.__init__(new.param_groups[0]["params"], lr=1),
+    ],
+)
+def test_reset_optimizer_starts_from_zeros_or_raises(
+    create_table, optimizer_type, is_created_early, reset_optimizer
+):
+    module = Embedding(table := create_table(), freeze=False)
+    optimizer, new = optimizer_type(module, lr=1), optimizer_type(module, lr=1)
+    module(torch.tensor([0, 0, 0])).sum().backward()
+    optimizer.step()
+    try:
+        reset_optimizer(optimizer, new if is_created_early else optimizer_type(module, lr=1))
+        step_row(module, optimizer)
+        expected = -2
+    except UnsupportedOperationError:
+        expected = -1
+    assert table.get(0)[0] == pytest.approx(expected, abs=1e-4)

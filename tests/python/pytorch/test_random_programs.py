@@ -1,8 +1,9 @@
 """Seeded random sequences of training idioms, each run on a local weight and on a table.
 
-BATCHSTORE_PROGRAM_COUNT sets the number of programs.
+BATCHSTORE_PROGRAM_COUNT sets the number of programs, and BATCHSTORE_FIRST_PROGRAM the first seed.
 """
 
+import contextlib
 import copy
 import functools
 import io
@@ -15,13 +16,14 @@ from multiprocessing.reduction import ForkingPickler
 import batchstore.torch
 import pytest
 import torch
-from support.torch_models import TORCH_OPTIMIZERS, requires_torch_2
+from support.torch_models import TORCH_OPTIMIZERS
 from torch.testing import assert_close
 from torch.utils.checkpoint import checkpoint
 
-pytestmark = [requires_torch_2, pytest.mark.filterwarnings("ignore::UserWarning")]
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 ROW_COUNT, DIM, OPERATION_COUNT = 12, 3, 60
+IS_TORCH_2 = torch.__version__ >= "2.4"
 ALL_IDS = torch.arange(ROW_COUNT)
 OPTIMIZER_OPTIONS = {
     "SparseSGD": {},
@@ -55,12 +57,13 @@ class Program:
         options = OPTIMIZER_OPTIONS[name] | ({} if is_local else {"asynchronous": is_asynchronous})
         self.create_optimizer = functools.partial(optimizer_type, lr=0.02, **options)
         self.sparse_optimizer = self.create_optimizer([self.weight])
-        self.is_weight_shared = self.random.random() >= 0.5
+        self.is_weight_shared = self.random.random() >= 0.5 and IS_TORCH_2
         dense_module = self.model if self.is_weight_shared and not is_local else head
-        is_fused = self.random.random() < 0.5
-        self.dense_optimizer = torch.optim.AdamW(dense_module.parameters(), eps=1e-4, fused=is_fused)
-        self.scaler = torch.amp.GradScaler("cpu", init_scale=2**10)
+        options = {"fused": self.random.random() < 0.5} if IS_TORCH_2 else {}
+        self.dense_optimizer = torch.optim.AdamW(dense_module.parameters(), eps=1e-4, **options)
+        self.scaler = torch.amp.GradScaler("cpu", init_scale=2**10) if IS_TORCH_2 else None
         self.restore_checkpoint, self.prefetched_input, self.snapshot_name = None, None, None
+        self.array = None
 
     def choose_ids(self):
         return torch.tensor([self.random.choices(range(ROW_COUNT), k=3) for _ in range(2)])
@@ -72,7 +75,7 @@ class Program:
         loss = self.model.head.bias.square().sum()
         for _ in range(self.random.randint(1, 2)):
             module, ids = self.model[self.random.choice(["item", "history"])], self.choose_ids()
-            if self.random.random() < 0.3 and not self.is_local:
+            if self.random.random() < 0.3 and IS_TORCH_2 and not self.is_local:
                 module = torch.compile(module, backend="aot_eager", fullgraph=True, dynamic=False)
             scale = torch.ones((), dtype=torch.float64, requires_grad=True)
 
@@ -201,7 +204,7 @@ class Program:
         serialize = pickle.dumps if self.is_local else ForkingPickler.dumps
         parts = pickle.loads(serialize((self.model, self.sparse_optimizer, self.dense_optimizer)))
         self.model, self.sparse_optimizer, self.dense_optimizer = parts
-        self.weight, self.prefetched_input = self.model.item.weight, None
+        self.weight, self.prefetched_input, self.array = self.model.item.weight, None, None
         if not self.is_local:
             self.table = self.weight.table
 
@@ -227,13 +230,19 @@ class Program:
         entry.data_ptr()
         self.run_direct_write()
         entry.view(torch.int32)[self.random.randrange(ROW_COUNT), 2:4] = 0
-        return torch.empty(0, dtype=entry.dtype).set_(entry.untyped_storage()).clone()
+        return (
+            torch.empty(0, dtype=entry.dtype)
+            .set_(entry.untyped_storage() if IS_TORCH_2 else entry.storage())
+            .clone()
+        )
 
     def run_hooked_load(self):
         def reverse_rows(module, state_dict, *_):
             state_dict["weight"] = state_dict["weight"].flip(0)
 
-        with self.model.requires_grad_().item.register_load_state_dict_pre_hook(reverse_rows):
+        with self.model.requires_grad_().item._register_load_state_dict_pre_hook(
+            reverse_rows, with_module=True
+        ):
             self.model.item.load_state_dict(self.model.item.state_dict())
 
     def run_model_save(self):
@@ -255,7 +264,8 @@ class Program:
     def run_step_count_reset_in_checkpoint(self):
         saved = copy.deepcopy(self.sparse_optimizer.state_dict())
         for state in saved["state"].values():
-            state["step"] = state["step"] * 0
+            if "step" in state:
+                state["step"] = state["step"] * 0
         self.sparse_optimizer.load_state_dict(saved)
 
     def run_new_optimizer(self):
@@ -268,25 +278,98 @@ class Program:
             self.sparse_optimizer = self.create_optimizer([self.weight])
         self.sparse_optimizer.load_state_dict(saved)
 
+    def run_array_export(self):
+        array = self.weight.detach()[self.random.randrange(ROW_COUNT) :].numpy()
+        self.array = self.random.choice([array, array, None])
+
+    def run_pickled_checkpoint(self):
+        if not self.is_local:
+            with pytest.raises(batchstore.UnsupportedOperationError, match="pickled"):
+                pickle.dumps(self.model)
+
+    def compute_full_gradient(self):
+        self.model.requires_grad_().zero_grad()
+        self.model.item(ALL_IDS).sin().sum().backward()
+
+    def run_optimizer_restart(self):
+        """On the table, the new optimizer belongs to a new trainer."""
+        self.compute_full_gradient()
+        self.sparse_optimizer.step()
+        self.run_pickling()
+        options = {"lr_decay": 0} if "lr_decay" in self.sparse_optimizer.defaults else {}
+        self.sparse_optimizer = self.create_optimizer([self.weight], **options)
+        self.compute_full_gradient()
+        if not self.is_local and self.sparse_optimizer.kind != "sgd":
+            with pytest.raises(batchstore.UnsupportedOperationError, match="another optimizer"):
+                self.sparse_optimizer.step()
+            self.sparse_optimizer.load_state_dict(self.make_initial_state_dict())
+        self.sparse_optimizer.step()
+
+    def make_initial_state_dict(self):
+        saved, value = (
+            self.sparse_optimizer.state_dict(),
+            self.sparse_optimizer.defaults.get("initial_accumulator_value", 0),
+        )
+        state = {
+            name: 0 if name == "step" else torch.full_like(entry, value)
+            for name, entry in saved["state"][0].items()
+        }
+        return saved | {"state": {0: state}}
+
+    def run_lowered_step_without_saved_rows(self):
+        self.compute_full_gradient()
+        self.sparse_optimizer.step()
+        if not self.is_local and self.sparse_optimizer.kind == "adam":
+            module, optimizer = self.create_other_trainer(save_rows=False)
+            saved = self.sparse_optimizer.state_dict()
+            optimizer.load_state_dict(saved | {"state": {0: {"step": saved["state"][0]["step"]}}})
+            optimizer.state[module.weight]["step"] -= 1
+            module(ALL_IDS).sum().backward()
+            with pytest.raises(batchstore.UnsupportedOperationError, match="was lowered"):
+                optimizer.step()
+
+    def create_other_trainer(self, **options):
+        self.sparse_optimizer.flush()
+        module = batchstore.torch.Embedding(pickle.loads(pickle.dumps(self.table)), freeze=False, **options)
+        defaults = self.sparse_optimizer.defaults
+        return module, self.create_optimizer(
+            module, **{key: defaults[key] for key in defaults.keys() & {"initial_accumulator_value"}}
+        )
+
+    def run_in_place_load_of_other_trainer(self):
+        self.compute_full_gradient()
+        self.sparse_optimizer.step()
+        module, optimizer = (
+            (self.model.item, self.sparse_optimizer) if self.is_local else self.create_other_trainer()
+        )
+        for name in ("sum", self.random.choice(["exp_avg", "exp_avg_sq"])):
+            if (entry := optimizer.state.get(module.weight, {}).get(name)) is not None:
+                entry.copy_(torch.full((DIM,), 0.5 + self.random.random()))
+
     def get_observation(self):
         gradient = self.weight.grad
         return {
             "gradient": None if gradient is None else gradient.to_dense(),
             "rows": self.weight.detach().clone() if self.is_local else self.table.get(ALL_IDS),
+            "array": self.array,
             "head": copy.deepcopy(dict(self.model.head.state_dict())),
         }
 
 
 OPERATIONS = [name for name in vars(Program) if name.startswith("run_")]
 OPERATIONS += ["run_backward", "run_training_step", "run_one_optimizer"] * 2
+if not IS_TORCH_2:
+    OPERATIONS.remove("run_scaled_step")
+FIRST_SEED = int(os.environ.get("BATCHSTORE_FIRST_PROGRAM", "0"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("BATCHSTORE_PROGRAM_COUNT", "12")))
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("BATCHSTORE_PROGRAM_COUNT", "12"))))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_random_program_matches_torch(create_table, seed):
     table = create_table(ROW_COUNT, DIM, dtype="float64", unwritten_rows="random", initial_scale=1)
     programs = [Program(seed, table, is_local) for is_local in (True, False)]
     operations = random.Random(seed).choices(OPERATIONS, k=OPERATION_COUNT)
-    with torch._dynamo.config.patch(recompile_limit=64):
+    with torch._dynamo.config.patch(recompile_limit=64) if IS_TORCH_2 else contextlib.nullcontext():
         for index, operation in enumerate(operations, 1):
             expected, actual = (
                 {"result": getattr(program, operation)(), **program.get_observation()} for program in programs

@@ -10,7 +10,7 @@ import pytest
 import torch
 from batchstore import UnavailableError, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, EmbeddingBag, SparseSGD
-from support.torch_models import ALL_IDS, IDS, compare_with_local_model, run_steps
+from support.torch_models import ALL_IDS, IDS, compare_with_local_model, requires_torch_2, run_steps
 from torch.testing import assert_close
 
 
@@ -199,3 +199,35 @@ def test_lookup_raises_for_a_row_that_was_written_in_held_raw_memory(table):
     memory[7] = 0
     with pytest.raises(UnsupportedOperationError, match="did not reach table"):
         module(IDS)
+
+
+@requires_torch_2
+@pytest.mark.parametrize("get_source", [lambda module: module.weight, lambda module: module.weight.data])
+def test_local_weight_whose_data_is_a_table_raises(table, get_source):
+    local = torch.nn.Embedding(100, 4)
+    local.weight.data = get_source(Embedding(table))
+    with pytest.raises(RuntimeError, match="has no memory"):
+        local(IDS)
+
+
+@pytest.mark.parametrize("is_assigned", [False, pytest.param(True, marks=requires_torch_2)])
+def test_state_dict_does_not_follow_a_replaced_weight(table, is_assigned):
+    module, options = Embedding(table, freeze=False), {"assign": True} if is_assigned else {}
+    saved = module.state_dict()
+    if not is_assigned:
+        module.double().float()
+    assert_close(saved["weight"].clone(), table.get(ALL_IDS))
+    module.load_state_dict({"weight": torch.ones(100, 4)}, **options)
+    for use_state_dict in (module.load_state_dict, copy.deepcopy):
+        with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
+            use_state_dict(saved)
+    assert module.state_dict()["weight"].eq(1).all()
+
+
+def test_cast_of_a_state_entry_to_its_own_dtype_is_an_alias(table):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer("Adagrad"))
+        optimizer.state[model.embedding.weight]["sum"].to(torch.float32).zero_()
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(table, train_model)

@@ -74,6 +74,19 @@ TEST(RowUpdateTest, ReplacesOnlyTheState) {
   EXPECT_EQ(state, Floats{5});
 }
 
+TEST(RowUpdateTest, KeepsTheSelectedPartsOfAdamsState) {
+  Floats content = {1, 2};
+  Floats state = {1, 1, 1, 1, 1};
+  const auto replace_state = [&](uint8_t kept_parts, const Floats& input) {
+    return update_row(DataType::kFloat32, make_state_replacement(OptimizerKind::kAdam, 1, kept_parts), input,
+                      content, state);
+  };
+  EXPECT_TRUE(replace_state(0b101, {2, 3, 4, 5, 6}));
+  EXPECT_EQ(state, (Floats{1, 1, 4, 5, 1}));
+  EXPECT_TRUE(replace_state(0b010, {7, 8, 0, 0, 9}));
+  EXPECT_EQ(state, (Floats{7, 8, 4, 5, 9}));
+}
+
 // Returns the mean of 256 elements after 500 additions of `increment` to `start`.
 template <typename Format>
 float accumulate_increments(DataType data_type, float start, float increment, bool stochastic_rounding) {

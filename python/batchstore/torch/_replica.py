@@ -1,0 +1,185 @@
+"""Detects that another rank has overwritten rows which this rank's local replica would have kept.
+
+A load is no collective, so its rank appends the first row that it changes to a log in the group's store.
+"""
+
+import json
+import os
+import weakref
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import distributed
+
+from batchstore.errors import UnsupportedOperationError
+from batchstore.torch._raw_copy import compute_row_checksums
+from batchstore.torch._version import HAS_EXTENSION_API, count_ranks
+
+if TYPE_CHECKING:
+    from batchstore.torch._matrix import TableMatrix
+
+_BEFORE_JOIN = -1  # The step count of a write that preceded join_group.
+
+
+class _RowChange(NamedTuple):
+    creation_id: int
+    step_count: int
+    part_name: str
+    row_id: int
+    old_checksum: int
+    new_checksum: int
+
+
+class _ChangeLog:
+    def __init__(self, group: Any) -> None:
+        self.replicas: weakref.WeakSet[Replica] = weakref.WeakSet()
+        self._group, self._process_id = weakref.ref(group), os.getpid()
+        self._next_index, self._is_closed = 1, False
+
+    def _find_store(self) -> Any:
+        """Returns None after the group's destruction, and in a forked child, which shares the socket."""
+        entry = distributed.distributed_c10d._world.pg_map.get(self._group())
+        return entry[1] if entry and not self._is_closed and os.getpid() == self._process_id else None
+
+    def append_change(self, change: _RowChange) -> None:
+        if (store := self._find_store()) is not None:
+            store.set(f"batchstore/changes/{store.add('batchstore/changes', 1)}", json.dumps(change))
+
+    def fetch_changes(self) -> None:
+        store = self._find_store()
+        try:
+            while store is not None and store.check([f"batchstore/changes/{(index := self._next_index)}"]):
+                change = _RowChange(*json.loads(store.get(f"batchstore/changes/{index}")))
+                for replica in self.replicas:
+                    replica.record_change(change)
+                self._next_index = index + 1
+        except (
+            distributed.DistNetworkError
+        ):  # The store's rank has exited, and the others may still evaluate.
+            self._is_closed = True
+
+
+_logs: weakref.WeakKeyDictionary[Any, _ChangeLog] = weakref.WeakKeyDictionary()
+
+
+class Replica:
+    """What this rank expects of one weight and its optimizer state since the last synchronous step."""
+
+    def __init__(self, creation_id: int) -> None:
+        self.log: _ChangeLog | None = None
+        self._creation_id, self._step_count = creation_id, 0
+        self._changes: list[_RowChange] = []
+        # By the name of the part: the ascending ids and the checksums of each chunk that this rank wrote.
+        self._own_writes: dict[str, list[tuple[NDArray[np.int64], NDArray[np.uint32]]]] = defaultdict(list)
+        self._has_initial_rows = False
+        self._unlogged_parts: set[str] = set()
+        self._checked_rows: set[tuple[str, int]] = set()
+        self._diverged_parts: set[str] = set()
+
+    def join_group(self, group: Any, previous: "Replica") -> None:
+        """All ranks of `group` call it before the same collective, from which on their replicas are equal."""
+        if not HAS_EXTENSION_API:
+            return
+        self.log = _logs.setdefault(group, _ChangeLog(group))
+        self.log.replicas.add(self)
+        # DistributedDataParallel would broadcast the rows of rank 0, so those must be stored.
+        if (writes := previous._own_writes["rows"]) and group.rank() == 0:
+            self._own_writes["rows"], self._has_initial_rows = writes, True
+        elif writes:
+            row_id, checksum = (int(values[-1]) for values in writes[-1])
+            self.log.append_change(
+                _RowChange(self._creation_id, _BEFORE_JOIN, "rows", row_id, checksum, checksum)
+            )
+        self.log.fetch_changes()
+        self._changes = [change for change in self._changes if change.step_count == _BEFORE_JOIN]
+
+    def record_change(self, change: _RowChange) -> None:
+        if change.creation_id == self._creation_id and (
+            change.step_count != _BEFORE_JOIN or self._has_initial_rows
+        ):
+            self._changes.append(change)
+
+    def begin_write(self, matrix: "TableMatrix") -> None:
+        if self.log:
+            self.log.fetch_changes()  # Closes the log if its store has stopped.
+            self._unlogged_parts.add(matrix.part_name)
+
+    def expect_rows(self, matrix: "TableMatrix", chunks: Iterable[tuple[torch.Tensor, torch.Tensor]]) -> None:
+        """`chunks` are the ids and rows of a finished write, including those that it found stored already."""
+        if count_ranks() < 2:
+            return
+        writes = [
+            (ids.numpy(), compute_row_checksums(rows.to(matrix.dtype))) for ids, rows in chunks if len(ids)
+        ]
+        if sum(len(ids) for ids, _ in writes) == matrix.shape[0]:
+            self._own_writes[matrix.part_name].clear()
+            self._diverged_parts.discard(matrix.part_name)
+        self._own_writes[matrix.part_name] += writes
+
+    def log_write(
+        self, matrix: "TableMatrix", ids: torch.Tensor, old_rows: torch.Tensor, new_rows: torch.Tensor
+    ) -> None:
+        """Precedes each put of rows that differ."""
+        if self.log and len(ids) and matrix.part_name in self._unlogged_parts:
+            self._unlogged_parts.remove(matrix.part_name)
+            old, new = (
+                int(compute_row_checksums(rows[:1].to(matrix.dtype))[0]) for rows in (old_rows, new_rows)
+            )
+            self.log.append_change(
+                _RowChange(self._creation_id, self._step_count, matrix.part_name, int(ids[0]), old, new)
+            )
+
+    def _get_expected_checksum(self, first_change: _RowChange) -> int:
+        for ids, checksums in reversed(self._own_writes[first_change.part_name]):
+            if (index := ids.searchsorted(first_change.row_id)) < len(ids) and ids[
+                index
+            ] == first_change.row_id:
+                return int(checksums[index])
+        return first_change.old_checksum
+
+    def _find_unexpected_rows(self) -> dict[tuple[str, int], int]:
+        """Returns the expected checksum, by part name and id, of each row whose last change has another."""
+        changes_by_row = defaultdict(list)
+        for change in self._changes:
+            if max(change.step_count, 0) == self._step_count:
+                changes_by_row[change.part_name, change.row_id].append(change)
+        return {
+            key: expected
+            for key, changes in changes_by_row.items()
+            if (expected := self._get_expected_checksum(changes[0])) != changes[-1].new_checksum
+        }
+
+    def has_changes(self) -> bool:
+        return bool(self._changes or self._diverged_parts)
+
+    def check_rows(self, matrix: "TableMatrix") -> None:
+        """Raises if `matrix` has a row that this rank does not expect. Call fetch_changes first."""
+        if matrix.part_name in self._diverged_parts or any(
+            part_name == matrix.part_name
+            and compute_row_checksums(matrix.read_rows(row_id, 1))[0] != expected
+            for (part_name, row_id), expected in self._find_unexpected_rows().items()
+        ):
+            raise UnsupportedOperationError(
+                f"another rank has overwritten the {matrix.part_name} of table {matrix.weight.table.name!r}, "
+                "which all ranks share, with values that this rank has not loaded. Load the same values on "
+                "all ranks, or on one rank before you create DistributedDataParallel."
+            )
+
+    def begin_step(self) -> None:
+        self._checked_rows = set(self._find_unexpected_rows())
+
+    def end_step(self) -> None:
+        """A slower rank may have written after begin_step. Call fetch_changes first."""
+        self._diverged_parts |= {name for name, _ in self._find_unexpected_rows().keys() - self._checked_rows}
+        self._step_count += 1
+        self._changes = [change for change in self._changes if change.step_count >= self._step_count]
+        self._own_writes.clear()
+
+
+def fetch_changes(replicas: Iterable[Replica]) -> None:
+    for log in {replica.log for replica in replicas if replica.log}:
+        log.fetch_changes()
