@@ -6,7 +6,9 @@
 #include <absl/strings/strip.h>
 
 #include <array>
+#include <cstring>
 #include <optional>
+#include <utility>
 
 #include "cluster/audit/audit_log.h"
 #include "common/errors.h"
@@ -24,23 +26,28 @@ bool parse_setting(absl::string_view field, absl::string_view prefix, uint32_t& 
 
 class AuditChecker {
  public:
-  absl::Status check_line(absl::string_view line) {
+  absl::Status check_line(absl::string_view line, bool has_zeros) {
     ++line_number_;
-    if (absl::ConsumePrefix(&line, kAuditHeaderPrefix)) return read_header(line);
-    if (torn_line_number_ != 0) return make_invalid_argument("line {}: malformed entry", torn_line_number_);
-    if (line.empty()) return absl::OkStatus();
-    if (!has_header_)
-      return make_invalid_argument("line {}: expected '{}'", line_number_, kAuditHeaderPrefix);
-    if (const std::optional<AuditEntry> entry = parse_audit_entry(line)) {
+    if (has_zeros) {
+      // The zeroed range may have contained a header.
+      has_zeroed_range_ = is_after_header_ = true;
+      torn_line_error_ = absl::OkStatus();
+    } else if (absl::ConsumePrefix(&line, kAuditHeaderPrefix)) {
+      return read_header(line);
+    } else if (!torn_line_error_.ok() || line.empty()) {
+      return torn_line_error_;
+    } else if (!has_header_ && !has_zeroed_range_) {
+      torn_line_error_ = make_invalid_argument("line {}: expected '{}'", line_number_, kAuditHeaderPrefix);
+    } else if (const std::optional<AuditEntry> entry = parse_audit_entry(line)) {
       check_entry(*entry);
     } else {
-      torn_line_number_ = line_number_;
+      torn_line_error_ = make_invalid_argument("line {}: malformed entry", line_number_);
     }
     return absl::OkStatus();
   }
 
   absl::StatusOr<AuditReport> finish_check() const {
-    if (torn_line_number_ != 0) return make_invalid_argument("line {}: malformed entry", torn_line_number_);
+    BATCHSTORE_RETURN_IF_ERROR(torn_line_error_);
     if (!has_header_) return make_invalid_argument("no line starts with '{}'", kAuditHeaderPrefix);
     return report_;
   }
@@ -50,17 +57,18 @@ class AuditChecker {
  private:
   absl::Status read_header(absl::string_view line) {
     const Fields fields = absl::StrSplit(line, ' ');
-    if (fields[0] != std::to_string(kAuditFormatVersion)) {
+    if (!line.empty() && fields[0] != std::to_string(kAuditFormatVersion)) {
       return make_invalid_argument("line {}: format version {} is unknown; this release reads version {}",
                                    line_number_, std::string(fields[0]), kAuditFormatVersion);
     }
     if (fields.size() != 4 || !parse_setting(fields[2], "round_ns=", round_nanoseconds_) ||
         !parse_setting(fields[3], "token_burst=", token_burst_)) {
-      return make_invalid_argument("line {}: malformed header", line_number_);
+      torn_line_error_ = make_invalid_argument("line {}: malformed header", line_number_);
+      return absl::OkStatus();
     }
     has_header_ = true;
     is_after_header_ = true;
-    torn_line_number_ = 0;
+    torn_line_error_ = absl::OkStatus();
     return absl::OkStatus();
   }
 
@@ -107,12 +115,13 @@ class AuditChecker {
   AuditReport report_;
   absl::flat_hash_map<std::pair<Epoch, Round>, uint64_t> used_rounds_;  // One bit per round.
   uint64_t line_number_ = 0;
-  uint64_t torn_line_number_ = 0;  // A malformed line, which is acceptable only right before a header.
+  absl::Status torn_line_error_;  // Of a malformed line, which is acceptable only right before a header.
   uint32_t round_nanoseconds_ = 0;
   uint32_t token_burst_ = 0;
   int64_t previous_time_ = -1;
   int64_t debt_ = 0;
   bool has_header_ = false;
+  bool has_zeroed_range_ = false;
   bool is_after_header_ = false;
 };
 
@@ -146,16 +155,17 @@ void AuditReport::add_report(const AuditReport& other) {
 absl::StatusOr<AuditReport> check_audit_log(std::istream& input) {
   AuditChecker checker;
   std::array<char, kMaxLineBytes> line{};
+  bool has_zeros = false;  // A power loss can replace any unsynced range of the file by zeros.
   const auto read_line = [&] {
-    if (input.getline(line.data(), line.size())) return true;
-    if (input.eof() || input.bad() || line[line.size() - 2] != '\0') return false;
-    // A power loss can replace the unsynced end of the file by zeros.
+    const bool is_complete = input.getline(line.data(), line.size()).good();
+    has_zeros = std::cmp_less(std::strlen(line.data()), input.gcount() - (is_complete ? 1 : 0));
+    if (is_complete || input.eof() || input.bad() || !has_zeros) return is_complete;
     input.clear();
     return input.ignore(std::numeric_limits<std::streamsize>::max(), '\n').good();
   };
   // A last line without a newline is still being written, or was torn.
-  while (read_line() && !input.eof()) {
-    BATCHSTORE_RETURN_IF_ERROR(checker.check_line(line.data()));
+  while (read_line()) {
+    BATCHSTORE_RETURN_IF_ERROR(checker.check_line(line.data(), has_zeros));
   }
   if (!input.eof()) {
     return make_invalid_argument("line {}: unreadable, or longer than {} bytes",

@@ -81,6 +81,31 @@ TEST(AuditChecker, AcceptsTheZerosThatAPowerLossLeaves) {
   EXPECT_EQ(report->read_count, 2);
 }
 
+TEST(AuditChecker, AcceptsAZeroedRangeAtAnyOffset) {
+  std::string log;
+  for (int round = 0; round < 60; ++round)
+    log += fmt::format("{}1 {} {} R 1 0\n", round % 30 == 0 ? kHeader : "", round, round % 30 * 10);
+  for (const size_t zero_count : {1, 100, 512}) {
+    for (size_t offset = 0; offset + zero_count <= log.size(); ++offset) {
+      const auto report = check_text(std::string(log).replace(offset, zero_count, zero_count, '\0') + "|");
+      ASSERT_EQ(report.status(), absl::OkStatus()) << zero_count << " zeros at offset " << offset;
+      ASSERT_EQ(report->first_violation, "");
+    }
+  }
+}
+
+TEST(AuditChecker, FindsAViolationAfterAZeroedRange) {
+  const auto report = check_text("|1 1 0 R 1 0\n1 2" + std::string(512, '\0') + "R 1 0\n1 1 90 R 1 0\n");
+  ASSERT_EQ(report.status(), absl::OkStatus());
+  EXPECT_EQ(report->repeated_round_count, 1);
+}
+
+TEST(AuditChecker, AcceptsATruncatedHeaderBeforeAHeader) {
+  const std::string header = kHeader;
+  for (size_t length = 0; length < header.size(); ++length)
+    EXPECT_EQ(check_text(header.substr(0, length) + "|").status(), absl::OkStatus()) << length;
+}
+
 TEST(AuditChecker, RefusesOtherFiles) {
   EXPECT_THAT(check_text("").status().ToString(), HasSubstr("no line starts with"));
   EXPECT_THAT(check_text("# batchstore-audit 2\n").status().ToString(), HasSubstr("version 2 is unknown"));
