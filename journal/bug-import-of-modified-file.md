@@ -18,3 +18,11 @@ a program that restores timestamps.
 **Cost.** An import reads its files twice. Backups are read once, since each row has a checksum.
 
 **Tests:** the `ChangingSource` scenarios, and `ConcurrentProcess.AModificationWithoutANewTimestampFailsATransposition`.
+
+## Shards in Fortran order
+
+An independent tester (a model) modified such a shard after its transposition, and then another shard. The table had the old rows of the first and the
+new rows of the second, because the second read used the transposed copy. The transposition now keeps a hash per 16 MiB, and each part compares the
+original with them once all parts have sent their rows, one block per step so that no timeout expires. Such a file is read three times.
+
+**Test:** `test_fortran_file_that_changes_after_its_transposition_creates_no_table`.

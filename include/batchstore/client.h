@@ -185,6 +185,9 @@ struct RowSource {
   // For a source that another process can modify. Once all parts have sent their rows, each repeats its
   // reads, and the import fails unless the rows are unchanged.
   bool may_change = false;
+  // Optional, with `may_change`, if `read_row` reads a copy. Compares the next block of the original with it.
+  // Called once all parts have sent their rows. Fails on a difference, and returns true if no block remains.
+  std::function<Result<bool>()> compare_next_block;
 };
 
 // What to do if a table has the name already. kReplace drops it in the step that gives the name to the new

@@ -150,4 +150,12 @@ absl::Status ShardSet::check_unchanged() const {
   return absl::OkStatus();
 }
 
+absl::StatusOr<bool> ShardSet::compare_next_block() {
+  for (; compared_shard_count_ < readers_.size(); ++compared_shard_count_) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_complete, readers_[compared_shard_count_].compare_next_block());
+    if (!is_complete) return false;
+  }
+  return true;
+}
+
 }  // namespace batchstore

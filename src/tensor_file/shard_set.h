@@ -30,6 +30,8 @@ class ShardSet {
   absl::StatusOr<uint64_t> compute_source_id();
   // Fails if a file was modified or replaced since open_shards.
   absl::Status check_unchanged() const;
+  // TensorReader::compare_next_block for all shards in turn.
+  absl::StatusOr<bool> compare_next_block();
 
  private:
   absl::Status check_complete() const;
@@ -38,6 +40,7 @@ class ShardSet {
   std::vector<TensorReader> readers_;
   std::vector<uint64_t> first_rows_;
   uint64_t row_count_ = 0;
+  size_t compared_shard_count_ = 0;
   size_t max_open_count_ = 128;
   std::shared_mutex mutex_;          // Exclusive while a file is opened or closed.
   std::deque<size_t> open_indexes_;  // Oldest first.

@@ -47,12 +47,18 @@ Result<Table> import_files(const Client& client, const std::string& name,
   const auto read_row = [&](uint64_t id, MutableBytes row) {
     return convert_file_status(shards.read_row(id, row));
   };
+  const auto compare_next_block = [&]() -> Result<bool> {
+    const absl::StatusOr<bool> is_complete = shards.compare_next_block();
+    if (!is_complete.ok()) return convert_file_status(is_complete.status());
+    return *is_complete;
+  };
   Result<Table> table = client.import_table(name, table_options,
                                             {.read_row = read_row,
                                              .on_progress = report_progress,
                                              .is_thread_safe = true,
                                              .source_id = *source_id,
-                                             .may_change = true},
+                                             .may_change = true,
+                                             .compare_next_block = compare_next_block},
                                             options.part, options.if_exists);
   const bool has_changed =
       table.get_status().code == ErrorCode::kCancelled && final_check && !final_check->ok();

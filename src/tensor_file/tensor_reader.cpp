@@ -225,30 +225,32 @@ absl::Status TensorReader::read_ids(uint64_t first_index, std::span<int64_t> ids
   return absl::OkStatus();
 }
 
-absl::StatusOr<uint64_t> TensorReader::transpose_blocks(
-    const std::function<bool()>& should_continue,
-    const std::function<absl::Status(Bytes)>& write_block) const {
+uint64_t TensorReader::get_rows_per_block() const {
+  return kTransposeBlockBytes / (layout_.shape[1] * layout_.element.bytes);
+}
+
+absl::StatusOr<uint64_t> TensorReader::read_block(size_t block_index, Buffer* rows) const {
   const size_t element_bytes = layout_.element.bytes;
   const size_t row_bytes = layout_.shape[1] * element_bytes;
-  Buffer column;
-  Buffer block;
+  const uint64_t first_row = block_index * get_rows_per_block();
+  const size_t row_count = std::min(get_rows_per_block(), get_row_count() - first_row);
+  Buffer column(row_count * element_bytes);
+  if (rows != nullptr) rows->resize(row_count * row_bytes);
   uint64_t hash = 0;
-  for (uint64_t first_row = 0; first_row < get_row_count(); first_row += block.size() / row_bytes) {
-    if (!should_continue()) return absl::CancelledError("the import was cancelled");
-    const size_t row_count = std::min(kTransposeBlockBytes / row_bytes, get_row_count() - first_row);
-    column.resize(row_count * element_bytes);
-    block.resize(row_count * row_bytes);
-    for (size_t index = 0; index < layout_.shape[1]; ++index) {
-      BATCHSTORE_RETURN_IF_ERROR(read_elements(index * get_row_count() + first_row, column));
-      hash = mix_bits(hash + hash_bytes(column));
-      for (size_t row = 0; write_block && row < row_count; ++row) {
-        std::memcpy(&block[row * row_bytes + index * element_bytes], &column[row * element_bytes],
-                    element_bytes);
-      }
+  for (size_t index = 0; index < layout_.shape[1]; ++index) {
+    BATCHSTORE_RETURN_IF_ERROR(read_elements(index * get_row_count() + first_row, column));
+    hash = mix_bits(hash + hash_bytes(column));
+    for (size_t row = 0; rows != nullptr && row < row_count; ++row) {
+      std::memcpy(&(*rows)[row * row_bytes + index * element_bytes], &column[row * element_bytes],
+                  element_bytes);
     }
-    if (write_block) BATCHSTORE_RETURN_IF_ERROR(write_block(block));
   }
   return hash;
+}
+
+absl::Status TensorReader::check_block_hash(size_t block_index, uint64_t expected_hash) const {
+  BATCHSTORE_ASSIGN_OR_RETURN(const uint64_t hash, read_block(block_index, nullptr));
+  return hash == expected_hash ? absl::OkStatus() : describe_modification();
 }
 
 absl::Status TensorReader::convert_to_c_order(std::shared_ptr<std::FILE>& copy,
@@ -265,17 +267,36 @@ absl::Status TensorReader::convert_to_c_order(std::shared_ptr<std::FILE>& copy,
   BATCHSTORE_RETURN_IF_ERROR(reopen_file());
   const auto copy_offset = static_cast<uint64_t>(ftello(copy.get()));
 
-  BATCHSTORE_ASSIGN_OR_RETURN(
-      const uint64_t hash, transpose_blocks(should_continue, [&](Bytes block) {
-        if (std::fwrite(block.data(), block.size(), 1, copy.get()) == 1) return absl::OkStatus();
-        return make_file_error(directory, "cannot write the C-order copy (TMPDIR selects its directory)");
-      }));
-  BATCHSTORE_ASSIGN_OR_RETURN(const uint64_t second_hash, transpose_blocks(should_continue, nullptr));
-  if (second_hash != hash) return describe_modification();
+  Buffer rows;
+  for (size_t index = 0; index * get_rows_per_block() < get_row_count(); ++index) {
+    if (!should_continue()) return absl::CancelledError("the import was cancelled");
+    BATCHSTORE_ASSIGN_OR_RETURN(const uint64_t hash, read_block(index, &rows));
+    block_hashes_.push_back(hash);
+    if (std::fwrite(rows.data(), rows.size(), 1, copy.get()) != 1)
+      return make_file_error(directory, "cannot write the C-order copy (TMPDIR selects its directory)");
+  }
+  for (size_t index = 0; index < block_hashes_.size(); ++index) {
+    if (!should_continue()) return absl::CancelledError("the import was cancelled");
+    BATCHSTORE_RETURN_IF_ERROR(check_block_hash(index, block_hashes_[index]));
+  }
   close_file();
+  original_ = std::make_unique<TensorReader>(TensorReader(path_, nullptr, file_identity_, layout_));
   copy_ = copy;
   layout_ = {.element = layout_.element, .shape = layout_.shape, .data_offset = copy_offset};
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> TensorReader::compare_next_block() {
+  if (!original_) return true;
+  if (compared_block_count_ == block_hashes_.size()) {
+    original_->close_file();
+    return true;
+  }
+  if (!original_->is_open()) BATCHSTORE_RETURN_IF_ERROR(original_->reopen_file());
+  BATCHSTORE_RETURN_IF_ERROR(
+      original_->check_block_hash(compared_block_count_, block_hashes_[compared_block_count_]));
+  ++compared_block_count_;
+  return false;
 }
 
 }  // namespace batchstore

@@ -61,6 +61,10 @@ class TensorReader {
   absl::Status convert_to_c_order(std::shared_ptr<std::FILE>& copy,
                                   const std::function<bool()>& should_continue);
 
+  // Reads the next block of the file that convert_to_c_order transposed, and fails if it has changed. Returns
+  // true once no block remains. Other threads may read rows meanwhile.
+  absl::StatusOr<bool> compare_next_block();
+
   // Fills `rows` with little-endian rows from `first_row` on. Requires C order.
   absl::Status read_rows(uint64_t first_row, MutableBytes rows) const;
 
@@ -74,10 +78,10 @@ class TensorReader {
                                                   const TensorSelection& selection,
                                                   std::string_view format_advice);
   absl::Status read_elements(uint64_t first_element, MutableBytes elements) const;
-  // Reads a matrix in Fortran order, passes its rows to `write_block` unless that is null, and returns a hash
-  // of the elements.
-  absl::StatusOr<uint64_t> transpose_blocks(const std::function<bool()>& should_continue,
-                                            const std::function<absl::Status(Bytes)>& write_block) const;
+  uint64_t get_rows_per_block() const;
+  // Returns a hash of a block of rows of a matrix in Fortran order, and stores them in `rows` unless null.
+  absl::StatusOr<uint64_t> read_block(size_t block_index, Buffer* rows) const;
+  absl::Status check_block_hash(size_t block_index, uint64_t expected_hash) const;
   absl::Status describe_modification() const;
 
   std::filesystem::path path_;
@@ -85,6 +89,9 @@ class TensorReader {
   std::shared_ptr<std::FILE> copy_;
   uint64_t file_identity_;
   TensorLayout layout_;
+  std::unique_ptr<TensorReader> original_;  // Reads the file of which copy_ has the transpose.
+  std::vector<uint64_t> block_hashes_;
+  size_t compared_block_count_ = 0;
 };
 
 // Returns "<path>: <action>: <description of errno>".

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import resource
 import struct
 import subprocess
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import safetensors.numpy
-from support.local_cluster import EXECUTABLE, get_error, run_batchstore
+from support.local_cluster import EXECUTABLE, get_error, run_batchstore, wait_until
 from support.table_commands import Commands, make_matrix, save_array
 
 
@@ -149,6 +150,25 @@ def test_file_that_changes_during_the_import_creates_no_table(commands, tmp_path
         save_array(path, make_matrix() + 1)
         get_error(*arguments, "1/2")
         assert "was modified while it was read" in first_part.stderr.read()
+    assert not commands.is_listed()
+
+
+def test_fortran_file_that_changes_after_its_transposition_creates_no_table(commands, tmp_path):
+    path = save_array(tmp_path / "0.npy", np.asfortranarray(make_matrix()))
+    other_path = save_array(tmp_path / "1.npy", make_matrix())
+    attributes = path.stat()
+    command = [EXECUTABLE, "import", *commands.target, path, "--part", "0/2"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as first_part:
+        assert "0 of 301 rows" in first_part.stderr.readline()
+        find_command = ["find", f"/proc/{first_part.pid}/fd", "-lname", path.resolve()]
+        wait_until(
+            lambda: not subprocess.run(find_command, capture_output=True, check=False).stdout,
+            "part 0 has transposed and closed its file",
+        )
+        np.load(path, mmap_mode="r+")[-1] += 1
+        os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+        get_error("import", *commands.target, other_path, "--part", "1/2")
+        assert f"{path}: the file was modified while it was read" in first_part.stderr.read()
     assert not commands.is_listed()
 
 

@@ -221,6 +221,10 @@ Status ImportCall::check_source() {
     };
     record_progress();
     schedule_step();
+    if (source_.compare_next_block) {
+      const Result<bool> is_compared = source_.compare_next_block();
+      if (!is_compared.ok() || !*is_compared) return is_compared.get_status();
+    }
     bool is_complete = true;
     for (GroupImport& import : imports_) {
       const Result<std::optional<bool>> is_unchanged = import.compare_next_stripes();
