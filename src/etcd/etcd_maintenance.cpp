@@ -36,6 +36,16 @@ EtcdConfig select_other_members(const EtcdConfig& config, const NodeConfig& memb
 // A member publishes its client URLs when it first runs.
 bool has_run(const GatewayJson& member) { return !find_member(member, "/clientURLs").is_null(); }
 
+bool has_peer_address(const GatewayJson& entry, const NodeConfig& member) {
+  return find_member(entry, "/peerURLs/0") == "https://" + member.peer_address;
+}
+
+bool is_listed(const GatewayJson& list, const NodeConfig& member) {
+  const GatewayJson& entries = find_member(list, "/members");
+  return std::any_of(entries.begin(), entries.end(),
+                     [&](const GatewayJson& entry) { return has_peer_address(entry, member); });
+}
+
 // Returns the configured name and the token suffix, either of which may be empty.
 std::pair<std::string, std::string> split_member_name(const GatewayJson& member) {
   const GatewayJson& field = find_member(member, "/name");
@@ -161,8 +171,7 @@ absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const N
     if (!members.ok()) return absl::NotFoundError(members.status().message());
     for (const GatewayJson& entry : *members) {
       const auto [name, token_suffix] = split_member_name(entry);
-      if (name == member.name && find_member(entry, "/peerURLs/0") == "https://" + member.peer_address &&
-          !has_run(entry))
+      if (name == member.name && has_peer_address(entry, member) && !has_run(entry))
         return EtcdStart{EtcdStartMode::kNewCluster, token_suffix};
     }
     return list.status();
@@ -171,9 +180,7 @@ absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const N
   for (const GatewayJson& entry : find_member(*list, "/members")) {
     const auto [name, token_suffix] = split_member_name(entry);
     const bool has_same_address = find_member(entry, "/peerURLs") == peer_urls;
-    const auto is_configured = [&](const NodeConfig& node) {
-      return find_member(entry, "/peerURLs/0") == "https://" + node.peer_address;
-    };
+    const auto is_configured = [&](const NodeConfig& node) { return has_peer_address(entry, node); };
     // A member that was added has no name until it runs, and its host may have been replaced meanwhile.
     const bool is_abandoned = name.empty() && std::ranges::none_of(config.members, is_configured);
     if (name != member.name && !has_same_address && !is_abandoned) continue;
@@ -193,11 +200,27 @@ absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const N
 bool is_etcd_member_unregistered(const EtcdConfig& config, const NodeConfig& member) {
   const absl::StatusOr<GatewayJson> list =
       read_member_list(select_other_members(config, member, &NodeConfig::address));
-  if (!list.ok()) return false;
-  const GatewayJson& entries = find_member(*list, "/members");
-  return !entries.empty() && std::none_of(entries.begin(), entries.end(), [&](const GatewayJson& entry) {
-    return find_member(entry, "/peerURLs/0") == "https://" + member.peer_address;
-  });
+  return list.ok() && std::ranges::all_of(config.members, [&](const NodeConfig& node) {
+           return is_listed(*list, node) == (node.name != member.name);
+         });
+}
+
+absl::Status update_etcd_peer_address(const EtcdConfig& config, const NodeConfig& member) {
+  const EtcdConfig peers = select_other_members(config, member, &NodeConfig::address);
+  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson list, read_member_list(peers));
+  if (is_listed(list, member)) return absl::OkStatus();
+  // Its own list has the id of its data. The update fails if the others have removed that id.
+  const std::string url = "https://" + member.peer_address;
+  BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson entries,
+                              call_gateway(select_endpoints(peers, {url}), "/members", nullptr));
+  for (const GatewayJson& entry : entries) {
+    if (split_member_name(entry).first != member.name) continue;
+    return call_gateway(peers, "/v3/cluster/member/update",
+                        {{"ID", find_member(entry, "/id").dump()}, {"peerURLs", GatewayJson::array({url})}},
+                        kMembershipChangeTimeout)
+        .status();
+  }
+  return absl::NotFoundError(member.name + " is not in its own member list");
 }
 
 std::vector<EtcdKeyState> read_key_from_peers(const EtcdConfig& config, const NodeConfig& member,

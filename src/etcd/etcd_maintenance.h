@@ -48,8 +48,13 @@ inline constexpr char kTokenSeparator = '@';
 absl::StatusOr<EtcdStart> register_etcd_member(const EtcdConfig& config, const NodeConfig& member);
 
 // Returns whether the other members have a quorum and no member with this one's peer address, which has
-// therefore moved here since it wrote any data that it has. Blocks.
+// therefore moved here since it wrote any data that it has. Returns false if they list another member at an
+// outdated address, since etcd would then not let this one join anew. Blocks.
 bool is_etcd_member_unregistered(const EtcdConfig& config, const NodeConfig& member);
+
+// For a running member. A cold copy from before a move lists its identity at its earlier peer address, which
+// this replaces. Blocks.
+absl::Status update_etcd_peer_address(const EtcdConfig& config, const NodeConfig& member);
 
 struct EtcdKeyState {
   std::string cluster_id;  // etcd's own.

@@ -114,6 +114,27 @@ def test_a_rebuild_does_not_follow_a_group_that_was_added_after_the_copy(cluster
     cluster.run_command("expand", "--servers", 14)
 
 
+def test_a_restored_metadata_backup_still_exposes_old_disks(cluster, tmp_path):
+    servers = cluster.list_nodes(role="server")
+    for server in servers:
+        os.kill(server["pid"], signal.SIGSTOP)
+        copy_directory(
+            cluster.directory / "nodes" / server["name"], cluster.directory / "copy" / server["name"]
+        )
+        os.kill(server["pid"], signal.SIGCONT)
+    write_rows(cluster, 2)
+    time.sleep(5)  # No command shows when the leader has stored its stable index.
+    cluster.signal_node(cluster.list_nodes(state="standby")[0]["name"])  # A takeover would store a view.
+    cluster.run_command("stop-node", "coordinator-0", "coordinator-1")
+    cluster.run_command("backup-metadata", tmp_path / "backup")
+    cluster.run_command("stop-node", "etcd-0")
+    shutil.rmtree(cluster.directory / "nodes/etcd-0")
+    cluster.run_command("start-node", "etcd-0")
+    cluster.run_command("restore-metadata", tmp_path / "backup")
+    restore_directories(cluster, skipped_names={"etcd-0"})
+    assert "is older than etcd's" in cluster.get_error("up")
+
+
 def test_a_metadata_command_outlasts_a_short_stall_of_etcd(cluster, tmp_path):
     process_id = cluster.get_node("etcd-0")["pid"]
     os.kill(process_id, signal.SIGSTOP)

@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import shutil
 import signal
 import ssl
 import threading
@@ -158,3 +159,27 @@ def test_an_old_member_list_makes_no_member_discard_its_data(cluster, directorie
         start_member_alone(cluster, "etcd-0")
         peer.shutdown()
     assert not list_obsolete_members(directories)
+
+
+def test_a_cold_copy_from_before_two_moves_starts(cluster, directories, tmp_path, hosts):
+    cluster.run_command("start-node", *directories)
+    cluster.wait_until_healthy()
+    cluster.run_command("down")
+    for name in MEMBERS:
+        copy_directory(directories[name], tmp_path / name)
+    cluster.run_command("start-node", *directories)
+    for name, new_host in zip(MEMBERS[:2], hosts, strict=False):
+        cluster.wait_until_healthy()
+        host = cluster.get_node(name)["address"].split(":")[0]
+        names = [node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{host}:")]
+        cluster.run_command("stop-node", *names)
+        shutil.rmtree(directories[name])  # All hosts share one file system.
+        cluster.run_command("replace-host", host, new_host, "--ssh", "false")
+    cluster.run_command("down")
+    for name in MEMBERS:
+        copy_directory(tmp_path / name, directories[name])
+    start_members(cluster, directories, MEMBERS[1:])
+    start_members(cluster, directories, MEMBERS[:1])
+    cluster.run_command("stop-node", "etcd-2")  # The moved members must now reach each other.
+    for name in MEMBERS[:2]:
+        cluster.wait_for_state(name, "up")

@@ -28,6 +28,14 @@ absl::Status create_key(BlockingStore& store, const std::string& key, const Buff
   return store.compare_and_swap(key, 0, value);
 }
 
+// Returns the encoded view with the stored stable index in its required indexes, or nothing if it is missing.
+absl::StatusOr<Buffer> read_complete_view(BlockingStore& store, GroupId group) {
+  BATCHSTORE_ASSIGN_OR_RETURN(auto view, decode_metadata<GroupView>(store.read_key(get_view_key(group))));
+  if (view.revision == 0) return Buffer{};
+  BATCHSTORE_RETURN_IF_ERROR(apply_stable_index(store.read_key(get_stable_index_key(group)), view.value));
+  return encode_metadata(view.value);
+}
+
 absl::StatusOr<Backup> read_backup(const ClusterConfig& config, const std::filesystem::path& path) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::string content, read_text_file(path, kMaxBackupBytes));
   const Bytes text = std::as_bytes(std::span(content));
@@ -99,8 +107,7 @@ absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem
   BATCHSTORE_RETURN_IF_ERROR(store.open(config, consistency));
   Backup backup{config.cluster_id};
   for (GroupId group = 0; group < config.group_count; ++group) {
-    BATCHSTORE_ASSIGN_OR_RETURN(const MetadataEntry view, store.read_key(get_view_key(group)));
-    backup.views.push_back(view.value);
+    BATCHSTORE_ASSIGN_OR_RETURN(backup.views.emplace_back(), read_complete_view(store, group));
     if (backup.views.back().empty()) return make_failed_precondition("etcd has no view of group {}", group);
   }
   // Read last, the catalog is at least as new as the one that each view was fenced with.
@@ -117,6 +124,8 @@ absl::Status restore_metadata(ClusterSession& session, const std::filesystem::pa
   BATCHSTORE_RETURN_IF_ERROR(store.open(session.get_config(), ReadConsistency::kLinearizable));
   BATCHSTORE_RETURN_IF_ERROR(create_key(store, kCatalogKey, backup.catalog));
   for (GroupId group = 0; group < backup.views.size(); ++group) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const Buffer stored_view, read_complete_view(store, group));
+    if (stored_view == backup.views[group]) continue;
     BATCHSTORE_RETURN_IF_ERROR(create_key(store, get_view_key(group), backup.views[group]));
   }
   return absl::OkStatus();

@@ -44,7 +44,9 @@ void monitor_history(const ClusterConfig& config, const NodeConfig& member, pid_
       return;
     }
     if (history != EtcdHistory::kCurrent) continue;
-    if (renew_history_marker(config, member).ok()) return;
+    const bool is_registered =
+        config.address_revision == 0 || update_etcd_peer_address(config.etcd, member).ok();
+    if (is_registered && renew_history_marker(config, member).ok()) return;
     interval = std::min(2 * interval, kMaxRenewalInterval);
   }
 }

@@ -25,9 +25,9 @@ EtcdHistory check_etcd_history(const ClusterConfig& config, const NodeConfig& me
 // Commits a new marker, and names it in the directory of `member`.
 absl::Status renew_history_marker(const ClusterConfig& config, const NodeConfig& member);
 
-// For a member that starts before the others have a quorum. Forks a process that repeats the check until it
-// has a majority, and then renews the marker or kills the caller. It ends with the caller, which must have a
-// single thread and may call exec.
+// For a member that starts before the others have a quorum, or may have moved. Forks a process that repeats
+// the check until it has a majority, and then updates the member's peer address and marker, or kills the
+// caller. It ends with the caller, which must have a single thread and may call exec.
 absl::Status start_history_monitor(const ClusterConfig& config, const NodeConfig& member);
 
 }  // namespace batchstore

@@ -172,7 +172,7 @@ absl::Status execute_etcd_member(const ClusterConfig& config, const NodeConfig& 
     if (history == EtcdHistory::kDiscarded || has_removed_identity(config, member)) {
       BATCHSTORE_RETURN_IF_ERROR(rename_obsolete_data(config, member));
     } else if (history == EtcdHistory::kCurrent && renew_history_marker(config, member).ok()) {
-      return execute_command(command);
+      if (config.address_revision == 0) return execute_command(command);
     }
   }
   if (!has_data(member) && !is_new_loopback_cluster(config.etcd)) {
