@@ -15,9 +15,7 @@ void CommitLog::start_epoch(const GroupView& view, const TableDirectory& tables)
   }
   for (const Entry& entry : std::exchange(blocked_entries_, {})) {
     const auto is_rolled_back_by = [&commit = entry.commit](const RestoreCut& cut) {
-      const Epoch epoch = get_stamp_epoch(commit.version);
-      return cut.is_final && cut.table == commit.row.table && epoch >= cut.first_epoch &&
-             epoch < cut.end_epoch;
+      return cut.rolls_back_version(commit.row.table, commit.version);
     };
     if (tables.find_table(entry.commit.row.table) == nullptr ||
         std::ranges::any_of(view.restore_cuts, is_rolled_back_by))

@@ -36,6 +36,7 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
   quorum.set_views(view, view);
   unsettled_epochs.emplace_back(view.epoch, now);
   paused_tables = list_paused_tables(catalog, view);
+  switching_tables.clear();
   restore_epoch = find_restore_epoch(view);
   if (restore_epoch == view.epoch) commits.discard_changes();
   if (has_new_cut(view)) {
@@ -63,6 +64,9 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
 void GroupState::begin_view_write(const GroupView& proposed) {
   skip_limit = std::min(view.skip_limit, proposed.skip_limit);
   quorum.set_views(view, proposed);
+  for (const RestoreCut& cut : proposed.restore_cuts) {
+    if (cut.is_final && cut.end_epoch > view.epoch) switching_tables.insert(cut.table);
+  }
 }
 
 void GroupState::end_session(Position position) {
@@ -146,7 +150,8 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   // The stable index waits for the roll-forwards, so they cannot wait for it.
   const bool is_log_full =
       !unit.is_roll_forward && commits.get_unstable_count() >= config.limits.unstable_commits;
-  const bool is_paused = !unit.is_roll_forward && paused_tables.contains(unit.entries.front().row.table);
+  const bool is_paused =
+      (unit.is_roll_forward ? switching_tables : paused_tables).contains(unit.entries.front().row.table);
   if (!is_leading(now) || is_log_full || is_paused) return CommitDecision::kDeferred;
 
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
@@ -211,13 +216,16 @@ bool GroupState::accepts_writes() const {
 
 CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& proposed) const {
   const bool has_closed_rows = phase != LeaderPhase::kOpen || recovery.has_closed_rows();
-  const bool covers_all_holders = unreachable.empty() &&
-                                  proposed.get_positions(MemberState::kUnreachable).empty() &&
-                                  commits.get_stable_index() >= inherited_index;
+  const bool has_unreachable_member =
+      !unreachable.empty() || !proposed.get_positions(MemberState::kUnreachable).empty();
+  const CommitIndex stable_index = commits.get_stable_index();
+  const Epoch stable_epoch = stable_index >= inherited_index ? get_stamp_epoch(stable_index) : Epoch{};
   return {.group = group,
           .epoch = proposed.epoch,
           .has_closed_rows = has_closed_rows,
-          .stable_epoch = covers_all_holders ? get_stamp_epoch(commits.get_stable_index()) : 0};
+          .stable_epoch = has_unreachable_member ? Epoch{} : stable_epoch,
+          .has_uncovered_rows = phase != LeaderPhase::kOpen || !recovery.get_uncovered_classes().empty(),
+          .active_stable_epoch = stable_epoch};
 }
 
 PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const {

@@ -82,8 +82,9 @@ struct GroupState {
   TermQuorum quorum;
   RowRecovery recovery{classes};
   CommitLog commits;
-  absl::flat_hash_set<TableId> paused_tables;  // Their commits wait for a snapshot or a restore.
-  Epoch restore_epoch = 0;                     // In which a table was last switched to a snapshot.
+  absl::flat_hash_set<TableId> paused_tables;     // Their commits wait for a snapshot or a restore.
+  absl::flat_hash_set<TableId> switching_tables;  // The view being written makes their restores final.
+  Epoch restore_epoch = 0;                        // In which a table was last switched to a snapshot.
   uint64_t previous_leader_id = 0;
 
   PositionSet active;

@@ -150,6 +150,10 @@ void RowRecovery::abandon_lost_deltas(const GroupView& view, const TableDirector
   mark_old_disks(view);
   const Reporters reporters = classify_reporters(view);
   absl::erase_if(roll_forwards_, [&](const auto& entry) {
+    const auto is_rolled_back_by = [&](const RestoreCut& cut) {
+      return cut.rolls_back_version(entry.first.table, entry.second.version);
+    };
+    if (std::ranges::any_of(view.restore_cuts, is_rolled_back_by)) return true;
     const PositionSet holders = tables.get_holders(entry.first);  // Empty if the table has been dropped.
     if (!is_lost(entry.second, holders, reporters, view.skip_limit)) return holders.empty();
     BATCHSTORE_PROBE("recovery.lost_delta_abandoned");

@@ -30,7 +30,7 @@ class RowRecovery {
   // Returns the inherited commits.
   std::vector<CommitEntry> apply_reports(const GroupView& view, const TableDirectory& tables);
   // Opens the undecided rows whose delta no member has, or too few have space for, if the reports
-  // show that it was not acknowledged.
+  // show that it was not acknowledged, and those whose delta a restore has rolled back.
   // Call only at the start of an epoch, so that later deltas are prepared in a higher one than it.
   void abandon_lost_deltas(const GroupView& view, const TableDirectory& tables);
   bool has_lost_deltas(const GroupView& view, const TableDirectory& tables) const;

@@ -35,10 +35,12 @@ void update_snapshot_cuts(const Catalog& catalog, const CutConditions& condition
 }
 
 // The last final cut of a table stays, because it also rules out the deltas that were pending at the restore.
+// It is all that an unreachable member needs at its return: no snapshot becomes final without that member, so
+// the last restore rolls back the versions of all that it has missed.
 void update_restore_cuts(const Catalog& catalog, const CutConditions& conditions, GroupView& view) {
   for (RestoreCut cut : std::exchange(view.restore_cuts, {})) {
-    if (!cut.is_final && !conditions.has_closed_rows &&
-        std::max(cut.end_epoch, view.term) <= conditions.stable_epoch) {
+    if (!cut.is_final && !conditions.has_uncovered_rows &&
+        std::max(cut.end_epoch, view.term) <= conditions.active_stable_epoch) {
       cut.is_final = true;
       cut.end_epoch = conditions.epoch;
       std::erase_if(view.restore_cuts, [&](const RestoreCut& earlier) { return earlier.table == cut.table; });

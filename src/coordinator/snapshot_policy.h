@@ -14,6 +14,8 @@ struct CutConditions {
   Epoch epoch = 0;  // Of the proposed view.
   bool has_closed_rows = false;
   Epoch stable_epoch = 0;  // Every holder that is not out has all commits of earlier epochs.
+  bool has_uncovered_rows = false;
+  Epoch active_stable_epoch = 0;  // Like stable_epoch, but ignores the unreachable holders.
 };
 
 // Adds, finalizes and removes the cuts of `view`.

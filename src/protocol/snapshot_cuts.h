@@ -29,6 +29,11 @@ struct RestoreCut {
   bool is_final = false;
   std::string unknown_fields;
   bool operator==(const RestoreCut&) const = default;
+
+  bool rolls_back_version(TableId row_table, Version version) const {
+    const Epoch epoch = get_stamp_epoch(version);
+    return is_final && table == row_table && epoch >= first_epoch && epoch < end_epoch;
+  }
 };
 BATCHSTORE_DECLARE_PROTOBUF(RestoreCut);
 

@@ -71,6 +71,8 @@ add_model_instance(replication promotion_after_takeover
 add_model_instance(snapshots restore MACROS RESTORE EVICTIONS=1
   RULES COPY_BEFORE_FOLD RESTORE_IF_STABLE RESTORE_PAUSES READ_AWAITS_RESTORE ERASE_ROLLED_BACK READ_RESTORED
         REFUSE_SUPERSEDED)
+add_model_instance(snapshots restore_and_outage MACROS RESTORE OUTAGES=1
+  RULES REFUSE_OLD_PLAN DROP_BLOCKED ERASE_AT_RETURN)
 add_model_instance(snapshots snapshot_and_rebuilds MACROS EVICTIONS=2
   RULES COPY_IF_CAUGHT_UP MARK_LOSS KEEP_LOSS COUNT_INCOMPLETE)
 add_model_instance(snapshots snapshot_and_repair MACROS REPAIRS=1 SKIP_LIMIT=1

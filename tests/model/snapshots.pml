@@ -7,7 +7,8 @@
  * - WRITES, SKIP_LIMIT: The number of deltas (2), and w (0).
  * - RESTORE: The table is restored once the snapshot is published.
  * - EVICTIONS, REPAIRS: How many times a holder is evicted and catches up (0), and repairs the symbol at
- *   an arbitrary time (0). */
+ *   an arbitrary time (0).
+ * - OUTAGES: How many times a holder becomes unreachable, and returns without a catch-up (0). */
 
 #include "common.pml"
 
@@ -26,7 +27,13 @@
 #define ERASE_ROLLED_BACK 13   /* The final view erases the deltas that are rolled back. */
 #define READ_RESTORED 14       /* A stored symbol that is rolled back stands for the snapshot's. */
 #define REFUSE_SUPERSEDED 15   /* A holder does not acknowledge a PREPARE that it drops. */
+#define REFUSE_OLD_PLAN 16     /* A server that has switched refuses the plans of earlier epochs. */
+#define DROP_BLOCKED 17        /* The final view drops the commits that wait for an unreachable holder. */
+#define ERASE_AT_RETURN 18     /* An unreachable holder applies the final view that it has missed. */
 
+#ifndef OUTAGES
+#define OUTAGES 0
+#endif
 #ifndef WRITES
 #define WRITES 2
 #endif
@@ -78,17 +85,20 @@ byte acknowledgements;
 byte epoch;
 byte in_sync = ALL_HOLDERS;
 byte active_holders = ALL_HOLDERS;
+byte unreachable; /* In sync, but not active. */
 byte unstable;
 byte commit_history;
 byte current_version;
 byte snapshot_version;
+byte discarded_version; /* The current one just before the final view. */
 bool is_published;
+byte outage_count;
 byte eviction_count;
 byte repair_count;
 
 hidden byte d, i, loaded, target, result, count, missing, holder_count, folded, is_copyable;
 hidden byte has_right_row, has_right_snapshot, is_snapshot_durable, is_commit_durable, is_intact_copy_kept,
-            has_no_hidden_loss;
+            has_no_hidden_loss, has_side_of_plan;
 
 #define HOLDER holders[h]
 #define IS_FOLLOWING (CONTAINS(active_holders, h) && HOLDER.epoch == epoch)
@@ -162,17 +172,21 @@ inline find_missing_deltas(h, delta_set) {
   }
 }
 
+inline erase_rolled_back_deltas(h) {
+  FOR_EACH_DELTA(d) {
+    IF(HAS_RULE(ERASE_ROLLED_BACK) && HOLDER.epoch == RESTORE_FINAL && IS_ROLLED_BACK(d))
+      ERASE(HOLDER.committed, d);
+      ERASE(HOLDER.deltas, d)
+    END
+  }
+}
+
 proctype run_holder(byte h) {
   do
   :: d_step { /* The next view. */
        CONTAINS(active_holders, h) && HOLDER.epoch < epoch ->
        HOLDER.epoch++;
-       FOR_EACH_DELTA(d) {
-         IF(HAS_RULE(ERASE_ROLLED_BACK) && HOLDER.epoch == RESTORE_FINAL && IS_ROLLED_BACK(d))
-           ERASE(HOLDER.committed, d);
-           ERASE(HOLDER.deltas, d)
-         END
-       };
+       erase_rolled_back_deltas(h);
        skip
      }
   :: d_step { /* A heartbeat. */
@@ -240,17 +254,32 @@ proctype run_holder(byte h) {
        IF(count > FAULT_LIMIT + SKIP_LIMIT)
          eviction_count++;
          ERASE(in_sync, h);
+         ERASE(unreachable, h);
          ERASE(active_holders, h);
          ERASE(acknowledgements, h)
        END;
        skip
      }
   :: d_step { /* A return, with the old disk. The catch-up finds the deltas that this discards. */
-       !CONTAINS(active_holders, h) ->
+       !CONTAINS(active_holders | unreachable, h) ->
        INSERT(active_holders, h);
        HOLDER.epoch = epoch;
        HOLDER.committed = 0;
        HOLDER.deltas = 0
+     }
+  :: d_step { /* A failure without an eviction. */
+       outage_count < OUTAGES && CONTAINS(in_sync & active_holders, h) ->
+       outage_count++;
+       INSERT(unreachable, h);
+       ERASE(active_holders, h)
+     }
+  :: d_step { /* The return of an unreachable holder, which gets only the newest view. */
+       CONTAINS(unreachable, h) ->
+       ERASE(unreachable, h);
+       INSERT(active_holders, h);
+       HOLDER.epoch = epoch;
+       IF(HAS_RULE(ERASE_AT_RETURN)) erase_rolled_back_deltas(h) END;
+       skip
      }
   od
 }
@@ -272,7 +301,7 @@ proctype run_leader() {
        epochs[in_flight] = epoch
      }
   :: d_step { /* A commit. */
-       in_flight != 0 && COUNT_BITS(active_holders & ~acknowledgements) <= SKIP_LIMIT &&
+       in_flight != 0 && COUNT_BITS((active_holders | unreachable) & ~acknowledgements) <= SKIP_LIMIT &&
            REQUIRE(RESTORE_PAUSES, epoch != RESTORE_PENDING) ->
        INSERT(unstable, in_flight);
        INSERT(commit_history, in_flight);
@@ -281,7 +310,7 @@ proctype run_leader() {
        acknowledgements = 0
      }
   :: d_step { /* The stable index advances to the end of the log. */
-       unstable != 0 ->
+       unstable != 0 && unreachable == 0 ->
        count = 0;
        FOR_EACH_HOLDER(i) {
          find_missing_deltas(i, unstable);
@@ -292,7 +321,7 @@ proctype run_leader() {
      }
   :: d_step { epoch == BEFORE_CUT -> snapshot_version = current_version; start_epoch() }
   :: d_step { /* The publication. */
-       epoch == CUT && !is_published ->
+       epoch == CUT && !is_published && unreachable == 0 ->
        count = 0;
        FOR_EACH_HOLDER(i) {
          find_missing_deltas(i, holders[i].committed & (BIT(snapshot_version + 1) - 1));
@@ -310,7 +339,10 @@ proctype run_leader() {
          IF(CONTAINS(active_holders, i) && (holders[i].applied_epoch < RESTORE_PENDING || missing != 0)) count++ END
        };
        IF(REQUIRE(RESTORE_IF_STABLE, count == 0))
-         IF(count == 0) FOR_EACH_DELTA(d) { IF(epochs[d] < RESTORE_PENDING) ERASE(unstable, d) END } END;
+         IF(count == 0 && (unreachable == 0 || HAS_RULE(DROP_BLOCKED)))
+           FOR_EACH_DELTA(d) { IF(epochs[d] < RESTORE_PENDING) ERASE(unstable, d) END }
+         END;
+         discarded_version = current_version;
          current_version = snapshot_version;
          start_epoch()
        END;
@@ -323,6 +355,7 @@ proctype run_leader() {
 /* Any in-sync server may be named by a plan of the current epoch, which pins the unstable commits. */
 inline check_properties() {
   has_right_row = true;
+  has_side_of_plan = true;
   has_no_hidden_loss = true;
   has_right_snapshot = true;
   count = 0;
@@ -330,9 +363,16 @@ inline check_properties() {
   FOR_EACH_HOLDER(i) {
     IF(CONTAINS(in_sync, i))
       load_symbol(i);
+      IF(!CONTAINS(unreachable, i) && epoch == RESTORE_FINAL && REQUIRE(REFUSE_OLD_PLAN, holders[i].epoch < epoch))
+        /* A plan from before the final view. */
+        find_newest_version(holders[i].committed | BIT(discarded_version), RESTORE_FINAL);
+        advance_symbol(i);
+        has_side_of_plan = has_side_of_plan && (result == REFUSED || result == discarded_version)
+      END;
       find_newest_version(holders[i].committed | unstable, RESTORE_FINAL + 1);
       advance_symbol(i);
-      IF(REQUIRE(READ_AWAITS_RESTORE, holders[i].epoch != RESTORE_PENDING || epoch == RESTORE_PENDING))
+      IF(!CONTAINS(unreachable, i) &&
+         REQUIRE(READ_AWAITS_RESTORE, holders[i].epoch != RESTORE_PENDING || epoch == RESTORE_PENDING))
         has_right_row = has_right_row && (result == REFUSED || result == current_version)
       END;
       IF(CONTAINS(holders[i].deltas, current_version) || holders[i].symbol == current_version) holder_count++ END;
@@ -347,6 +387,7 @@ inline check_properties() {
   is_snapshot_durable = count + repair_count > FAULT_LIMIT; /* A repair on an in-sync member is a fault. */
   is_commit_durable = !CONTAINS(unstable, current_version) || holder_count > FAULT_LIMIT;
   assert(has_right_row);
+  assert(has_side_of_plan);
   assert(has_right_snapshot);
   assert(is_snapshot_durable);
   assert(is_commit_durable);

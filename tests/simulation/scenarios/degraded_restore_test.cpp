@@ -1,0 +1,92 @@
+// Restores while a server is unreachable, or a group has no leader.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/snapshot_scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class DegradedRestore : public SnapshotScenario {
+ protected:
+  // The snapshot has the value 1 in every row, and the table has 2.
+  TableSpec create_changed_source() {
+    create_source({.row_count = 60, .dimension = 1});
+    EXPECT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    TableSpec snapshot = create_snapshot("first");
+    EXPECT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+    return snapshot;
+  }
+
+  void crash_servers() {
+    for (ServerId server = 0; server < kFailedServerCount; ++server) cluster_->servers[server].crash();
+  }
+  void wait_for_unreachable_member() {
+    wait_until([&] { return !cluster_->get_view(0).get_positions(MemberState::kUnreachable).empty(); });
+  }
+  void restart_servers() {
+    for (ServerId server = 0; server < kFailedServerCount; ++server) cluster_->servers[server].start();
+    wait_until([&] { return cluster_->get_view(0).get_positions(MemberState::kInSync).size() == 7; });
+  }
+  void expect_value(float value) { EXPECT_EQ(read_values(source_), std::vector<float>(ids_.size(), value)); }
+  // Also decodes the rows from the restarted servers.
+  void expect_value_after_restart(float value) {
+    restart_servers();
+    expect_value(value);
+    ASSERT_EQ(put_value(ids_, 9), ErrorCode::kOk);
+    for (ServerId server = 4; server < 7; ++server) cluster_->servers[server].crash();
+    expect_value(9);
+  }
+
+  static constexpr ServerId kFailedServerCount = 3;  // The leader can evict only two.
+};
+
+TEST_F(DegradedRestore, AnUnreachableServerMissesTwoRestoresAndTheDropsOfTheirSnapshots) {
+  start_cluster({});
+  const TableSpec first = create_changed_source();
+  const TableSpec second = create_snapshot("second");
+  run_for(5s);  // The servers fold the deltas.
+  ASSERT_EQ(put_value(ids_, 3), ErrorCode::kOk);
+  crash_servers();  // Those commits are not stable yet.
+  wait_for_unreachable_member();
+  restore_snapshot("second");
+  expect_value(2);
+  drop_table(second);
+  restore_snapshot("first");
+  drop_table(first);
+  expect_value(1);
+  expect_value_after_restart(1);
+}
+
+TEST_F(DegradedRestore, DiscardsTheRollForwardsThatWaitForAnUnreachableServer) {
+  start_cluster({});
+  create_changed_source();
+  intercept_frames(MessageType::kCommitRequest, FrameAction::kHold);
+  start_put(ids_, 3);
+  wait_for_interception();
+  run_for(20ms);
+  crash_servers();
+  cluster_->find_leader(0)->crash();
+  wait_for_unreachable_member();
+  cluster_->world.links.set_interceptor(nullptr);
+  run_for(2s);
+  ASSERT_TRUE(cluster_->find_leader(0)->get_status().has_closed_rows);
+  restore_snapshot("first");
+  expect_value(1);
+  expect_value_after_restart(1);
+}
+
+// Expected to fail. See the README's known issues.
+TEST_F(DegradedRestore, OtherGroupsAcceptWritesWhileOneHasNoLeader) {
+  start_cluster({.layout_server_count = 14, .coordinators_per_group = 1});
+  create_changed_source();
+  const Placement placement(source_, cluster_->layout->get_parameters());
+  std::erase_if(ids_, [&](int64_t id) { return placement.locate_row(id).group != 0; });
+  cluster_->find_leader(1)->crash();
+  cluster_->clients[0].start_restore(source_, "first", kCallTimeout, [](const Status&) {});
+  run_for(3s);
+  const ErrorCode code = put_value(ids_, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
