@@ -94,29 +94,30 @@ CallId ClientCore::get_rows(const TableSpec& table, const LookupArguments& argum
 
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
                               Bytes rows, Version expected_version, std::span<uint64_t> versions,
-                              Duration deadline, StatusCallback on_complete,
-                              std::optional<uint64_t> restore_generation) {
+                              Duration deadline, StatusCallback on_complete, const WriteOrigin& origin) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
       Role::kWriter, deadline, entry, state_->restore_generations, entry,
-      client::WriteArguments{kind, ids, rows, expected_version, versions, {}, restore_generation},
+      client::WriteArguments{kind, ids, rows, expected_version, versions, {}, origin},
       std::move(on_complete));
 }
 
-CallId ClientCore::read_restore_generation(const TableSpec& table, int64_t first_id, Duration deadline,
+CallId ClientCore::read_restore_generation(const TableSpec& table, int64_t first_id, Duration call_time,
+                                           Duration deadline,
                                            absl::AnyInvocable<void(Result<uint64_t>)> on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::RestoreGenerationCall>(
-      Role::kWriter, deadline, entry, state_->restore_generations, entry, first_id, std::move(on_complete));
+  return state_->start_table_call<client::RestoreGenerationCall>(Role::kWriter, deadline, entry,
+                                                                 state_->restore_generations, entry, first_id,
+                                                                 call_time, std::move(on_complete));
 }
 
 CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
                                Bytes inputs, std::span<uint64_t> versions, Duration deadline,
-                               StatusCallback on_complete, std::optional<uint64_t> restore_generation) {
+                               StatusCallback on_complete, const WriteOrigin& origin) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
       Role::kWriter, deadline, entry, state_->restore_generations, entry,
-      client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update, restore_generation},
+      client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update, origin},
       std::move(on_complete));
 }
 

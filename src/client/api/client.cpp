@@ -2,8 +2,10 @@
 
 #include "client/api/cancellation_scope.h"
 #include "client/api/catalog_access.h"
+#include "client/api/deadline_scope.h"
 #include "client/api/restore_check.h"
 #include "client/api/row_calls.h"
+#include "client/catalog/view_lifetime.h"
 #include "io/background_thread.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -119,12 +121,14 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
+  const client::DeadlineScope deadline_scope(state_->options.timeout);
   const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
   return update_catalog(*state_, RenameTable{*table, new_name, if_exists == IfExists::kReplace}).get_status();
 }
 
 Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapshot> snapshots) const {
+  const client::DeadlineScope deadline_scope(state_->options.timeout);
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   for (const NamedSnapshot& snapshot : *arguments) {
@@ -146,9 +150,17 @@ Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapsho
 }
 
 Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const {
+  const client::DeadlineScope deadline_scope(state_->options.timeout);
+  const auto change_time =
+      std::chrono::steady_clock::now() + client::kMaxViewDelay * 10 / 9;  // Clocks may drift.
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   if (Status status = client::check_snapshots_readable(*state_, *arguments); !status.ok()) return status;
+  const Duration delay = change_time - std::chrono::steady_clock::now();
+  if (client::DeadlineScope::limit_timeout(delay) < delay)
+    return {ErrorCode::kTimeout,
+            "nothing was restored, because the timeout is too short; a restore takes about 2 s"};
+  std::this_thread::sleep_until(change_time);
   return update_catalog(*state_, RestoreSnapshots{*arguments}).get_status();
 }
 
@@ -186,12 +198,14 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 }
 
 Status Client::drop_table(const std::string& name) const {
+  const client::DeadlineScope deadline_scope(state_->options.timeout);
   const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
   return update_catalog(*state_, DropTable{*table}).get_status();
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
+  const client::DeadlineScope deadline_scope(state_->client->options.timeout);
   const Client::State& client = *state_->client;
   const std::shared_ptr<const TableSpec> previous = state_->binding->get_spec();
   const TableSpec& parent = *previous;
@@ -224,6 +238,7 @@ Result<Table> client::find_optimizer_state(const Table& table, OptimizerKind opt
 }
 
 Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
+  const client::DeadlineScope deadline_scope(state_->client->options.timeout);
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
   const Client::State& client = *state_->client;
   const Result<TableSpec> spec =

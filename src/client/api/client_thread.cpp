@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "client/api/cancellation_scope.h"
+#include "client/api/deadline_scope.h"
 #include "client/row_ids.h"
 #include "io/background_thread.h"
 #include "io/backoff.h"
@@ -69,14 +70,16 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   if (!is_in_this_process()) return fail_operation(make_forked_client_status(), request.on_complete);
   auto operation = std::make_shared<Operation::State>();
   operation->thread = shared_from_this();
-  operation->deadline = engine_->loop->get_time() + std::clamp(request.timeout, Duration{}, kMaxTimeout);
+  const Duration now = engine_->loop->get_time();
+  for (CallPart& part : request.parts) part.origin.call_time = now;
+  operation->deadline = now + std::clamp(request.timeout, Duration{}, kMaxTimeout);
   operation->request = std::move(request);
   engine_->loop->post([this, operation] { schedule_operation(operation); });
   return Operation(operation);
 }
 
 Status ClientThread::run_call(Duration timeout, CallStarter start_call) {
-  OperationRequest request{.timeout = timeout};
+  OperationRequest request{.timeout = DeadlineScope::limit_timeout(timeout)};
   request.parts.push_back({std::move(start_call)});
   // The mutex orders the submission and a stop request, so no call runs after request_stop has returned.
   std::mutex submission_mutex;
@@ -122,12 +125,13 @@ void ClientThread::read_restore_generations(const OperationPointer& operation) {
   for (CallPart& part : operation->request.parts) {
     if (!part.written_table || part.ids.empty()) continue;
     ++operation->pending_count;
-    engine_->core->read_restore_generation(*part.written_table, part.ids.front(), operation->deadline,
+    engine_->core->read_restore_generation(*part.written_table, part.ids.front(), *part.origin.call_time,
+                                           operation->deadline,
                                            [this, operation, &part](const Result<uint64_t>& generation) {
                                              if (operation->phase != Phase::kWaiting) return;
                                              if (!generation.ok())
                                                return complete_operation(operation, generation.get_status());
-                                             part.restore_generation = *generation;
+                                             part.origin.restore_generation = *generation;
                                              if (--operation->pending_count == 0) start_operation(operation);
                                            });
   }

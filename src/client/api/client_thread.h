@@ -27,7 +27,7 @@ struct CallPart {
   std::span<const int64_t> ids;
   std::shared_ptr<TableBinding> binding;           // Null unless the call is on rows.
   std::shared_ptr<const TableSpec> written_table;  // Null unless it writes. As of the submission.
-  std::optional<uint64_t> restore_generation;      // Set for a write that cannot start at its submission.
+  WriteOrigin origin;  // Has a restore_generation if the write cannot start at its submission.
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;   // The binding's.
   GenerationRange* generations = nullptr;  // The operation's.

@@ -119,9 +119,9 @@ CallPart make_write_part(const TableWrite& write) {
             const std::shared_ptr<const TableSpec> spec = get_written_table(*binding);
             if (update)
               return core.update_rows(*spec, *update, ids, values, versions, deadline, std::move(on_complete),
-                                      part.restore_generation);
+                                      part.origin);
             return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete),
-                                   part.restore_generation);
+                                   part.origin);
           },
           written_table->id, write.ids, table.binding, written_table};
 }

@@ -48,8 +48,7 @@ Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, st
                      versions = options.versions](ClientCore& core, const client::CallPart& part,
                                                   Duration deadline, StatusCallback on_complete) {
     return core.write_rows(*binding->get_spec(), WriteKind::kCompareAndSet, {id_owner.get(), 1}, row,
-                           expected_version, versions, deadline, std::move(on_complete),
-                           part.restore_generation);
+                           expected_version, versions, deadline, std::move(on_complete), part.origin);
   };
   const std::shared_ptr<const TableSpec> spec = state_->binding->get_spec();
   return submit_part(*state_, {std::move(start_call), spec->id, {id_owner.get(), 1}, state_->binding, spec},

@@ -141,6 +141,7 @@ bool CatalogCall::handle_reply(Bytes frame) {
 }
 
 void CatalogCall::handle_success(CatalogReply reply) {
+  context_.generations.record_generation(reply.catalog.generation, context_.runtime.get_time());
   if (phase_ == Phase::kReadingBase) {
     request_.base_version = reply.catalog.get_version();
     phase_ = Phase::kSubmitting;

@@ -56,6 +56,8 @@ Status TableRegistry::check_groups(const TableContext& table) const {
 
 void TableRegistry::on_view_change(GroupId group) {
   const LeaderLink& leader = groups_[group]->get_leader();
+  const uint64_t generation = leader.get_catalog_progress().served_generation;
+  context_.generations.record_generation(generation, context_.runtime.get_time());
   checked_leader_ids_.resize(groups_.size());
   const uint64_t previous_leader_id = std::exchange(checked_leader_ids_[group], leader.get_view().leader_id);
   if (previous_leader_id == leader.get_view().leader_id) return;
@@ -64,11 +66,11 @@ void TableRegistry::on_view_change(GroupId group) {
   branch_ids_.resize(groups_.size());
   const bool has_restarted = std::exchange(branch_ids_[group], branch_id).value_or(branch_id) != branch_id;
   has_seen_restart_ |= has_restarted;
+  if (has_restarted) context_.generations.limit_generations(generation);
   missing_creation_ids_.clear();  // A later copy may have been restored.
   std::vector<uint64_t> creation_ids;
   for (const auto& [id, table] : tables_) {
-    if (has_restarted || table->spec.generation > leader.get_catalog_progress().served_generation)
-      creation_ids.push_back(table->spec.creation_id);
+    if (has_restarted || table->spec.generation > generation) creation_ids.push_back(table->spec.creation_id);
   }
   std::ranges::sort(creation_ids);  // The order of a hash map would make simulations irreproducible.
   if (!creation_ids.empty()) mark_missing_tables(std::move(creation_ids));

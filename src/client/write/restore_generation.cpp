@@ -10,8 +10,9 @@ uint64_t get_known_restore_generation(const RestoreGenerations& generations, con
 }
 
 // Any group's view serves, because a restore ends only after all groups have its catalog.
-std::optional<uint64_t> find_view_generation(const GroupClients& groups, LeaderLink& leader,
-                                             Duration start_time, uint64_t known_generation) {
+std::optional<uint64_t> find_view_generation(const GenerationHistory& history, const GroupClients& groups,
+                                             LeaderLink& leader, Duration call_time,
+                                             uint64_t known_generation) {
   const auto get_view_time = [](const auto& group) {
     const LeaderLink& link = group->get_leader();
     return link.get_catalog_progress().served_generation == 0 ? Duration::min() : link.get_view_time();
@@ -19,9 +20,9 @@ std::optional<uint64_t> find_view_generation(const GroupClients& groups, LeaderL
   const auto& newest = *std::ranges::max_element(groups, {}, get_view_time);
   const uint64_t generation = newest->get_leader().get_catalog_progress().served_generation;
   const Duration lifetime = generation < known_generation ? Duration{} : kViewLifetime;
-  if (get_view_time(newest) < start_time - lifetime / 2) leader.refresh_view();
-  if (get_view_time(newest) < start_time - lifetime) return std::nullopt;
-  return generation;
+  if (get_view_time(newest) < call_time - lifetime / 2) leader.refresh_view();
+  if (get_view_time(newest) < call_time - lifetime) return std::nullopt;
+  return std::min(generation, history.find_generation(call_time + kMaxViewDelay));
 }
 
 Status describe_missing_view(const LeaderLink& leader) {
@@ -29,13 +30,15 @@ Status describe_missing_view(const LeaderLink& leader) {
   return status.ok() ? Status{ErrorCode::kTimeout, "the leader has not answered"} : status;
 }
 
-RestoreGenerationCall::RestoreGenerationCall(ClientContext& /*context*/, const GroupClients& groups,
+RestoreGenerationCall::RestoreGenerationCall(ClientContext& context, const GroupClients& groups,
                                              const RestoreGenerations& generations,
                                              const std::shared_ptr<const TableContext>& table,
-                                             int64_t first_id, ResultCallback on_complete)
+                                             int64_t first_id, Duration call_time, ResultCallback on_complete)
     : Call([this](Status status) {
         on_result_(status.ok() ? Result<uint64_t>(generation_) : Result<uint64_t>(std::move(status)));
       }),
+      history_(context.generations),
+      call_time_(call_time),
       groups_(groups),
       group_(
           table->placement.locate_row(static_cast<uint64_t>(first_id) % table->spec.options.row_count).group),
@@ -44,7 +47,7 @@ RestoreGenerationCall::RestoreGenerationCall(ClientContext& /*context*/, const G
 
 void RestoreGenerationCall::on_group_change() {
   const std::optional<uint64_t> generation =
-      find_view_generation(groups_, groups_[group_]->get_leader(), get_start_time(), generation_);
+      find_view_generation(history_, groups_, groups_[group_]->get_leader(), call_time_, generation_);
   if (!generation) return;
   generation_ = *generation;
   finish({});

@@ -43,7 +43,7 @@ void WriteCall::start() {
   if (Status status = validate_arguments(); !status.ok()) return finish(std::move(status));
   if (arguments_.ids.empty()) return finish({});
   if (arguments_.kind == WriteKind::kPut) repeats_ = RepeatIndex(arguments_.ids);
-  if (arguments_.restore_generation) return start_rows(*arguments_.restore_generation);
+  if (arguments_.origin.restore_generation) return start_rows(*arguments_.origin.restore_generation);
   awaits_view_ = true;
   start_rows_if_view_is_fresh();
 }
@@ -53,8 +53,9 @@ LeaderLink& WriteCall::get_first_leader() const {
 }
 
 void WriteCall::start_rows_if_view_is_fresh() {
-  if (const std::optional<uint64_t> generation =
-          find_view_generation(groups_, get_first_leader(), get_start_time(), operation_.restore_generation))
+  if (const std::optional<uint64_t> generation = find_view_generation(
+          context_.generations, groups_, get_first_leader(),
+          arguments_.origin.call_time.value_or(get_start_time()), operation_.restore_generation))
     start_rows(*generation);
 }
 

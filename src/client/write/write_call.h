@@ -13,7 +13,7 @@ struct WriteArguments {
   Version expected_version = 0;
   std::span<uint64_t> versions;
   RowUpdate update;
-  std::optional<uint64_t> restore_generation;  // By default, chosen at the start of the call.
+  WriteOrigin origin;
 };
 
 class WriteCall final : public Call, private WriteSource {

@@ -1,0 +1,39 @@
+// When a client learned of each catalog generation. Pure.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "common/types.h"
+
+namespace batchstore::client {
+
+class GenerationHistory {
+ public:
+  void record_generation(uint64_t generation, Duration now) {
+    if (!entries_.empty() && generation <= entries_.back().generation) return;
+    if (entries_.size() == kMaxEntryCount) entries_.pop_front();
+    entries_.push_back({generation, now});
+  }
+  // Generations go back if a cold copy is restored.
+  void limit_generations(uint64_t max_generation) {
+    for (Entry& entry : entries_) entry.generation = std::min(entry.generation, max_generation);
+  }
+  // Returns the highest generation that was known at `time`, or 0 if that is forgotten.
+  uint64_t find_generation(Duration time) const {
+    const auto next = std::ranges::upper_bound(entries_, time, {}, &Entry::time);
+    return next == entries_.begin() ? 0 : std::prev(next)->generation;
+  }
+
+ private:
+  static constexpr size_t kMaxEntryCount = 1024;
+
+  struct Entry {
+    uint64_t generation = 0;
+    Duration time{};
+  };
+
+  std::deque<Entry> entries_;
+};
+
+}  // namespace batchstore::client
