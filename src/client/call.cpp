@@ -11,6 +11,19 @@ void Call::finish(Status result) {
   stop_once();
 }
 
+void Call::run_start() {
+  try {
+    if (!is_finished()) start();
+  } catch (const std::bad_alloc&) {  // The start allocates in proportion to the call's ids.
+    abort({ErrorCode::kUnavailable, "the process is out of memory; pass fewer ids per call"});
+  }
+}
+
+void Call::defer_start() {
+  if (!start_timer_) start_timer_ = registry_->runtime_.create_timer([this] { run_start(); });
+  start_timer_->set_deadline(Duration{});
+}
+
 void Call::stop_once() {
   if (!std::exchange(is_stopped_, true)) stop();
 }
@@ -49,11 +62,7 @@ CallId CallRegistry::start_call(std::unique_ptr<Call> call, Duration deadline, S
 void CallRegistry::start_if_ready(Call& call) {
   if (call.check_readiness_ && !call.check_readiness_().ok()) return;
   call.check_readiness_ = nullptr;
-  try {
-    call.start();
-  } catch (const std::bad_alloc&) {  // The start allocates in proportion to the call's ids.
-    call.abort({ErrorCode::kUnavailable, "the process is out of memory; pass fewer ids per call"});
-  }
+  call.run_start();
 }
 
 void CallRegistry::cancel_call(CallId id) {

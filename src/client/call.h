@@ -42,10 +42,13 @@ class Call {
   // Explains why the call is still incomplete at its deadline.
   virtual Status describe_timeout() const = 0;
   virtual Status get_abort_status(Status cause) const { return cause; }
+  // Runs start() again in the next turn of the event loop, so that a long start delays no other call.
+  void defer_start();
 
  private:
   friend class CallRegistry;
 
+  void run_start();
   void stop_once();
 
   CallRegistry* registry_ = nullptr;
@@ -58,6 +61,7 @@ class Call {
   absl::AnyInvocable<Status()> check_readiness_;  // Set until the call starts.
   bool is_stopped_ = false;
   std::unique_ptr<Timer> deadline_timer_;
+  std::unique_ptr<Timer> start_timer_;
 };
 
 class CallRegistry {

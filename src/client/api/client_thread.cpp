@@ -15,6 +15,9 @@ namespace {
 
 using Phase = Operation::State::Phase;
 
+// A larger lookup waits for all queued writes of its table, because comparing its ids would block the thread.
+constexpr size_t kMaxComparedIds = size_t{1} << 20U;
+
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -27,8 +30,9 @@ bool has_outdated_binding(const CallParts& parts, uint64_t leader_loss_count) {
   return std::ranges::any_of(parts, [&](const CallPart& part) {
     if (!part.binding) return false;
     const std::shared_ptr<const TableSpec> spec = part.binding->get_spec();
-    return requires_larger_table(*spec, part.ids) ||
-           (part.binding->get_checked_loss_count() != leader_loss_count && has_added_row(*spec, part.ids));
+    return requires_larger_table(*spec, {&part.max_id, 1}) ||
+           (part.binding->get_checked_loss_count() != leader_loss_count &&
+            has_added_row(*spec, {&part.max_id, 1}));
   });
 }
 
@@ -71,7 +75,12 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   auto operation = std::make_shared<Operation::State>();
   operation->thread = shared_from_this();
   const Duration now = engine_->loop->get_time();
-  for (CallPart& part : request.parts) part.origin.call_time = now;
+  for (CallPart& part : request.parts) {
+    part.origin.call_time = now;
+    uint64_t max_id = 0;
+    for (const int64_t id : part.ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
+    part.max_id = static_cast<int64_t>(max_id);
+  }
   operation->deadline = now + std::clamp(request.timeout, Duration{}, kMaxTimeout);
   operation->request = std::move(request);
   engine_->loop->post([this, operation] { schedule_operation(operation); });
@@ -141,6 +150,8 @@ bool ClientThread::wait_for_queued_writes(const OperationPointer& operation) {
   const CallParts& parts = operation->request.parts;
   for (QueuedWrite& write : queued_writes_) {
     const auto shares_row = [&](const CallPart& part) {
+      if (!part.written_table && part.ids.size() > kMaxComparedIds)
+        return std::ranges::count(write.operation->request.parts, part.table, &CallPart::table) != 0;
       return std::ranges::any_of(part.ids, [&](int64_t id) { return write.rows.contains({part.table, id}); });
     };
     if (std::ranges::none_of(parts, shares_row)) continue;
@@ -206,7 +217,7 @@ void ClientThread::finish_parts(const OperationPointer& operation) {
   Status status = std::exchange(operation->status, {});
   const auto may_have_new_entry = [](const CallPart& part) {
     return part.binding && !part.written_table &&
-           (part.binding->follows_name() || has_added_row(*part.spec, part.ids));
+           (part.binding->follows_name() || has_added_row(*part.spec, {&part.max_id, 1}));
   };
   const bool needs_refresh = status.code == ErrorCode::kNotFound &&
                              std::ranges::any_of(operation->request.parts, may_have_new_entry);

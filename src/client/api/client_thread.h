@@ -28,6 +28,7 @@ struct CallPart {
   std::shared_ptr<TableBinding> binding;           // Null unless the call is on rows.
   std::shared_ptr<const TableSpec> written_table;  // Null unless it writes. As of the submission.
   WriteOrigin origin;  // Has a restore_generation if the write cannot start at its submission.
+  int64_t max_id = 0;  // Of `ids`, in unsigned order. Set at the submission.
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;   // The binding's.
   GenerationRange* generations = nullptr;  // The operation's.

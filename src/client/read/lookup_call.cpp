@@ -16,19 +16,24 @@ constexpr size_t kPrefetchedOutputBytes = 512;
 void LookupCall::start() {
   const TableContext& table = get_table();
   const std::span<const int64_t> ids = arguments_.ids;
-  Status status = validate_row_arguments(table, ids, arguments_.rows.size(), arguments_.versions.size());
+  const size_t first_index = located_count_;
+  located_count_ = std::min(ids.size(), first_index + kMaxIdsPerTurn);
+  Status status =
+      validate_buffer_sizes(table.row_bytes, ids.size(), arguments_.rows.size(), arguments_.versions.size());
+  if (status.ok()) status = validate_ids(table.spec, ids.first(located_count_), first_index);
   if (!status.ok()) return finish(std::move(status));
   ClientContext& context = get_context();
-  context.statistics.requested_rows += ids.size();
-  if (context.options.deduplicate) repeats_ = RepeatIndex(ids);
-  reserve_targets(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
+  if (context.options.deduplicate) repeats_.add_ids(ids, first_index, located_count_);
+  if (first_index == 0) reserve_targets(ids.size());
+  for (size_t index = first_index; index < located_count_; ++index) {
     if (repeats_.is_repeat(index)) continue;
     const auto id = static_cast<uint64_t>(ids[index]);
     const RowLocation row = table.placement.locate_row(id);
     const Position position = context.layout->get_plain_position(row.pattern, row.slot);
     add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index, id);
   }
+  if (located_count_ < ids.size()) return defer_start();
+  context.statistics.requested_rows += ids.size();
   submit_targets();
 }
 

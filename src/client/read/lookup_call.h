@@ -43,6 +43,7 @@ class LookupCall final : public ReadCall {
 
   LookupArguments arguments_;
   RepeatIndex repeats_;
+  size_t located_count_ = 0;             // Of the ids that start() has processed.
   std::optional<int64_t> unwritten_id_;  // Set only if reading an unwritten row is an error.
 };
 

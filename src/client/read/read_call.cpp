@@ -7,12 +7,7 @@
 namespace batchstore::client {
 namespace {
 
-ExtentCheck make_extent_check(const TableSpec& table, std::span<const ReadPart> parts) {
-  if (table.extents.empty()) return {};
-  uint64_t row_count = 0;
-  for (const ReadPart& part : parts) {
-    for (const ReadTarget& target : part.targets) row_count = std::max(row_count, target.row + 1);
-  }
+ExtentCheck make_extent_check(const TableSpec& table, uint64_t row_count) {
   return row_count > table.get_base_row_count()
              ? ExtentCheck{row_count, hash_extents(table, row_count), table.generation}
              : ExtentCheck{};
@@ -41,7 +36,7 @@ void ReadCall::reserve_targets(size_t target_count) {
 }
 
 void ReadCall::submit_targets() {
-  options_.extent_check = make_extent_check(get_table().spec, parts_);
+  options_.extent_check = make_extent_check(get_table().spec, end_row_);
   options_.call = get_id();
   options_.start_time = get_start_time();
   options_.deadline = get_deadline();
@@ -88,6 +83,11 @@ void ReadCall::remove_parts() {
 }
 
 Status ReadCall::describe_timeout() const {
+  if (options_.target_count == 0) {
+    return {ErrorCode::kTimeout,
+            fmt::format("timed out locating the rows of table '{}'; use a longer timeout or fewer ids",
+                        get_table().spec.name)};
+  }
   Status status{ErrorCode::kTimeout, ""};
   const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
   if (blocked_part != nullptr && !flow_entry_.has_started)

@@ -16,6 +16,7 @@ class ReadCall : public Call, protected ReadSink {
   void reserve_targets(size_t target_count);
   void add_target(GroupId group, const PlanItem& item, size_t index, uint64_t row = 0) {
     parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
+    end_row_ = std::max(end_row_, row + 1);
   }
   void submit_targets();
   void stop() override;
@@ -38,6 +39,7 @@ class ReadCall : public Call, protected ReadSink {
   ReadOptions options_;
   std::vector<ReadPart> parts_;  // By group.
   FlowController::Entry flow_entry_{options_, parts_};
+  uint64_t end_row_ = 0;  // The highest row of a target, plus 1.
   size_t open_part_count_ = 0;
   GenerationRange generations_;  // Common to all plans since start_parts.
   uint32_t repeat_count_ = 0;
