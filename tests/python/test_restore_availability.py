@@ -1,7 +1,11 @@
-"""A restore while a server is down and cannot be evicted."""
+"""Restores while nodes are down."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
 import numpy as np
+import pytest
 from support.local_cluster import wait_until
 
 ROW_COUNT = 64
@@ -27,3 +31,16 @@ def test_restore_completes_while_a_server_is_unreachable(start_cluster):
         assert not table.get(range(ROW_COUNT)).any()
         assert not any(group["paused_tables"] for group in cluster.get_status()["groups"])
         assert count_written_rows(table, 3) > 0
+
+
+def test_the_steps_of_a_restore_share_its_timeout(local_cluster, create_table, pause_nodes):
+    source = create_table()
+    snapshot = source.create_snapshot(f"{source.name}-snapshot")
+    with local_cluster.connect(timeout=5) as client, ThreadPoolExecutor() as executor:
+        table = client.open_table(source.name)
+        with pause_nodes("coordinator"):
+            restore = executor.submit(table.restore_snapshot, snapshot.name)
+            wait_until(restore.running, "the restore is called")
+            time.sleep(4.5)  # Its last step takes over 1.1 s.
+        with pytest.raises(batchstore.Error, match="timed out|timeout"):
+            restore.result()

@@ -1,6 +1,7 @@
-// Restores while a server is unreachable, or a group has no leader.
+// Restores while a server is unreachable, or a group or a client has no leader.
 #include <gtest/gtest-spi.h>
 
+#include "placement/placement.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -67,12 +68,44 @@ TEST_F(DegradedRestore, DiscardsTheRollForwardsThatWaitForAnUnreachableServer) {
   crash_servers();
   cluster_->find_leader(0)->crash();
   wait_for_unreachable_member();
-  cluster_->world.links.set_interceptor(nullptr);
+  cluster_->set_frame_hook(nullptr);
   run_for(2s);
   ASSERT_TRUE(cluster_->find_leader(0)->get_status().has_closed_rows);
   restore_snapshot("first");
   expect_value(1);
   expect_value_after_restart(1);
+}
+
+class DelayedWrite : public DegradedRestore {
+ protected:
+  void SetUp() override {
+    start_cluster({});
+    create_changed_source();
+  }
+
+  PendingCall start_put_without_view() {
+    run_for(2s);  // The writer's view expires.
+    intercept_frames(MessageType::kViewRequest, FrameAction::kHold, "client1");
+    return start_put(ids_, 3);
+  }
+};
+
+TEST_F(DelayedWrite, IsCancelledByALaterRestore) {
+  const PendingCall write = start_put_without_view();
+  restore_snapshot("first");
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
+  expect_value(1);
+  EXPECT_EQ(put_value(ids_, 4), ErrorCode::kOk);
+}
+
+TEST_F(DelayedWrite, FollowsARestoreThatItsClientKnew) {
+  restore_snapshot("first");
+  ASSERT_EQ(put_value(ids_, 4), ErrorCode::kOk);
+  const PendingCall write = start_put_without_view();
+  run_for(1s);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
 }
 
 // Expected to fail. See the README's known issues.
