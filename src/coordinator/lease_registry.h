@@ -9,9 +9,6 @@
 
 namespace batchstore {
 
-// How long the client of an unpublished table may take to find a new leader.
-inline constexpr Duration kOperationLeaseDuration = std::chrono::seconds(30);
-
 class LeaseRegistry {
  public:
   void set_remaining_time(TableId table, Duration time) { leases_[table].remaining_time = time; }

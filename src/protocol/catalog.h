@@ -11,6 +11,9 @@ namespace batchstore {
 inline constexpr size_t kMaxTableCount = 1024;
 inline constexpr size_t kMaxRecentChangeCount = 256;
 
+// How long the client of an unpublished table may take to find a new leader.
+inline constexpr Duration kOperationLeaseDuration = std::chrono::seconds(30);
+
 // Identifies one catalog among those of equal generation, which arise if etcd goes back to an earlier state.
 struct CatalogVersion {
   uint64_t generation = 0;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/api/catalog_access.h"
+#include "client/api/replacement_lease.h"
 #include "common/bytes.h"
 #include "protocol/import_part_messages.h"
 #include "protocol/row_values.h"
@@ -131,6 +132,8 @@ class StagedRestore {
 
   Status open_tables() {
     Status status = check_name();
+    if (status.ok() && options_.if_exists == IfExists::kReplace && options_.part.index == 0)
+      status = replacement_lease_.mark_table(name_);
     if (status.ok()) status = open_staging_table();
     if (status.ok())
       status = open_or_create_table(progress_name_, {options_.part.count, 2, DataType::kInt64}, progress_);
@@ -246,6 +249,7 @@ class StagedRestore {
   const std::string& name_;
   Backup& backup_;
   const ImportOptions& options_;
+  client::ReplacementLease replacement_lease_{client_.get_state()};
   std::string staging_name_;
   std::string progress_name_;
   std::optional<Table> staging_;

@@ -54,9 +54,6 @@ def test_the_import_keeps_its_progress(snapshot_during_import):
     assert len(staging_names) == (0 if is_refused else 2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the catalog does not know a staging table's target"
-)
 def test_the_snapshot_is_refused(snapshot_during_import):
     is_refused, _ = snapshot_during_import
     assert is_refused

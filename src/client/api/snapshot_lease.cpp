@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <condition_variable>
 #include <random>
 
 #include "client/api/cancellation_scope.h"
-#include "io/background_thread.h"
+#include "client/api/renewal_thread.h"
 
 namespace batchstore::client {
 namespace {
@@ -51,11 +50,12 @@ Result<TableSpec> SnapshotLease::acquire_snapshot(const TableSpec& table, Durati
   }
   if (status.ok() && lease_.part.index != 0) status = find_snapshot();
   if (!status.ok()) return status;
-  const absl::Status thread_status = catch_thread_error([this] {
-    renewal_thread_ = std::jthread(
-        [this, lease = lease_](const std::stop_token& stop_token) { renew_lease(stop_token, lease); });
+  const std::chrono::milliseconds interval(snapshot_.lease_milliseconds / kRenewalsPerLease);
+  status = start_renewal_thread(renewal_thread_, interval, [this, lease = lease_] {
+    const Result<CatalogReply> reply = submit_command(*client_, lease, client_->options.timeout);
+    return !reply.ok() || reply->lease.snapshot != 0;
   });
-  if (!thread_status.ok()) return Status{ErrorCode::kUnavailable, std::string(thread_status.message())};
+  if (!status.ok()) return status;
   return snapshot_;
 }
 
@@ -91,17 +91,6 @@ Status SnapshotLease::find_snapshot() {
   if (snapshot == tables->end()) return {ErrorCode::kNotFound, "the snapshot of the export was dropped"};
   snapshot_ = *snapshot;
   return {};
-}
-
-void SnapshotLease::renew_lease(const std::stop_token& stop_token, const RenewLease& lease) const {
-  const std::chrono::milliseconds interval(snapshot_.lease_milliseconds / kRenewalsPerLease);
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any condition;
-  while (!condition.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
-    const Result<CatalogReply> reply = submit_command(*client_, lease, client_->options.timeout);
-    if (reply.ok() && reply->lease.snapshot == 0) return;
-  }
 }
 
 }  // namespace batchstore::client

@@ -25,7 +25,6 @@ class SnapshotLease {
   // Sends lease_, and updates it from the reply.
   Result<LeaseStatus> poll_parts();
   Status find_snapshot();
-  void renew_lease(const std::stop_token& stop_token, const RenewLease& lease) const;
 
   std::shared_ptr<Client::State> client_;
   RenewLease lease_;
