@@ -8,6 +8,8 @@
 namespace batchstore::cache {
 namespace {
 
+constexpr size_t kMaxTableSlots = 4096;
+
 template <typename Value>
 using PlainWords = std::array<uint64_t, sizeof(Value) / sizeof(uint64_t)>;
 
@@ -66,14 +68,20 @@ ChangeView ChangeTracker::get_view(GroupId group) const {
 }
 
 // Stamps of different groups are unrelated, so each group has its own range of slots.
-SharedWord& ChangeTracker::get_slot(const ChangeView& view, const RowKey& key) const {
+ChangeTracker::Slots ChangeTracker::get_slots(const ChangeView& view, const RowKey& key) const {
   const size_t slot_count = slots_.size() / std::max(view.generation.group_count, view.group + 1);
-  return slots_[view.group * slot_count + scale_hash(hash_row_key(key), slot_count)];
+  const std::span<SharedWord> slots = slots_.subspan(view.group * slot_count);
+  const size_t table_mask = std::bit_floor(std::clamp<size_t>(slot_count / 16, 1, kMaxTableSlots)) - 1;
+  const size_t first_row_slot = slot_count > 1 ? table_mask + 1 : 0;
+  return {slots[key.table & table_mask],
+          slots[first_row_slot + scale_hash(hash_row_key(key), slot_count - first_row_slot)]};
 }
 
 StampRange ChangeTracker::get_valid_stamps(const ChangeView& view, const RowKey& key) const {
   if (view.generation.change_log_id == 0) return {};
-  return {std::max(get_slot(view, key).load(), get_first_stamp(view.generation.oldest_valid_generation)),
+  const Slots slots = get_slots(view, key);
+  return {std::max(std::min(slots.table.load(), slots.row.load()),
+                   get_first_stamp(view.generation.oldest_valid_generation)),
           get_last_stamp(get_generation(view.head))};
 }
 
@@ -118,7 +126,9 @@ void ChangeTracker::record_changes(const ChangeView& view, const PlanReply& repl
   if (reply.cache_cursor < view.get_cursor()) return;
   Stamp stamp = view.head;
   for (const RowKey& key : std::span(reply.changes).last(reply.cache_cursor - view.get_cursor())) {
-    raise_word(get_slot(view, key), ++stamp);
+    const Slots slots = get_slots(view, key);
+    raise_word(slots.table, ++stamp);
+    raise_word(slots.row, stamp);
   }
   Group& state = groups_[view.group];
   raise_word(state.head, stamp);

@@ -28,6 +28,7 @@ struct ChangeView {
 
 // Each slot holds the highest stamp at which a row with its hash has changed. Slots and heads only increase,
 // so any process may apply any reply at any time, partly or repeatedly. A hash collision only causes a miss.
+// A change also raises a slot of its table, so that it cannot cause a miss in a table that is not written.
 class ChangeTracker {
  public:
   static size_t get_memory_bytes(size_t slot_count) {
@@ -39,7 +40,7 @@ class ChangeTracker {
 
   ChangeView get_view(GroupId group) const;
   [[gnu::always_inline]] void prefetch_row(const ChangeView& view, const RowKey& key) const {
-    __builtin_prefetch(&get_slot(view, key));
+    __builtin_prefetch(&get_slots(view, key).row);
   }
   // Returns the stamps of the entries that are at least as new as the row was at view.head.
   StampRange get_valid_stamps(const ChangeView& view, const RowKey& key) const;
@@ -58,7 +59,12 @@ class ChangeTracker {
     std::array<CheckedWords<Generation>, 7> generations;  // By number, modulo the size.
   };
 
-  SharedWord& get_slot(const ChangeView& view, const RowKey& key) const;
+  struct Slots {
+    SharedWord& table;
+    SharedWord& row;
+  };
+
+  Slots get_slots(const ChangeView& view, const RowKey& key) const;
   // Does nothing if the generation of `view` has been replaced.
   void start_generation(const ChangeView& view, const PlanReply& reply, uint32_t group_count);
   void record_changes(const ChangeView& view, const PlanReply& reply);

@@ -10,7 +10,7 @@ constexpr size_t kChangeSlotCount = 65536;
 }  // namespace
 
 ChangeService::ChangeService(const CommitLog& commits)
-    : commits_(commits), last_changes_(kChangeSlotCount), planned_reads_(kChangeSlotCount) {}
+    : commits_(commits), planned_reads_(kChangeSlotCount) {}
 
 bool ChangeService::is_continued(const PlanRequest& request) const {
   const CommitLog::Predecessor& predecessor = commits_.get_predecessor();
@@ -30,9 +30,12 @@ void ChangeService::index_new_changes() {
   log_.list_changes(last_indexed_cursor_, new_changes_);
   for (const RowKey& row : new_changes_) {
     const uint64_t row_hash = hash_row_key(row);
-    last_changes_[row_hash % kChangeSlotCount] = ++last_indexed_cursor_;
+    last_changes_[row_hash] = ++last_indexed_cursor_;
     coarse_changes_[row_hash % coarse_changes_.size()] = last_indexed_cursor_;
   }
+  const uint64_t first_cursor = log_.get_first_cursor();
+  if (last_changes_.size() > (log_.get_cursor() - first_cursor) * 3 / 2)
+    absl::erase_if(last_changes_, [&](const auto& entry) { return entry.second <= first_cursor; });
 }
 
 void ChangeService::validate_cached_items(PlanRequest& request, std::vector<ChangedItem>& changed_items) {
@@ -61,12 +64,13 @@ void ChangeService::list_changed_items(const PlanRequest& request, uint64_t curs
     const PlanItem& item = request.cached_items[index];
     const uint64_t hash = hashes_[index] = hash_row_key({item.stripe, request.table, item.slot});
     if (coarse_changes_[hash % coarse_changes_.size()] <= cursor) continue;
-    __builtin_prefetch(&last_changes_[hash % kChangeSlotCount]);
+    last_changes_.prefetch(hash);
     changed_items.emplace_back().item = index;
   }
   for (ChangedItem& changed : changed_items) {
     uint64_t& hash = hashes_[changed.item];
-    changed.cursor = last_changes_[hash % kChangeSlotCount];
+    const auto change = last_changes_.find(hash);
+    changed.cursor = change == last_changes_.end() ? 0 : change->second;
     hash = mix_bits(mix_bits(hash + changed.cursor) + request.cache_id);
     __builtin_prefetch(&planned_reads_[hash % kChangeSlotCount]);
   }

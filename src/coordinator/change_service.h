@@ -32,9 +32,10 @@ class ChangeService {
   std::vector<uint64_t> hashes_;  // By cached item. Kept only for its capacity.
   // Like last_changes_, but small enough for the L1 cache. It rules out most rows if the cursor is recent.
   std::array<uint64_t, 1024> coarse_changes_{};
-  // Both are direct-mapped. A collision costs a read.
-  std::vector<uint64_t> last_changes_;   // By row: the cursor just after its last change.
-  std::vector<uint64_t> planned_reads_;  // Hashes of (cache, row, cursor of the change).
+  // By row hash: the cursor just after its last change. It has at least the rows of the log.
+  absl::flat_hash_map<uint64_t, uint64_t> last_changes_;
+  // Hashes of (cache, row, cursor of the change). Direct-mapped, and a collision costs a read.
+  std::vector<uint64_t> planned_reads_;
 };
 
 }  // namespace batchstore

@@ -1,10 +1,8 @@
-"""The README's known issues that a client can show without a fault."""
+"""Which cached rows a write invalidates."""
 
 import numpy as np
-import pytest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="changes are tracked by hash slot")
 def test_writes_of_another_table_invalidate_no_cached_row(local_cluster, create_table):
     frozen, written = create_table(rows=2000), create_table(rows=50_000)
     with local_cluster.connect(cache_name="", timeout=120) as reader:
