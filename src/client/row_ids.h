@@ -6,8 +6,6 @@
 namespace batchstore::client {
 
 inline constexpr size_t kMaxCallIds = size_t{1} << 31U;
-inline constexpr size_t kMaxIdsPerTurn =
-    8192;  // That the start of a lookup processes in one turn of the event loop.
 
 Status validate_buffer_sizes(size_t row_bytes, size_t id_count, size_t buffer_bytes, size_t version_count);
 // Checks the range of the ids from `first_index` on.

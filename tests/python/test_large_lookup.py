@@ -25,8 +25,8 @@ def test_the_start_of_a_large_lookup_delays_no_timeout(create_table):
 def test_repeats_and_invalid_ids_are_found_in_any_turn(create_table):
     table = create_table(rows=100, dim=1)
     table.put(np.arange(100), np.arange(100).reshape(100, 1))
-    ids = np.arange(50_000) // 7 % 100
+    ids = np.arange(70_000) // 7 % 100
     assert (table.get(ids)[:, 0] == ids).all()
     ids[-1] = -1
-    with pytest.raises(batchstore.InvalidArgumentError, match="index 49999"):
+    with pytest.raises(batchstore.InvalidArgumentError, match="index 69999"):
         table.get(ids)

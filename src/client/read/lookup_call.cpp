@@ -10,6 +10,9 @@ namespace {
 // An output of this size leaves the CPU's caches before the caller reads it. See journal/lookup-cpu-cost.md.
 constexpr size_t kMinLargeOutputBytes = size_t{4} << 20U;
 constexpr size_t kPrefetchedOutputBytes = 512;
+// A larger lookup starts in several turns of the event loop. Each of its first ids costs a page fault.
+constexpr size_t kMaxIdsOfSingleTurn = 65536;
+constexpr size_t kIdsPerTurn = 512;
 
 }  // namespace
 
@@ -17,7 +20,7 @@ void LookupCall::start() {
   const TableContext& table = get_table();
   const std::span<const int64_t> ids = arguments_.ids;
   const size_t first_index = located_count_;
-  located_count_ = std::min(ids.size(), first_index + kMaxIdsPerTurn);
+  located_count_ = ids.size() <= kMaxIdsOfSingleTurn ? ids.size() : std::min(ids.size(), first_index + kIdsPerTurn);
   Status status =
       validate_buffer_sizes(table.row_bytes, ids.size(), arguments_.rows.size(), arguments_.versions.size());
   if (status.ok()) status = validate_ids(table.spec, ids.first(located_count_), first_index);

@@ -76,7 +76,7 @@ TEST_F(DegradedRestore, DiscardsTheRollForwardsThatWaitForAnUnreachableServer) {
   expect_value_after_restart(1);
 }
 
-class DelayedWrite : public DegradedRestore {
+class WriteWithoutView : public DegradedRestore {
  protected:
   void SetUp() override {
     start_cluster({});
@@ -90,7 +90,7 @@ class DelayedWrite : public DegradedRestore {
   }
 };
 
-TEST_F(DelayedWrite, IsCancelledByALaterRestore) {
+TEST_F(WriteWithoutView, IsCancelledByALaterRestore) {
   const PendingCall write = start_put_without_view();
   restore_snapshot("first");
   cluster_->set_frame_hook(nullptr);
@@ -99,7 +99,7 @@ TEST_F(DelayedWrite, IsCancelledByALaterRestore) {
   EXPECT_EQ(put_value(ids_, 4), ErrorCode::kOk);
 }
 
-TEST_F(DelayedWrite, FollowsARestoreThatItsClientKnew) {
+TEST_F(WriteWithoutView, FollowsARestoreThatItsClientKnew) {
   restore_snapshot("first");
   ASSERT_EQ(put_value(ids_, 4), ErrorCode::kOk);
   const PendingCall write = start_put_without_view();
