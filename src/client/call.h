@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -79,6 +80,7 @@ class CallRegistry {
   void abort_all_calls(const Status& cause);
   void abort_table_calls(uint64_t table_creation_id, const Status& cause);
   void notify_group_change();
+  void abandon_running_callback();
   // Records why a connection failed although its node may be healthy. The calls that are in progress name
   // `cause` first if they fail for a lack of replies.
   void record_refusal(std::string cause);
@@ -100,7 +102,7 @@ class CallRegistry {
   Runtime& runtime_;
   CallId next_id_ = 1;
   absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
-  std::vector<Call*> finished_calls_;
+  std::deque<Call*> finished_calls_;
   std::unique_ptr<Timer> retire_timer_;
   std::string last_refusal_;
   Duration last_refusal_time_ = Duration::min();

@@ -63,6 +63,7 @@ class EpollLoop final : public EventLoop {
   }
 
   void run() override {
+    finish_running_callbacks();  // One of them may have called exit(), whose handler runs the loop again.
     do {
       dispatch_descriptors();
       run_posted_callbacks();
@@ -195,7 +196,13 @@ class EpollLoop final : public EventLoop {
       running_callbacks_.swap(posted_callbacks_);
       has_posted_callbacks_.store(false);
     }
-    for (Callback& callback : running_callbacks_) callback();
+    finish_running_callbacks();
+  }
+
+  void finish_running_callbacks() {
+    for (Callback& callback : running_callbacks_) {
+      if (callback) std::exchange(callback, nullptr)();
+    }
     running_callbacks_.clear();
   }
 

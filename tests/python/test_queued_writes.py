@@ -5,7 +5,7 @@ import contextlib
 import batchstore
 import numpy as np
 import pytest
-from batchstore import Add
+from batchstore import Add, Gradient, OptimizerStep
 from support.local_cluster import TOLERANT_TIMING
 
 ONES = np.ones((1, 4), np.float32)
@@ -47,3 +47,21 @@ def test_restore_ends_a_write_that_waits_for_a_queued_write():
         with pytest.raises(batchstore.CancelledError, match="restore"):
             second.result()
         assert table.get([0, 1, 2])[:, 0].tolist() == [0, 0, 1]
+
+
+def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():
+    ids, ones = np.arange(600), np.ones((600, 1))  # At this read budget, their write takes seconds.
+    with (
+        batchstore.LocalCluster(3, read_budget=200, arguments=TOLERANT_TIMING) as cluster,
+        cluster.connect(timeout=120) as client,
+    ):
+        table = client.create_table("items", len(ids), 1)
+        state = table.open_optimizer_state("adagrad")
+        client.enqueue_writes(
+            [Gradient(table, ids, ones, OptimizerStep(kind="adagrad", learning_rate=1), state)]
+        )
+        table.drop_optimizer_state("adagrad")
+        client.flush()
+        write = client.enqueue_writes([Add(table, ids, ones)])
+        client.rename_table("items", "published")
+        assert write.done()

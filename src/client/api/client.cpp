@@ -122,6 +122,8 @@ Result<Table> Client::open_table(const std::string& name, const OpenOptions& opt
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
+  // The readers of `new_name` must not find the table without its queued writes.
+  if (Status status = client::wait_for_write_queue(*state_); !status.ok()) return status;
   const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
   return update_catalog(*state_, RenameTable{*table, new_name, if_exists == IfExists::kReplace}).get_status();
@@ -241,6 +243,8 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
   const client::DeadlineScope deadline_scope(state_->client->options.timeout);
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
   const Client::State& client = *state_->client;
+  // The drop would also discard the queued steps' changes of the rows.
+  if (Status status = client::wait_for_write_queue(client); !status.ok()) return status;
   const Result<TableSpec> spec =
       find_state_table(update_catalog(client, ListTables{}), *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();

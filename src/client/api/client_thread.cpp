@@ -243,10 +243,19 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
     const std::scoped_lock lock(mutex_);
     statistics_ = engine_->core->get_statistics();
   }
-  if (operation->request.on_complete) std::exchange(operation->request.on_complete, nullptr)(status);
+  operation->status = std::move(status);
+  completing_operations_.push_back(operation);
+  if (operation->request.on_complete)
+    std::exchange(operation->request.on_complete, nullptr)(operation->status);
+  publish_last_result();
+}
+
+void ClientThread::publish_last_result() {
+  const OperationPointer operation = std::move(completing_operations_.back());
+  completing_operations_.pop_back();
   {
     const std::scoped_lock lock(operation->mutex);
-    operation->result = std::move(status);
+    operation->result = std::move(operation->status);
   }
   operation->completion.notify_all();
   if (operation->request.is_queued_write) release_dependents(*operation);
@@ -299,6 +308,23 @@ void ClientThread::stop() {
   } else {
     thread_.join();
   }
+}
+
+void ClientThread::finish_queued_writes() {
+  engine_->core->abandon_running_callback();
+  while (!completing_operations_.empty()) publish_last_result();
+  EventLoop& loop = *engine_->loop;
+  std::unique_ptr<Timer> timer;
+  timer = loop.create_timer([&] {
+    const Duration now = loop.get_time();
+    const auto is_awaited = [&](const QueuedWrite& write) {
+      return now < write.operation->deadline + std::chrono::seconds(1);
+    };
+    std::ranges::any_of(queued_writes_, is_awaited) ? timer->set_deadline(now + std::chrono::milliseconds(1))
+                                                    : loop.stop();
+  });
+  timer->set_deadline(Duration{});
+  loop.run();
 }
 
 ClientStatistics ClientThread::get_statistics() const {

@@ -61,6 +61,9 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   void cancel_call(const std::shared_ptr<Operation::State>& operation);
   // Cancels all calls and closes all connections. Waits for that, unless it is called from a callback.
   void stop();
+  // For an exit handler that runs inside a callback, which therefore never returns. Continues this thread's
+  // work until the queued writes have ended, or are past their deadlines.
+  void finish_queued_writes();
 
   ClientStatistics get_statistics() const;
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
@@ -90,14 +93,16 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   void refresh_bindings(const OperationPointer& operation);
   void cancel_operation(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
+  void publish_last_result();
   void release_dependents(const Operation::State& write);
 
   std::unique_ptr<ClientEngine> engine_;
   uint64_t fork_count_ = 0;
   std::thread thread_;
   std::thread::id thread_id_;
-  absl::flat_hash_set<OperationPointer> operations_;  // In progress. I/O thread only.
-  std::vector<QueuedWrite> queued_writes_;            // In progress. I/O thread only.
+  absl::flat_hash_set<OperationPointer> operations_;     // In progress. I/O thread only.
+  std::vector<QueuedWrite> queued_writes_;               // In progress. I/O thread only.
+  std::vector<OperationPointer> completing_operations_;  // Their callbacks are running. I/O thread only.
 
   mutable std::mutex mutex_;
   bool is_stopping_ = false;

@@ -16,20 +16,22 @@ std::vector<std::shared_ptr<WriteQueue>> list_drainable_queues() {
   std::vector<std::shared_ptr<WriteQueue>> queues;
   if (exit_queues == nullptr) return queues;
   for (const auto& reference : *exit_queues) {
-    if (auto queue = reference.lock(); queue && queue->check_calling_thread().ok())
-      queues.push_back(std::move(queue));
+    if (auto queue = reference.lock()) queues.push_back(std::move(queue));
   }
   return queues;
 }
 
 // Runs before the destructors of the application's earlier statics, which the callbacks may use.
 void wait_for_all_queues() {
-  for (const auto& queue : list_drainable_queues()) queue->wait_for_writes(0, kMaxTimeout);
+  for (const auto& queue : list_drainable_queues()) queue->wait_at_exit();
 }
 
 // Runs after them, because one of them may receive the errors from flush.
 [[gnu::destructor]] void drain_all_queues() {
-  for (const auto& queue : list_drainable_queues()) queue->drain();
+  for (const auto& queue : list_drainable_queues()) {
+    queue->wait_at_exit();
+    queue->report_at_exit();
+  }
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ void LookupCall::start() {
   const TableContext& table = get_table();
   const std::span<const int64_t> ids = arguments_.ids;
   const size_t first_index = located_count_;
-  located_count_ = ids.size() <= kMaxIdsOfSingleTurn ? ids.size() : std::min(ids.size(), first_index + kIdsPerTurn);
+  located_count_ =
+      ids.size() <= kMaxIdsOfSingleTurn ? ids.size() : std::min(ids.size(), first_index + kIdsPerTurn);
   Status status =
       validate_buffer_sizes(table.row_bytes, ids.size(), arguments_.rows.size(), arguments_.versions.size());
   if (status.ok()) status = validate_ids(table.spec, ids.first(located_count_), first_index);

@@ -84,6 +84,27 @@ TEST_F(ClientExit, ReportsTheErrorOfWritesWhoseCallbackHoldsTheLastHandle) {
   EXPECT_EXIT(run_program(), ExitedWithCode(1), "was never written");
 }
 
+TEST_F(ClientExit, InsideACallbackWaitsForTheQueuedWrites) {
+  const auto run_program = [](const std::string& name, UnwrittenRows unwritten_rows) {
+    const Client client = connect_client();
+    const Table table =
+        *client.create_table(name, {.row_count = 2, .dimension = 1, .unwritten_rows = unwritten_rows});
+    std::promise<void> submission;
+    const auto exit_after_submission = [&](const Status&) {
+      submission.get_future().wait();
+      exit_process(0);
+    };
+    std::ignore = enqueue_add(client, table, {.on_complete = exit_after_submission});
+    std::ignore = enqueue_add(client, table);
+    std::ignore = enqueue_add(client, table);
+    submission.set_value();
+    std::this_thread::sleep_for(1h);
+  };
+  EXPECT_EXIT(run_program("callback", UnwrittenRows::kZeros), ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_process(read_add_count("callback")), ExitedWithCode(3), "");
+  EXPECT_EXIT(run_program("callback_error", UnwrittenRows::kError), ExitedWithCode(1), "was never written");
+}
+
 TEST_F(ClientExit, ReleasingTheLastHandleInACallbackCancelsNoQueuedWrite) {
   EXPECT_EXIT(
       exit_process(enqueue_with_captured_handle("continue", UnwrittenRows::kZeros).wait().ok() ? 0 : 1),
