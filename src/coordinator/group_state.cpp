@@ -27,6 +27,9 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
                tables.find_visible_table(table.id) == nullptr;
       });
   if (has_sealed_table) seal_epoch = next.epoch;
+  for (const TableSpec& table : catalog.tables) {
+    if (table.restore_generation > tables.get_catalog().generation) restore_time = now;
+  }
   view = next;
   tables.set_catalog(catalog);
   active = view.get_active_positions();
@@ -212,6 +215,11 @@ bool GroupState::accepts_writes() const {
     if (view.members[position].accepts_empty_disk()) return false;
   }
   return !is_throttled();
+}
+
+CatalogProgress GroupState::get_catalog_progress(Duration now) const {
+  const int64_t restore_age = (now - restore_time) / std::chrono::milliseconds(1);
+  return {tables.get_catalog().generation, static_cast<uint32_t>(std::min<int64_t>(restore_age, UINT32_MAX))};
 }
 
 CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& proposed) const {

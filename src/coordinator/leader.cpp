@@ -406,11 +406,12 @@ void Leader::handle_catalog_request(ConnectionId connection, const CatalogReques
 
 void Leader::handle_view_request(ConnectionId connection, const ViewRequest& request) {
   const auto send_view = [this, connection, request](bool is_current) {
-    context_.send(connection, ViewReply{.request_id = request.request_id,
-                                        .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
-                                        .view = group_.view,
-                                        .commit_index = group_.commits.get_commit_index(),
-                                        .catalog_progress = {group_.tables.get_catalog().generation}});
+    context_.send(connection,
+                  ViewReply{.request_id = request.request_id,
+                            .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
+                            .view = group_.view,
+                            .commit_index = group_.commits.get_commit_index(),
+                            .catalog_progress = group_.get_catalog_progress(context_.get_time())});
   };
   group_.phase == LeaderPhase::kFencing ? confirmer_.confirm_term(0, send_view) : send_view(is_leading());
 }

@@ -32,7 +32,8 @@ BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 
 // How far a group has applied the catalog. 0 if that is not known now.
 struct CatalogProgress {
-  uint64_t served_generation = 0;  // This leader and all later ones serve that catalog or a newer one.
+  uint64_t served_generation = 0;         // This leader and all later ones serve that catalog or a newer one.
+  uint32_t restore_age_milliseconds = 0;  // All restores of that catalog began at least this long ago.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogProgress);
 

@@ -42,5 +42,5 @@ def test_the_steps_of_a_restore_share_its_timeout(local_cluster, create_table, p
             restore = executor.submit(table.restore_snapshot, snapshot.name)
             wait_until(restore.running, "the restore is called")
             time.sleep(4.5)  # Its last step takes over 1.1 s.
-        with pytest.raises(batchstore.Error, match="timed out|timeout"):
+        with pytest.raises(batchstore.Error, match=r"timed out|timeout"):
             restore.result()

@@ -57,7 +57,6 @@ Status TableRegistry::check_groups(const TableContext& table) const {
 void TableRegistry::on_view_change(GroupId group) {
   const LeaderLink& leader = groups_[group]->get_leader();
   const uint64_t generation = leader.get_catalog_progress().served_generation;
-  context_.generations.record_generation(generation, context_.runtime.get_time());
   checked_leader_ids_.resize(groups_.size());
   const uint64_t previous_leader_id = std::exchange(checked_leader_ids_[group], leader.get_view().leader_id);
   if (previous_leader_id == leader.get_view().leader_id) return;

@@ -10,9 +10,8 @@ namespace batchstore::client {
 // cannot apply one.
 inline constexpr Duration kViewLifetime = std::chrono::seconds(1);
 
-// A write names no catalog that its client learned of more than this long after the call, and a restore
-// changes the catalog only this long after its own call. So a restore ends the writes that were called before
-// it.
+// A write names no catalog with a restore that may have begun more than this long after the write's call, and
+// a restore begins only this long after its own call. So it ends the writes that were called before it.
 inline constexpr Duration kMaxViewDelay = std::chrono::milliseconds(500);
 
 }  // namespace batchstore::client

@@ -62,12 +62,11 @@ TEST_F(StalledWrites, ToAnUnreachablePrimaryDelayOthersOnlyUntilTheSilenceTimeou
   for (const PendingCall& call : stalled_calls) EXPECT_NE(wait_for_call(call), ErrorCode::kOk);
 }
 
-// The parameter says whether the write is called before the restore or after it. The client receives the same
-// messages in both cases, and a write that is called after a restore must succeed.
+// The parameter says whether the write is called before the restore or after it.
 class UnsentWrite : public SnapshotScenario, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IsCalledFirst, UnsentWrite, testing::Bool());
 
-TEST_P(UnsentWrite, OfAClientWithoutAViewFollowsTheRestoreWhole) {
+TEST_P(UnsentWrite, OfAClientWithoutAViewIsOrderedByItsCall) {
   start_cluster({});
   create_source({.row_count = 100, .dimension = 1});
   create_snapshot("empty");
@@ -81,8 +80,8 @@ TEST_P(UnsentWrite, OfAClientWithoutAViewFollowsTheRestoreWhole) {
   if (GetParam()) restore_snapshot("empty");
   EXPECT_EQ(intercepted_count_, 0);
   cluster_->world.links.heal_partitions();
-  EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
-  EXPECT_EQ(read_values(source_), std::vector<float>(ids_.size(), 1));
+  EXPECT_EQ(wait_for_call(call), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
+  EXPECT_EQ(read_values(source_), std::vector<float>(ids_.size(), GetParam() ? 0 : 1));
 }
 
 }  // namespace
