@@ -84,6 +84,8 @@ class PeerLink final : private NetworkHandler {
   ConnectionId get_connection() const { return connection_; }
   uint32_t get_index() const { return index_; }
   Duration get_reconnect_time() const { return reconnect_time_; }
+  // Returns the number of failures since the peer's last frame.
+  uint32_t get_failure_count() const { return failure_count_; }
   const absl::Status& get_last_error() const { return last_error_; }
   // Returns the node's name and address, and the cause of its last failure if it has not answered since.
   std::string describe_peer() const;

@@ -53,6 +53,14 @@ struct WriteRequest {
   BATCHSTORE_FIELDS(operation, remaining_time, is_single_row_call, writes)
 };
 
+// A WriteRequest for another server to pass on to the primary. Release 0.5.0 takes it for a plain one.
+struct RelayedWriteRequest {
+  static constexpr MessageType kType = MessageType::kWriteRequest;
+  WriteRequest request;
+  Bytes extension;  // Begins with the primary's ServerId.
+  BATCHSTORE_FIELDS(request, extension)
+};
+
 // An attempt is in doubt from when it is sent until its result has is_in_doubt = false. kOk settles all
 // attempts, and so does kVersionMismatch if the expected version cannot return; kUnwrittenRow and kNonFinite
 // do not, since a delayed attempt can find another value. After kHistoryTooShort the client retries with a

@@ -221,7 +221,8 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   }
   const std::optional<ServerId> primary = find_primary_server(write);
   if (!primary) return schedule_retry(write, ReplyCode::kUnavailable);
-  PeerLink& link = servers_.get_server_link(*primary);
+  const ServerId server = relays_.choose_server(*primary, write.retry_count);
+  PeerLink& link = servers_.get_server_link(server);
   const bool has_link_failed = !link.get_last_error().ok();
   if (has_link_failed) exclude_write(write);
   if (!link.open()) return schedule_retry(write, ReplyCode::kUnavailable);
@@ -237,20 +238,21 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   attempt.since = write.since;
   write.duplicate_count = 0;
   write.is_refused = false;
-  if (try_send_datagram(write, *primary, attempt)) {
+  if (server == *primary && try_send_datagram(write, server, attempt)) {
     write.loss_time = now + get_loss_timeout(write);
   } else {
     write.loss_time = Duration::max();
-    std::vector<RowWrite>& attempts = unsent_attempts_[*primary];
+    std::vector<RowWrite>& attempts = unsent_attempts_[{server, *primary}];
     attempts.push_back(attempt);
     if (attempts.size() * wire::get_encoded_size(attempt) >= kFullWriteMessageBytes)
-      send_attempts(*primary, attempts);
+      send_attempts({server, *primary}, attempts);
   }
   if (write.attempt_count++ != 0) ++context_.statistics.write_retries;
   if (!has_link_failed) resume_write(write);
   write.send_time = now;
   ++write.doubt_count;
-  write.server = primary;
+  write.server = server;
+  write.primary = *primary;
   set_due_time(write, now + kSilenceCheckInterval);
 }
 
@@ -289,15 +291,19 @@ void GroupWriter::repeat_attempt(uint64_t request_id, Write& write, Duration now
   if (write.server == server) write.duplicate_count = duplicate_count;
 }
 
-void GroupWriter::send_attempts(ServerId server, std::vector<RowWrite>& attempts) {
+void GroupWriter::send_attempts(Route route, std::vector<RowWrite>& attempts) {
   if (attempts.empty()) return;
-  servers_.get_server_link(server).send(
-      make_request(*unsent_source_, context_.runtime.get_time(), std::exchange(attempts, {})));
+  const auto [server, primary] = route;
+  PeerLink& link = servers_.get_server_link(server);
+  WriteRequest request =
+      make_request(*unsent_source_, context_.runtime.get_time(), std::exchange(attempts, {}));
+  server == primary ? link.send(request)
+                    : link.send(RelayedWriteRequest{std::move(request), wire::encode(primary)});
   contact_epochs_[server] = leader_.get_view().epoch;
 }
 
 void GroupWriter::send_all_attempts() {
-  for (auto& [server, attempts] : unsent_attempts_) send_attempts(server, attempts);
+  for (auto& [route, attempts] : unsent_attempts_) send_attempts(route, attempts);
   unsent_attempts_.clear();
 }
 
@@ -370,6 +376,8 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
 }
 
 void GroupWriter::on_server_failure(ServerId server) {
+  if (context_.config.servers[server].group == leader_.get_group())
+    relays_.record_failure(server, context_.runtime.get_time());
   for (auto& [request_id, write] : writes_) {
     if (write.server == server) schedule_retry(write, ReplyCode::kUnavailable);
   }
@@ -383,7 +391,7 @@ void GroupWriter::on_view_change() {
   lagging_ = view.get_lagging_positions();
   for (auto& [request_id, write] : writes_) {
     if (write.server) {
-      if (find_primary_server(write) == write.server) continue;
+      if (find_primary_server(write) == write.primary) continue;
       BATCHSTORE_PROBE("client.write_moved_to_new_primary");
       write.server.reset();
     } else if (write.last_code != ReplyCode::kOk && !has_changed) {

@@ -4,6 +4,7 @@
 
 #include "client/links/leader_link.h"
 #include "client/links/server_pool.h"
+#include "client/write/relay_selector.h"
 #include "client/write/write_window.h"
 
 namespace batchstore::client {
@@ -41,11 +42,13 @@ class GroupWriter {
     bool is_refused = false;       // By one of those.
     ReplyCode last_code = ReplyCode::kOk;
     std::optional<ServerId> server;        // That has yet to answer the last attempt.
+    ServerId primary = 0;                  // Of the last attempt. If `server` differs, that is a relay.
     Duration send_time{};                  // Of the last attempt.
     Duration loss_time = Duration::max();  // When the last attempt is repeated, unless it is answered.
     Duration due_time{};                   // Of the next attempt, or of the next check for a silent server.
   };
   using Writes = absl::btree_map<uint64_t, Write>;  // By request id.
+  using Route = std::pair<ServerId, ServerId>;      // Write::server and Write::primary.
 
   std::optional<ServerId> find_primary_server(const Write& write) const;
   WriteWindow& get_window(const WriteSource& source);
@@ -65,7 +68,7 @@ class GroupWriter {
   bool try_send_datagram(const Write& write, ServerId server, const RowWrite& attempt);
   Duration get_loss_timeout(const Write& write) const;
   void repeat_attempt(uint64_t request_id, Write& write, Duration now);
-  void send_attempts(ServerId server, std::vector<RowWrite>& attempts);
+  void send_attempts(Route route, std::vector<RowWrite>& attempts);
   void send_all_attempts();
   void probe_silent_server(ServerId server, Duration oldest_send_time);
   void handle_result(ServerId server, const WriteResult& result, Duration now, Duration retry_time);
@@ -74,6 +77,7 @@ class GroupWriter {
   ClientContext& context_;
   LeaderLink& leader_;
   ServerPool& servers_;
+  RelaySelector relays_{leader_, servers_};
   PositionSet primary_candidates_;
   PositionSet lagging_;
   uint64_t next_request_id_;
@@ -83,7 +87,7 @@ class GroupWriter {
   Writes writes_;
   // During process_due_writes: the attempts of unsent_source_ that are not yet in a request.
   WriteSource* unsent_source_ = nullptr;
-  absl::btree_map<ServerId, std::vector<RowWrite>> unsent_attempts_;
+  absl::btree_map<Route, std::vector<RowWrite>> unsent_attempts_;
   // By Write::retry_count. Writes that fail together are retried together.
   absl::btree_map<uint32_t, Duration> retry_times_;
   absl::btree_map<ServerId, Epoch> contact_epochs_;  // Of the last write or probe sent to each server.

@@ -29,8 +29,7 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     case MessageType::kReadRequest:
       return reads_.handle_frame(connection, frame);
     case MessageType::kWriteRequest:
-      return dispatch_message<WriteRequest>(frame,
-                                            [&](auto& write) { primary_.handle_write(connection, write); });
+      return handle_write_frame(connection, frame);
     case MessageType::kImportRequest:
       return dispatch_message<ImportRequest>(
           frame, [&](auto& request) { imports_.handle_request(connection, request); });
@@ -81,6 +80,19 @@ bool Follower::dispatch_frame(ConnectionId connection, Bytes frame) {
     default:
       return false;
   }
+}
+
+bool Follower::handle_write_frame(ConnectionId connection, Bytes frame) {
+  RelayedWriteRequest message;
+  Bytes fields = frame.subspan(1);
+  if (!wire::consume_value(fields, message.request) ||
+      (!fields.empty() && !wire::decode(fields, message.extension)))
+    return false;
+  if (ServerId primary = 0;
+      wire::consume_value(message.extension, primary) && primary != context_.environment.id)
+    return write_relay_.relay_request(connection, message.request, primary);
+  primary_.handle_write(connection, message.request);
+  return true;
 }
 
 bool Follower::dispatch_peer_reply(Position peer, Bytes frame) {

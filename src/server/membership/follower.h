@@ -9,6 +9,7 @@
 #include "server/write/delta_fetcher.h"
 #include "server/write/fold_worker.h"
 #include "server/write/primary.h"
+#include "server/write/write_relay.h"
 
 namespace batchstore {
 
@@ -33,6 +34,7 @@ class Follower {
   void announce_shutdown() { monitor_.announce_shutdown(); }
 
  private:
+  bool handle_write_frame(ConnectionId connection, Bytes frame);
   bool dispatch_peer_reply(Position peer, Bytes frame);
   bool is_valid_fence(const Fence& fence) const;
   // Returns false if the Fence is not for this server.
@@ -65,6 +67,7 @@ class Follower {
   Replicator replicator_{context_, replica_, links_, receiver_};
   HistoryQuery history_query_{context_, links_};
   Primary primary_{context_, gate_, *peer_reader_, status_, symbols_, replicator_, history_query_};
+  WriteRelay write_relay_{context_.environment};
   FoldWorker folds_{context_, replica_, gate_, symbols_, snapshots_, repairs_};
   Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairs_};
   ImportReceiver imports_{context_, replica_};

@@ -55,13 +55,6 @@ TEST_F(KnownIssue, ReadsContinueWhileEtcdAndTheLeaderAreDown) {
   expect_failure(can_read());
 }
 
-TEST_F(KnownIssue, AClientWritesWithoutReachingThePrimary) {
-  start_cluster({});
-  ASSERT_TRUE(can_write());
-  cluster_->world.links.block_link("client0", cluster_->servers[get_plain_server(kRow)].get_name());
-  expect_failure(can_write());
-}
-
 TEST_F(KnownIssue, AServerWithALongRoundTripRejoins) {
   start_cluster({});
   ServerNode& server = cluster_->servers[0];

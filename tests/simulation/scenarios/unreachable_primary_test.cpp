@@ -26,5 +26,46 @@ TEST_F(UnreachablePrimary, DelaysNoWriteToOtherPrimaries) {
   for (const PendingCall& call : blocked_calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
 }
 
+TEST_F(UnreachablePrimary, GetsItsWritesThroughAnotherServer) {
+  start_cluster({});
+  write_row(WriteKind::kPut, kRow);
+  const std::string primary = cluster_->servers[get_plain_server(kRow)].get_name();
+  cluster_->world.links.block_link("client0", primary);
+  write_row(WriteKind::kAdd, kRow);
+  for (int count = 0; count < 20; ++count) {
+    run_for(500ms);
+    EXPECT_EQ(wait_for_call(start_write(WriteKind::kAdd, {kRow}, 0, 200ms)), ErrorCode::kOk);
+  }
+  cluster_->world.links.heal_partitions();
+  run_for(5s);
+  write_row(WriteKind::kAdd, kRow);
+  run_for(1s);
+  intercept_frames(MessageType::kWriteRequest, FrameAction::kDeliver);
+  write_row(WriteKind::kAdd, kRow);
+  EXPECT_EQ(intercepted_count_, 1);
+}
+
+TEST_F(UnreachablePrimary, AppliesAnAddOnceIfItsRelayCrashes) {
+  start_cluster({});
+  write_row(WriteKind::kPut, kRow);
+  const std::string primary = cluster_->servers[get_plain_server(kRow)].get_name();
+  cluster_->world.links.block_link("client0", primary);
+  std::string relay;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    if (get_message_type(info.frame) != MessageType::kWriteReply || info.source == primary)
+      return FrameAction::kDeliver;
+    relay = info.source;
+    return FrameAction::kHold;
+  });
+  const PendingCall write = start_write(WriteKind::kAdd, {kRow});
+  wait_until([&] { return !relay.empty(); });
+  for (ServerNode& server : cluster_->servers) {
+    if (server.get_name() == relay) server.crash();
+  }
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
+  read_row(kRow);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
