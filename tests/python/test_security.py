@@ -137,3 +137,15 @@ def test_switch_waits_for_the_hosts_that_lack_the_added_secret(start_cluster, tm
     plan.run_command("secrets add")
     assert "does not accept the added secret" in plan.get_error("secrets switch", "--timeout", 0.1)
     assert read_secret(plan, "client") == read_secret(cluster, "client")
+
+
+def test_a_wrong_secret_fails_at_once_while_a_coordinator_is_down(start_cluster, local_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.run_command("stop-node", cluster.list_nodes(role="coordinator")[0]["name"])
+    start_time = time.monotonic()
+    with (
+        pytest.raises(batchstore.PermissionDeniedError),
+        connect_worker(cluster, tmp_path, read_secret(local_cluster, "reader")) as worker,
+    ):
+        worker.list_tables()
+    assert time.monotonic() - start_time < 30  # Half of the timeout.

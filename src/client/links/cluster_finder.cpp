@@ -102,7 +102,7 @@ void ClusterFinder::on_peer_failure(PeerLink& peer) {
   CoordinatorLink& candidate = *candidates_[peer.get_index()];
   candidate.probe_time.reset();
   if (context_.layout) return;
-  abort_calls_if_denied(candidates_, context_.calls);
+  abort_calls_if_denied(candidates_, context_.calls, /*ignores_unreachable=*/true);
   widen_search();
 }
 

@@ -17,9 +17,16 @@ bool CoordinatorLink::send_probe(Duration now) {
   return true;
 }
 
-void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& calls) {
-  if (!std::ranges::all_of(coordinators, &CoordinatorLink::is_denied)) return;
-  const PeerLink& peer = coordinators.front()->peer;
+void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& calls,
+                           bool ignores_unreachable) {
+  constexpr uint32_t kMinFailureCount = 6;  // About 0.4 s of refused connections.
+  const auto may_accept = [&](const auto& coordinator) {
+    return !coordinator->is_denied() &&
+           (!ignores_unreachable || coordinator->peer.get_failure_count() < kMinFailureCount);
+  };
+  const auto denier = std::ranges::find_if(coordinators, &CoordinatorLink::is_denied);
+  if (denier == coordinators.end() || std::ranges::any_of(coordinators, may_accept)) return;
+  const PeerLink& peer = (*denier)->peer;
   calls.abort_all_calls(
       {ErrorCode::kPermissionDenied, "authentication failed with coordinator " + peer.describe_peer()});
 }

@@ -26,7 +26,10 @@ struct CoordinatorLink {
 using CoordinatorLinks = std::vector<std::unique_ptr<CoordinatorLink>>;
 
 // Fails all calls if all `coordinators` have rejected the secret. A single one may have missed a rotation.
-void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& calls);
+// With `ignores_unreachable`, one rejection suffices once the connections to all others have failed
+// repeatedly.
+void abort_calls_if_denied(const CoordinatorLinks& coordinators, CallRegistry& calls,
+                           bool ignores_unreachable);
 
 // Returns kUnavailable with the state of each coordinator. `subject` is the group or the cluster.
 Status describe_missing_leader(std::string_view subject, const CoordinatorLinks& coordinators);

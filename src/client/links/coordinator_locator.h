@@ -15,6 +15,8 @@ class CoordinatorLocator final : private PeerLink::Observer {
   // Call repeatedly while the group has no leader that answers. Asks one more server each second.
   void continue_search();
   void end_search();
+  // Returns whether the server that was asked last has rejected the secret.
+  bool is_denied() const { return link_ && absl::IsPermissionDenied(link_->get_last_error()); }
 
  private:
   bool on_peer_frame(PeerLink& peer, Bytes frame) override;

@@ -351,7 +351,8 @@ void LeaderLink::on_peer_failure(PeerLink& peer) {
   CoordinatorLink& coordinator = *coordinators_[peer.get_index()];
   coordinator.probe_time.reset();
   if (&coordinator == leader_) replace_leader(nullptr);
-  if (leader_ == nullptr) abort_calls_if_denied(coordinators_, context_.calls);
+  // This client's secret has been valid, so a server must confirm that it is retired.
+  if (leader_ == nullptr) abort_calls_if_denied(coordinators_, context_.calls, locator_.is_denied());
 }
 
 void LeaderLink::request_gateway_view() {

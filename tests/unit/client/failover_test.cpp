@@ -140,6 +140,27 @@ TEST_F(Failover, OneCoordinatorWithAnotherSecretFailsNoCall) {
   EXPECT_FALSE(call.result.has_value());
 }
 
+TEST_F(Failover, WhileACoordinatorIsDownAServerConfirmsThatTheSecretIsWrong) {
+  start_client();
+  silent_hosts_ = {"coordinator0", "coordinator1"};
+  const PendingCall& call = start_lookup({kRow}, 30s);
+  for (const absl::Status& server_error :
+       {absl::UnavailableError("reset"), absl::PermissionDeniedError("wrong secret")}) {
+    ASSERT_FALSE(call.result.has_value());
+    for (int step = 0; step < 3000 && !call.result; ++step) {
+      network_.disconnect_host("coordinator0", absl::PermissionDeniedError("wrong secret"));
+      network_.disconnect_host("coordinator1", absl::UnavailableError("refused"));
+      for (const NodeConfig& server : config_.servers) {
+        silent_hosts_.insert(server.name);
+        network_.disconnect_host(server.name, server_error);
+      }
+      run_for(1ms);
+    }
+  }
+  ASSERT_TRUE(call.result.has_value());
+  expect_failure(call, ErrorCode::kPermissionDenied, "wrong secret");
+}
+
 TEST_F(Failover, WrongSecretFailsAtOnce) {
   start_client();
   silent_hosts_ = {"coordinator0", "coordinator1"};
