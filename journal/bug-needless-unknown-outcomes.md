@@ -15,3 +15,5 @@ delta forward.
 **Cost.** None.
 
 **Test.** tests/simulation/scenarios/refusal_test.cpp.
+
+The Spin models have one row and no client, so neither optimizer states nor outcomes are in their subject.

@@ -7,3 +7,5 @@
   another rank has stored them first.
 - **Cost:** A context manager per write call, and a sort of its ids while the table has a prefetched input.
 - **Test:** `tests/python/pytorch/test_module_idioms.py`, `test_prefetched_input_sees_the_writes_of_its_process`.
+
+A later tester found that `import_table(replace=True)` did not report its change either: test_prefetch_after_import.py.

@@ -8,10 +8,15 @@ table.
 **Cause.** A write chose its restore generation when it started, not when it was submitted. So did a write that first had to read
 the catalog for a new id.
 
-**Fix.** A write that cannot start at once obtains its generation at its submission, through `RestoreGenerationCall`. A client
-without a recent view must still fetch one first. If it reaches no leader until a restore has begun, its write is ordered after
-that restore: it cannot tell this from a restore that ended before the call.
+**Fix.** A write that cannot start at once obtains its generation at its submission, through `RestoreGenerationCall`.
 
-**Cost.** At most one view request per waiting write.
+That left the client without a recent view: if it reached no leader until a restore had begun, its write followed the restore. Now a
+write names only restores that are known to have begun by 0.5 s after its call, and a restore waits that long before it begins. The
+client knows that from when it learned of a catalog, or from the age of the last restore, which a view reports. Without the age, a
+partition also cancelled the writes that were called after a restore.
 
-**Test.** tests/python/test_queued_writes.py.
+**Cost.** At most one view request per waiting write, and 0.6 s per restore. A new leader, or one of 0.5.0, knows no age. So a
+write that waits over 0.5 s for such a leader's view is cancelled if its client had not learned of an earlier restore. A clock that
+stops between a write's call and its view can still order it after the restore.
+
+**Tests.** tests/python/test_queued_writes.py, and the scenarios `UnsentWrite` and `WriteWithoutView`.

@@ -8,7 +8,7 @@
 
 **Fix.** It checks for a conflict before that drop, at the cost of one catalog read.
 
-**Open.** The snapshot is still accepted, because the catalog does not know which table a staging table will replace. An interrupted import keeps its staging table
-indefinitely, so a refusal would also need a lease.
+Part 0 also begins an import of the table's name that it never seals, so the existing rule refuses the snapshot. The rename removes that entry, and its lease
+ends 30 s after the process. That costs one more catalog change.
 
 **Tests:** `tests/python/test_replacing_backup_import.py`.

@@ -162,19 +162,20 @@ class Client(Connection):
             raise InvalidArgumentError(f"shape is {shape!r}; expected (rows, dim) with dim > 0")
         if shape is not None and dtype is None:
             raise InvalidArgumentError("shape describes raw files, which also need dtype")
-        native_table = self._get_handles().client.import_table(
-            check_text("name", name),
-            [convert_path("paths", path) for path in paths],
-            check_text("tensor", tensor),
-            None if dtype is None else convert_dtype(dtype),
-            0 if shape is None else convert_unsigned("shape[1]", shape[1], 32),
-            None if shape is None else convert_unsigned("shape[0]", shape[0]),
-            convert_unsigned("part_index", part_index, 32),
-            convert_unsigned("part_count", part_count, 32),
-            find_member("order", order, _native.ShardOrder),
-            check_type("replace", replace, bool),
-            convert_progress(progress, f"importing {name!r}"),
-        )
+        with report_changes(()):
+            native_table = self._get_handles().client.import_table(
+                check_text("name", name),
+                [convert_path("paths", path) for path in paths],
+                check_text("tensor", tensor),
+                None if dtype is None else convert_dtype(dtype),
+                0 if shape is None else convert_unsigned("shape[1]", shape[1], 32),
+                None if shape is None else convert_unsigned("shape[0]", shape[0]),
+                convert_unsigned("part_index", part_index, 32),
+                convert_unsigned("part_count", part_count, 32),
+                find_member("order", order, _native.ShardOrder),
+                check_type("replace", replace, bool),
+                convert_progress(progress, f"importing {name!r}"),
+            )
         return Table(self, native_table)
 
     def get_statistics(self) -> Statistics:

@@ -1,15 +1,21 @@
 """Which cached rows a write invalidates."""
 
 import numpy as np
+import pytest
 
 
-def test_writes_of_another_table_invalidate_no_cached_row(local_cluster, create_table):
-    frozen, written = create_table(rows=2000), create_table(rows=50_000)
+HASH_COLLISIONS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are tracked by hash slot")
+
+
+@pytest.mark.parametrize("own_write_count", [0, pytest.param(1, marks=HASH_COLLISIONS)])
+def test_writes_of_another_table_invalidate_no_cached_row(local_cluster, create_table, own_write_count):
+    frozen, written = create_table(rows=2000 + own_write_count), create_table(rows=50_000)
     with local_cluster.connect(cache_name="", timeout=120) as reader:
         table = reader.open_table(frozen.name)
         for _ in range(2):
             table.get(np.arange(2000))
         written.put(np.arange(50_000), np.ones((50_000, 4), "float32"))
+        frozen.put(2000 + np.arange(own_write_count), np.ones((own_write_count, 4)))
         hit_count = reader.get_statistics().cache_hits
         table.get(np.arange(2000))
         assert reader.get_statistics().cache_hits == hit_count + 2000
