@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-
-HASH_COLLISIONS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are tracked by hash slot")
+HASH_COLLISIONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rows are tracked by hash slot"
+)
 
 
 @pytest.mark.parametrize("own_write_count", [0, pytest.param(1, marks=HASH_COLLISIONS)])
@@ -17,5 +18,6 @@ def test_writes_of_another_table_invalidate_no_cached_row(local_cluster, create_
         written.put(np.arange(50_000), np.ones((50_000, 4), "float32"))
         frozen.put(2000 + np.arange(own_write_count), np.ones((own_write_count, 4)))
         hit_count = reader.get_statistics().cache_hits
-        table.get(np.arange(2000))
-        assert reader.get_statistics().cache_hits == hit_count + 2000
+        for _ in range(2):  # The leader checks the first lookup against the writes, and the cache the second.
+            table.get(np.arange(2000))
+        assert reader.get_statistics().cache_hits == hit_count + 4000

@@ -1,6 +1,7 @@
 // Restores while a server is unreachable, or a group or a client has no leader.
 #include <gtest/gtest-spi.h>
 
+#include "client/catalog/view_lifetime.h"
 #include "placement/placement.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -92,6 +93,7 @@ class WriteWithoutView : public DegradedRestore {
 
 TEST_F(WriteWithoutView, IsCancelledByALaterRestore) {
   const PendingCall write = start_put_without_view();
+  run_for(client::kMaxViewDelay);  // As Client::restore_snapshots does.
   restore_snapshot("first");
   cluster_->set_frame_hook(nullptr);
   EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);

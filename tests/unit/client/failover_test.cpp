@@ -141,6 +141,7 @@ TEST_F(Failover, OneCoordinatorWithAnotherSecretFailsNoCall) {
 }
 
 TEST_F(Failover, WhileACoordinatorIsDownAServerConfirmsThatTheSecretIsWrong) {
+  network_.role = Role::kReader;
   start_client();
   silent_hosts_ = {"coordinator0", "coordinator1"};
   const PendingCall& call = start_lookup({kRow}, 30s);

@@ -32,6 +32,7 @@ class ScriptedNetwork final : public Network {
     frames_.push_back({connection, peers_.at(connection).host, Buffer(size)});
     return frames_.back().message.data();
   }
+  Role get_role() const override { return role; }
   size_t get_queued_bytes(ConnectionId /*connection*/) override { return 0; }
   void close(ConnectionId connection) override { peers_.erase(connection); }
   size_t get_datagram_capacity(ConnectionId /*connection*/) override { return datagram_capacity; }
@@ -95,6 +96,7 @@ class ScriptedNetwork final : public Network {
   }
 
   std::map<std::string, size_t> connect_counts;
+  Role role = Role::kNode;
   Urgency last_urgency = Urgency::kImmediate;
   size_t datagram_capacity = 0;
 
