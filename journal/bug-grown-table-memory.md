@@ -17,4 +17,4 @@ A rollback with a full stop, or without redundancy, remains impossible; it delet
 **Limits.** Stripes up to the highest that an earlier release has stored keep their small buckets until the server is rebuilt. The saving is proportional to the
 share of each 256 stripes that a server holds.
 
-**Tests.** `GrownTable.*` in `tests/simulation/scenarios/grown_table_test.cpp`.
+**Tests.** `GrownTable.*` in `tests/simulation/scenarios/grown_table_test.cpp`. `RollbackTest.*` applies the replay rules of 0.5.0.

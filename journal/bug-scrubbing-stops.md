@@ -19,4 +19,5 @@ proportional to the number of tables.
 kernel's writeback delay.
 
 **Tests.** `MaintenanceShare.*` in `tests/simulation/scenarios/maintenance_share_test.cpp`, and
-`DeviceErrorTest.AnIndexPageThatIsDamagedOnTheDeviceIsRewrittenFromThePageCache`. No test built with GCC can show the order of evaluation.
+`DeviceErrorTest.AnIndexPageThatIsDamagedOnTheDeviceIsRewrittenFromThePageCache`.
+`test_restarted_server_scrubs_at_once_with_a_real_clock` covers the order of evaluation, but only that of the compiler in use.

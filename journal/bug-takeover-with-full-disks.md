@@ -10,7 +10,7 @@
 
 - A holder whose log waits for space refuses its unsynced PREPAREs before it reports, and omits the deltas that it has only from them.
 - If more than w of a row's holders are full, the leader abandons a delta once the holders without it cover the row. It used to do so only after the holders with
-  the delta had failed. The model's `abandon_roll_forward` never had that condition, so it covers this rule. It has no unsynced state, so it does not cover the first.
+  the delta had failed. The model's `abandon_roll_forward` never had that condition, so it covers this rule. Its option `FULL_LOGS` covers the first.
 
 Evicting the full holders was rejected, because the eviction limit allows it for only a few.
 
@@ -18,6 +18,10 @@ Evicting the full holders was rejected, because the eviction limit allows it for
 
 **Open.** A delta that was durable on a quorum, and whose commit no holder had learned of, may have been acknowledged. If the logs of more than w of its holders run out
 of space in that interval and the leader fails, its row stays closed until space returns. No write is lost.
+
+**A failed attempt.** In the model, a leader committed a delta without a roll-forward if all but w holders reported it in one epoch. Spin found a violation of
+`has_single_history` with two writes, a moved primary and two takeovers. The roll-forward's higher epoch is what outranks a later delta on a silent holder, so
+the decision must be durable somewhere. Storing it in the view was not tried.
 
 **Tests.** `ExhaustedDisks.LookupsContinueAfterATakeover`, with 2, 4 and 7 full disks. `StalledDisk.ARowWithADurableUndecidedDeltaIsReadableWithoutLogSpace` expects the
 remaining failure.

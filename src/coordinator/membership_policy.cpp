@@ -39,6 +39,7 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
   GroupView view = group_.view;
   ++view.epoch;
   view.drained = drained_;
+  backlogged_ = backlog_detector_.find_blocking_members(input.now);
   demote_old_disks(view);
   // Members that have not reported count against the eviction limit. A failed one would become unreachable
   // instead of out, which stops the writes and roll-forwards of its rows.
@@ -79,7 +80,7 @@ PositionSet MembershipPolicy::select_leaving_members(const GroupView& view,
   PositionSet leaving;
   for (const Position position : working) {
     const bool is_drained = std::ranges::binary_search(drained_, view.members[position].server);
-    if (!is_drained && !input.full_outliers.contains(position)) continue;
+    if (!is_drained && !(input.full_outliers | backlogged_).contains(position)) continue;
     const size_t remaining_count = working.size() - leaving.size() - 1;
     // The next view gives a drained member's position to a spare.
     if (remaining_count > half || (remaining_count == half && is_drained &&
@@ -151,7 +152,8 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
       BATCHSTORE_PROBE("membership.marked_unreachable");
       member.state = MemberState::kUnreachable;
     }
-    if (has_failed && (group_.joined - input.silent).contains(position))
+    if ((has_failed && (group_.joined - input.silent).contains(position)) ||
+        (member.state == MemberState::kOut && backlogged_.contains(position)))
       delay_return(member.server, input.now);
   }
 }

@@ -1,6 +1,7 @@
 // Chooses the next view: each position's state and server, w, and the witnesses.
 #pragma once
 
+#include "coordinator/backlog_detector.h"
 #include "coordinator/group_state.h"
 
 namespace batchstore {
@@ -57,6 +58,8 @@ class MembershipPolicy {
   void choose_witnesses(GroupView& view) const;
 
   const GroupState& group_;
+  BacklogDetector backlog_detector_{group_};
+  PositionSet backlogged_;  // Its last result.
   std::vector<ServerId> drained_;
   std::vector<PositionRecord> positions_;
   absl::btree_map<ServerId, ReturnBackoff> backoffs_;

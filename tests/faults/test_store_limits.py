@@ -94,3 +94,17 @@ def test_write_after_the_deletion_of_the_log_survives_a_crash(start_cluster):
     assert not start_server_and_find_message(cluster, "the store is damaged")
     with batchstore.connect(cluster.cluster_file, timeout=120) as client:
         np.testing.assert_array_equal(client.open_table("items").get([0]), ROWS)
+
+
+def test_restarted_server_scrubs_at_once_with_a_real_clock(start_cluster, tmp_path):
+    """Unlike the simulator's, a real clock advances between the operands of one comparison."""
+    cluster = start_cluster(3)
+    np.save(tmp_path / "rows.npy", np.repeat(ROWS, 16, axis=0))
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        client.import_table("items", tmp_path / "rows.npy")
+    cluster.signal_node(SERVER_NAME)
+    cluster.wait_for_state(SERVER_NAME, "down")
+    (symbol_file,) = (cluster.directory / "nodes" / SERVER_NAME / "data").glob("symbols-*")
+    symbol_file.write_bytes(symbol_file.read_bytes().replace(ROWS.tobytes(), bytes(ROWS.nbytes)))
+    cluster.run_command("start-node", SERVER_NAME)
+    wait_until(lambda: cluster.get_node(SERVER_NAME).get("symbols_repaired"), "a symbol is repaired")

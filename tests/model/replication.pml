@@ -13,6 +13,7 @@
  * - VIEWS_IN_DOUBT: The leader learns late that its write to etcd succeeded.
  * - PARTIAL_HEARTBEATS: A heartbeat can carry a prefix of the commit log.
  * - DECODES: A holder can decode a missing delta instead of fetching it.
+ * - FULL_LOGS: The set of holders that sync in a separate step, and lack log space at each FENCE (none).
  * - DELAYED_READS: One plan is executed at every later time. */
 
 #include "common.pml"
@@ -51,6 +52,8 @@
 #define REJOIN_NOT_COUNTED 32   /* The leader does not count its acknowledgement of such a delta. */
 #define PROMOTE_WITH_COMMITS 33 /* A promoted member has every commit that was announced again. */
 #define PROMOTE_WITH_PENDING 34 /* It also has the delta that is being rolled forward. */
+#define REFUSE_UNSYNCED 35      /* A holder acknowledges no PREPARE whose delta its report has omitted. */
+#define REPORT_SYNCED 36        /* It omits no delta that it also has from a synced PREPARE. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -66,6 +66,21 @@ inline start_write() {
   }
 }
 
+inline acknowledge_prepare(p) {
+  IF(prepares[p].is_in_flight && prepares[p].request_epoch != 0) INSERT(prepares[p].acknowledgers, h) END
+}
+
+inline sync_log() {
+  d_step {
+    SESSION.unsynced_prepares != 0 || SESSION.unsynced_deltas != 0 ->
+    for (e : 0 .. MAX_PREPARES - 1) {
+      IF(CONTAINS(SESSION.unsynced_prepares, e)) acknowledge_prepare(e) END
+    }
+    SESSION.unsynced_prepares = 0;
+    SESSION.unsynced_deltas = 0
+  }
+}
+
 /* A PREPARE can arrive at any later time, and repeatedly. */
 inline receive_prepare(p) {
   d_step {
@@ -84,10 +99,16 @@ inline receive_prepare(p) {
       fi
     }
     IF(is_satisfied)
+      IF(CONTAINS(FULL_LOGS, h) && REQUIRE(REPORT_SYNCED, !CONTAINS(DISK.stored, j)))
+        INSERT(SESSION.unsynced_deltas, j)
+      END;
       INSERT(DISK.stored, j);
       IF(!CONTAINS(DISK.committed, j)) RAISE_TO(DISK.prepare_epochs[j], prepares[p].epoch) END
     END;
-    IF(prepares[p].is_in_flight && prepares[p].request_epoch != 0) INSERT(prepares[p].acknowledgers, h) END
+    if
+    :: CONTAINS(FULL_LOGS, h) -> INSERT(SESSION.unsynced_prepares, p)
+    :: else -> acknowledge_prepare(p)
+    fi
   }
 }
 
@@ -123,6 +144,8 @@ inline restart_from_backup() {
   }
   SESSION.term = 0;
   SESSION.epoch = 0;
+  SESSION.unsynced_prepares = 0;
+  SESSION.unsynced_deltas = 0;
   SESSION.is_restarted = true;
   SESSION.is_joined = false;
   SESSION.can_write = false
@@ -131,6 +154,7 @@ inline restart_from_backup() {
 proctype run_holder(byte h) {
   do
   :: start_write()
+  :: sync_log()
   FOR_ANY_PREPARE(receive_prepare)
   FOR_ANY_PREPARE(receive_commit_reply)
 #ifdef OLD_DISK
@@ -172,6 +196,7 @@ inline answer_fence() {
     IF(SESSION.term == 0) SESSION.first_epoch = LEADER.epoch END;
     receive_view();
     SESSION.term = LEADER.term;
+    IF(HAS_RULE(REFUSE_UNSYNCED)) SESSION.unsynced_prepares = 0 END;
     SESSION.is_joined = !SESSION.is_restarted;
     IF(HAS_RULE(RESET_DURABLE_INDEX)) LEADER.durable_indexes[h] = 0 END;
     RAISE_TO(LEADER.durable_indexes[h], DISK.durable_index);
@@ -183,7 +208,9 @@ inline answer_fence() {
     END;
     IF(CONTAINS(GET_COPIES(LEADER_VIEW), h) && NEEDS_REPORTS)
       INSERT(LEADER.reporters, h);
-      FOR_EACH_DELTA(d) { LEADER.reports[h].prepare_epochs[d] = DISK.prepare_epochs[d] }
+      FOR_EACH_DELTA(d) {
+        LEADER.reports[h].prepare_epochs[d] = (CONTAINS(SESSION.unsynced_deltas, d) -> 0 : DISK.prepare_epochs[d])
+      }
       LEADER.reports[h].committed = DISK.committed
     END;
     FOR_EACH_DELTA(d) {

@@ -32,6 +32,9 @@
 #ifndef RESTARTING_HOLDER /* The holder that restarts if OLD_DISK is defined. Holder 0 is the first primary. */
 #define RESTARTING_HOLDER (HOLDER_COUNT - 1)
 #endif
+#ifndef FULL_LOGS
+#define FULL_LOGS 0
+#endif
 #define MAX_EPOCH (1 + VIEW_COUNT)
 #define MAX_PREPARES 5
 
@@ -76,6 +79,8 @@ typedef Session {
   byte term; /* 0 until the first FENCE after a restart. */
   byte epoch;
   byte first_epoch; /* Of the first session, while is_restarted. */
+  byte unsynced_prepares; /* Their acknowledgements await a sync. */
+  byte unsynced_deltas;   /* The holder has them only from those. */
   bool is_restarted;
   bool is_joined;
   bool can_write

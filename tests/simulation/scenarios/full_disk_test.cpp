@@ -1,5 +1,6 @@
 // Trap: all disks of a group fill together, and freeing them needs running servers.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -66,6 +67,22 @@ TEST_F(FullDisk, RefusesWritesButServesReadsRestartsAndDrops) {
   table_ = small_table;
   write_row(WriteKind::kAdd, kRow);
   EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+}
+
+// Expected to fail: the leader evicts a full member only while at most f are low or full.
+TEST_F(FullDisk, OfOneServerFailsNoWriteWhileTheOthersAreLow) {
+  shrink_all_disks();
+  run_for(20s);
+  for (ServerNode& server : cluster_->servers)
+    server.get_disk().get_behavior().capacity_bytes -= server.get_status().disk_writable_bytes - 100'000;
+  run_for(3s);
+  for (ServerNode& server : cluster_->servers) ASSERT_EQ(server.get_status().disk_state, DiskState::kLow);
+  SimulatedDisk& full_disk = cluster_->servers[get_plain_server(kRow)].get_disk();
+  full_disk.get_behavior().capacity_bytes = full_disk.get_allocated_bytes();
+  run_for(3s);
+  const ErrorCode code = wait_for_call(start_write(WriteKind::kPut, {kRow}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
 TEST_F(FullDisk, CountsTheCopiesThatSnapshotsNeed) {

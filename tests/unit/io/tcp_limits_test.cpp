@@ -1,5 +1,6 @@
 // Limits and malformed input, driven from plain sockets.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -194,6 +195,18 @@ TEST_P(TcpLimitsTest, PeerThatDoesNotReadIsDisconnected) {
                 is_error(StatusCode::kResourceExhausted, "1048576 bytes"));
     EXPECT_FALSE(node_handler_.disconnects.contains(bystander));
   }
+}
+
+// Expected to fail: a server with 65 million symbols has 88 of 256 MB left, and these frames take 100 MB.
+TEST_P(TcpLimitsTest, IncompleteFramesFitIntoTheMemoryOfALargeServer) {
+  start_node();
+  std::vector<FileDescriptor> senders(6);
+  for (FileDescriptor& sender : senders) {
+    sender = open_authenticated_socket();
+    send_bytes(sender, wire::encode(FrameHeader{kMaxFrameBytes}));
+  }
+  introduce_connection(connect_client());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node_handler_.disconnects.empty()), "disconnects");
 }
 
 TEST_P(TcpLimitsTest, InputLimitDisconnectsTheLargestIncompleteFrame) {
