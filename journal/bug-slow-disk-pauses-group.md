@@ -12,6 +12,8 @@ during its catch-up evicts it after the blocking timeout. The leader logs its na
 
 Reporting the pause as a sync delay was rejected: a lagging member does not pause writes, so its deltas would grow without a bound.
 
+A first version also counted pauses without overdue folds, and evicted healthy members in the simulator.
+
 **Cost.** Writes wait about 4 s before the first eviction.
 
 **Limit.** Until the eviction, neither `cluster status` nor a write's error names the member. A member whose pauses are all shorter slows the group's writes, and stays.

@@ -39,7 +39,9 @@ PositionSet BacklogDetector::find_blocking_members(Duration now) {
   for (Position position = 0; position < pauses_.size(); ++position) {
     Pause& pause = pauses_[position];
     const RoundUsage& rounds = group_.sessions[position].reply.rounds;
+    // Without overdue folds, the member only retains deltas that are not due yet.
     const bool is_outlier =
+        rounds.reserved_round_demand > kBaseRoundDemand &&
         backlogs[max_outlier_count] <= kBaseRoundDemand + rounds.reserved_round_demand / kBacklogFactor;
     if (!full.contains(position) || !is_outlier) {
       pause = {};

@@ -43,6 +43,9 @@ add_model_instance(replication late_report
 add_model_instance(replication abandoned_roll_forward
   MACROS HOLDER_COUNT=3 EVICTED_HOLDER=2 "VIEWS=TAKEOVER,NO_CHANGE"
   RULES ABANDON_IF_COVERED)
+add_model_instance(replication full_logs
+  MACROS HOLDER_COUNT=3 EVICTED_HOLDER=2 VIEWS=TAKEOVER OLD_LEADER FULL_LOGS=3
+  RULES REFUSE_UNSYNCED REPORT_SYNCED)
 add_model_instance(replication old_disk
   MACROS HOLDER_COUNT=3 VIEWS=NO_CHANGE OLD_DISK
   RULES DISK_CHECK RESET_DURABLE_INDEX)
