@@ -13,6 +13,12 @@ void RepairQueue::request_repair_unless_active(StripeKey stripe) {
   if (!is_repairing(stripe)) add_waiting_stripe(stripe);
 }
 
+bool RepairQueue::repeat_active_repair(StripeKey stripe) {
+  if (!is_repairing(stripe)) return false;
+  add_waiting_stripe(stripe);
+  return true;
+}
+
 void RepairQueue::add_waiting_stripe(StripeKey stripe) {
   tables_[stripe.table].waiting.insert(stripe.stripe);
   if (on_request) on_request();

@@ -20,6 +20,8 @@ class RepairQueue {
   void request_repair(StripeKey stripe);
   // For damage that the result of a running decode would repair too, as would a successful read.
   void request_repair_unless_active(StripeKey stripe);
+  // Returns is_repairing, and then queues another repair, since the active one may have installed its symbol.
+  bool repeat_active_repair(StripeKey stripe);
   // Returns whether the stripe's repair was requested by request_repair, so that only a decode can finish it.
   bool needs_decode(StripeKey stripe) const { return outdated_stripes_.contains(stripe); }
   // Moves a waiting stripe ahead of the others of its table, for one attempt.

@@ -111,7 +111,9 @@ void Repairer::finish_from_own_disk(BatchIterator batch) {
       if (--batch->own_read_count == 0) finish_batch(batch);
     });
   }
-  if (batch->own_read_count == 0) finish_batch(batch);
+  if (batch->own_read_count == 0) return finish_batch(batch);
+  if (batch->remaining.size() < batch->decoded_stripes.size())
+    BATCHSTORE_PROBE("server.partial_decode_awaits_own_disk");
 }
 
 void Repairer::install_decoded_symbol(Batch& batch, StripeId stripe, Bytes symbol) {

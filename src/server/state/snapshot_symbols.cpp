@@ -235,7 +235,7 @@ void SnapshotSymbols::finish_restore_pass() {
 void SnapshotSymbols::restore_symbol(StripeKey stripe) {
   load_table_symbol(stripe, ReadMode::kBeforeWrite, {},
                     [this, stripe](const TableEntry* table, Bytes symbol) {
-                      if (table != nullptr && !symbol.empty() && !repairs_.is_repairing(stripe))
+                      if (!repairs_.repeat_active_repair(stripe) && table != nullptr && !symbol.empty())
                         install_symbol(*table, stripe.stripe, Buffer(symbol.begin(), symbol.end()));
                       --restoring_count_;
                       restore_timer_->set_deadline(context_.get_time() + std::chrono::microseconds(100));

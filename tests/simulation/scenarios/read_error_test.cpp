@@ -90,6 +90,36 @@ TEST_F(ReadError, TheLastHolderFinishesItsRepairsAndItsRestoreFromItsOwnDisk) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
+// A repair batch has installed some decoded symbols, and still reads the others from its own disk.
+TEST_F(ReadError, ARestoreReplacesTheSymbolsOfAnUnfinishedRepair) {
+  start_cluster({.timing = {.scrub_period = 5s}, .limits = {.symbol_cache_bytes = 65536}});
+  create_source({.row_count = 450, .dimension = 2048});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec snapshot = create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  fold_and_restart();
+  read_values(source_);  // Caches the index pages.
+  const auto set_read_delay = [&](Duration delay) {
+    for (ServerNode& server : cluster_->servers) {
+      server.get_disk().get_behavior().cache_miss_probability = 1;
+      server.get_disk().get_behavior().read_job_delay = delay;
+    }
+  };
+  set_read_error_probability(0.8);
+  run_for(3s);
+  set_read_delay(600ms);
+  const uint64_t probe_count = get_probe_count("server.partial_decode_awaits_own_disk");
+  wait_until([&] { return get_probe_count("server.partial_decode_awaits_own_disk") > probe_count + 8; });
+  run_for(20ms);
+  set_read_error_probability(0);
+  set_read_delay({});
+  restore_snapshot("checkpoint");
+  run_for(5s);
+  drop_table(snapshot);
+  EXPECT_EQ(get_eviction_count(), 0);
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+}
+
 TEST_F(ReadError, PermanentlyUnreadableSlotsAndIndexPagesAreRepaired) {
   start_cluster({.timing = {.scrub_period = 10s}});
   create_source({.row_count = 3000, .dimension = 4});
