@@ -68,3 +68,21 @@ at an unreadable block of a deleted symbol file. That had also happened with the
   would have hung on its stopped process after a timeout.
 - `test_dense_zero_grad.py` had lost its cases with an overflow when a refusal replaced one result. They are restored.
 - `rebuild-metadata` failed a test under load with its etcd timeout of 1 s. The command now waits 10 s.
+
+## Second review
+
+Another independent reviewer (a model), who wrote none of these tests, read them and mutated the code where a mutation is named.
+
+| test | verdict |
+|---|---|
+| `test_client_faults.py` in 015ca5e | Its assertions are unchanged, and it asserts that the command still runs when it is interrupted. **Narrower:** the leaderless group may already know of the restore. |
+| The process groups, the waits for SIGSTOP, and `test_lookup_during_restore.py` and `test_restore_availability.py` in 015ca5e | As strict or stricter. |
+| `test_topology_checks.py` in 015ca5e | It can still fail, but accepts a report that is up to 120 s late. |
+| `test_unpublished_snapshot.py` | Its lookup, restore and recovery sets can fail. It accepts any mix of both values, so it checks durability and not the cut. |
+| 8a628f6 | The import test is equivalent, and the overflow cases add coverage. The expected failure of the large lookup now needs only one slow attempt of five, so load could hide a fix. |
+| `late_gateway_test.cpp` (bfd8b43) | With the earlier `gateway_link.cpp`, 6 of its 8 cases fail; the smallest delay is a control. Without `is_idle`, the last case fails. **Gap:** all 8 pass with `kGroupLossHoldTime` = 0. |
+| `DefectiveFile` (9683290), `ShardNumbers` (7524683) | Each expected exactly one named failure, so a fix or another failure fails it. |
+| `test_etcd_identity.py` (7524683) | **Too wide:** the marker accepted an `AssertionError` of the setup too. It has since gone with the fix. |
+| `RebuildChecks` | Each of the four fails without its check: the table comparison in `is_descendant`, `check_groups_agree`, `is_old_copy` or `check_tables_kept`. |
+| `RepairPriority` | It fails without the priority, and without the limit of half a batch. |
+| `PosixErrorTest` | One fails if ENODATA stays ResourceExhausted, and the other if EIO is no DataLoss. |

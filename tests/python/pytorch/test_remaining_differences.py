@@ -8,7 +8,7 @@ import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseSGD
 from support.local_cluster import wait_until
-from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
+from support.torch_models import ALL_IDS, compare_with_local_model, requires_torch_2, run_ranks, run_steps
 
 
 def step_all_rows(module):
@@ -71,3 +71,36 @@ def test_weight_assigned_to_data_does_not_crash(table):
     process.start()
     process.join()
     assert process.exitcode == 0
+
+
+def load_new_state_while_frozen(model, optimizer):
+    optimizer.load_state_dict(model.requires_grad_(False).make_optimizer("Adagrad").state_dict())
+    model.requires_grad_()
+
+
+def step_optimizer_that_loaded_the_state(model, optimizer):
+    other = model.make_optimizer("Adagrad")
+    other.load_state_dict(optimizer.state_dict())  # In torch 2, both now share the tensor `step`.
+    run_steps(model, other)
+
+
+def load_state_dict_from_before_a_drop(model, optimizer):
+    saved = optimizer.state_dict()
+    if model.has_table():
+        model.embedding.table.drop_optimizer_state("adagrad")
+    optimizer.load_state_dict(saved)
+
+
+@requires_torch_2
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table has one state for all optimizers")
+@pytest.mark.parametrize(
+    "change_state",
+    [load_new_state_while_frozen, step_optimizer_that_loaded_the_state, load_state_dict_from_before_a_drop],
+)
+def test_uncopied_state_dict_matches_torch(table, change_state):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer("Adagrad", lr_decay=0.5))
+        change_state(model, optimizer)
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(table, train_model)
