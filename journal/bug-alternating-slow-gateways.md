@@ -18,6 +18,11 @@ A timeout reports a missing leader only if the client is searching for one.
 the slow gateway's round trips raise the timeout until clients returned to it.
 
 **Cost.** The return to a gateway that was late takes one more round trip, and up to 3 s if it had stopped serving a group. While calls are in
-progress, a slow gateway gets one probe per round trip from each client that has contacted it. A client still keeps a slow gateway that is never overdue.
+progress, a slow gateway gets one probe per round trip from each client that has contacted it.
 
 **Tests.** `tests/simulation/scenarios/late_gateway_test.cpp`.
+
+## A slow gateway that is never overdue
+
+The timeout adapts to the current gateway, so clients kept one whose delay grew gradually. A client whose timeout exceeds 50 ms now compares the round trips of its gateways,
+which costs one probe per gateway and second. `ClientsLeaveASlowGatewayThatIsNeverOverdue` tests it.

@@ -17,6 +17,16 @@ handshake, and the retry opens another. Nothing limits the handshakes in progres
 | 8 hellos, and no stream after late reads | 1,193 | 27,673 |
 | 9 hellos, no stream after late reads, and the longer timeout for all nodes | 1,182 | 32,985 |
 
-Each would also slow the recovery from a partition or from blocked UDP, so none was kept. A limit on the handshakes in progress was not tried.
+Each would also slow the recovery from a partition or from blocked UDP, so none was kept.
+
+Two later attempts kept a connection open during its TLS handshake, and repeated late hellos and reads as datagrams. The unchanged build had 1,194 failures and 74,315 connections.
+
+| change | failed lookups | connections |
+|---|---|---|
+| One fallback to a stream per client in 8 s, unless a handshake has just been fast | 1,200 | 57,236 |
+| No fallback after late hellos or reads | 1,073 | 30,199 |
+
+So those fallbacks are not the only source of connections; the others were not traced. In the unchanged build, the clients' I/O threads took 41% of the CPU time, TLS handshakes 27%,
+and the nodes' event loops 23%. That run also evicted one running server.
 
 **Test.** tests/python/test_handshake_backlog.py is expected to fail. It shows the restarted handshakes, which are only one part of the cause.

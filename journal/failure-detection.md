@@ -98,3 +98,27 @@ One traced eviction was of a server that had been silent for 2 s. So an eviction
 
 **Not solved:** on 5 cores, of which the host withheld a fifth, the same load fell to 0 rows/s with every variant that ran. Heartbeats and the updates' 64 holders then take about all the CPU time,
 and lookups that start time out. Without updates, 4 cores completed 75,000 rows/s.
+
+## Earlier failures, repeated in the simulator
+
+One run each, with the detector unchanged. Writes start every 10 to 100 ms.
+
+| case | evictions | result |
+|---|---|---|
+| All of 7, 15 or 49 servers paused 90% of the time for 30 s, for up to 0.2, 0.6 or 2 s at once | 0 in all nine | No takeover. With 7 servers and pauses of 2 s, writes timed out. |
+| 225 servers, 18 of them delayed by 25 or 90 ms, and two crashes 100 ms apart | 2 | The slowest write took 191 and 2 ms. |
+| All 225 disks stall for up to 0.5, 1.5 or 3 s | 0 | The slowest write took 0.4, 1.4 and 2.7 s. |
+| The leader is paused, and resumes 1.5 s later | | The slowest write took 241 ms, and 1 ms in each later half second. |
+
+On real processes, [1,200 new clients on two cores](bug-handshake-storm.md) still evicted a running server. A server that alone gets no CPU time for the eviction timeout sends what a stopped one sends,
+so no detector can keep the first and evict the second.
+
+## Why a long round trip prevents a rejoin
+
+We let a server rejoin with any round trip below the eviction timeout. With `simplex7` and 400 ms, it was evicted 293 more times in 30 s, in 586 views, and ended out as before.
+With w = 0, keeping it would make every write of its rows wait longer than the blocking timeout. With w > 0 it would lag for ever, get no reads, and keep a spare from its position.
+
+## Why the takeover backoff stays
+
+During its silence, a leader that will resume looks like one that will not. Any fixed timeout therefore replaces every leader that load stalls for longer, and each successor inherits the load.
+Without the backoff, `RepeatedTakeover.StopsWhileEveryLeaderStallsBriefly` fails. A timeout between its stalls of 0.9 s and the known issue's bound of 1 s would fit only those two tests.

@@ -42,8 +42,8 @@ Completed rows per token in the simulator: four groups of `simplex7`, 3x load, o
 With four groups of `simplex15`, lookups twice as large and 500 rounds, the three columns went from 0.03, 0.03 and 0 to 0.96, 0.96
 and 0.94, still without the deadline check.
 
-**The last column is the remaining limit.** One lookup from each client takes 73 rounds there. The clients share the tokens, so with
-a short timeout none finishes. Fixing that needs an order between the clients' multi-plan lookups.
+**The last column was the remaining limit.** One lookup from each client takes 73 rounds there. The clients share the tokens, so with
+a short timeout none finishes. [An order between the clients' lookups](bug-short-timeouts-waste-tokens.md) was added later.
 
 480 servers at 500 symbols/s, 300 workers, Zipf 1.1, 50,000 rows of 1 KiB, no cache or updates, and a 2 s timeout. The builds
 alternated. The first new run lacked the deadline check, and one of the three old overload runs had rows of 4 KiB.

@@ -79,7 +79,8 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   void on_disconnect(ConnectionId connection, const absl::Status& cause) override {
     const std::optional<ServerId> server = links_.find_server(connection);
-    announcer_.remove_connection(connection);
+    // A client whose replies are lost closes its connection.
+    if (announcer_.remove_connection(connection) && is_leader()) leader_->request_mtu_check();
     if (!server && operations_) operations_->handle_disconnect(connection);
     if (!server && leader_) leader_->handle_client_disconnect(connection);
     if (!server) return;

@@ -293,8 +293,9 @@ void Leader::contact_server(ServerId server) {
 
 LeaderStamp Leader::make_leader_stamp() const {
   const Timing& timing = context_.get_timing();
+  const bool has_mtu_fault = health_ == LeaderHealth::kHealthy && mtu_monitor_.loses_large_packets();
   return {
-      group_.view.term, health_, context_.get_time(),
+      group_.view.term, has_mtu_fault ? LeaderHealth::kBlocked : health_, context_.get_time(),
       compute_timeout_margin(own_pauses_.get_peak(), timing.get_takeover_timeout(), timing.eviction_timeout)};
 }
 

@@ -4,6 +4,7 @@
 #include "coordinator/commit_service.h"
 #include "coordinator/heartbeat_schedule.h"
 #include "coordinator/member_monitor.h"
+#include "coordinator/mtu_monitor.h"
 #include "coordinator/plan_dispatcher.h"
 #include "coordinator/stable_index_recorder.h"
 #include "coordinator/view_writer.h"
@@ -22,6 +23,7 @@ class Leader {
   void handle_probe_reply(const LeaderProbeReply& reply);
   // Call whenever the server's link may have closed.
   void end_closed_session(ServerId server);
+  void request_mtu_check() { mtu_monitor_.request_check(); }
   void handle_client_disconnect(ConnectionId connection) { dispatcher_.remove_connection(connection); }
 
   bool is_deposed() const { return group_.phase == LeaderPhase::kDeposed; }
@@ -68,6 +70,7 @@ class Leader {
   ViewWriter writer_;
   StableIndexRecorder stable_index_recorder_{context_, group_};
   MemberMonitor monitor_{context_, group_};
+  MtuMonitor mtu_monitor_{context_};
   MembershipPolicy policy_{group_};
   TermConfirmer confirmer_{context_, group_};
   CommitService commits_{context_, confirmer_};

@@ -55,6 +55,7 @@ bool PlanService::build_job(PlanTask& task) const {
   job.is_background = message.is_background;
   job.refusal_count = message.refusal_count;
   job.remaining_rounds = message.remaining_rounds;
+  job.progress = message.progress;
   job.queue_capacity = context_.environment.config.limits.queued_reads;
   job.excluded = {};
   for (const Position position : message.excluded) {

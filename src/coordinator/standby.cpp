@@ -58,6 +58,7 @@ void Standby::start_watching() {
   is_campaigning_ = false;
   missing_since_.reset();
   metadata_monitor_.reset_history();
+  mtu_monitor_.reset_history();
   timer_->set_deadline({});
 }
 
@@ -89,7 +90,9 @@ void Standby::monitor_metadata_store() {
   const auto is_blocked = [](const LeaderProbeReply& reply) {
     return reply.leader_stamp.health == LeaderHealth::kBlocked;
   };
-  count_replies(is_blocked) != 0 ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
+  const bool is_leader_blocked = count_replies(is_blocked) != 0;
+  is_leader_blocked ? metadata_monitor_.poll_store() : metadata_monitor_.reset_history();
+  is_leader_blocked ? mtu_monitor_.request_check() : mtu_monitor_.reset_history();
 }
 
 // Servers refuse a coordinator that has missed `set-read-budget`.
@@ -156,7 +159,8 @@ size_t Standby::count_replies(absl::FunctionRef<bool(const LeaderProbeReply&)> p
 bool Standby::is_successor_requested(const LeaderProbeReply& reply) const {
   return may_have_newer_addresses_ || reply.has_leader_closed ||
          reply.leader_stamp.health == LeaderHealth::kStopping ||
-         (reply.leader_stamp.health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable());
+         (reply.leader_stamp.health == LeaderHealth::kBlocked && metadata_monitor_.is_reliable() &&
+          mtu_monitor_.delivers_large_packets());
 }
 
 // Stamps are compared on the leader's clock, so a server that receives old messages late proves nothing.

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "coordinator/metadata_monitor.h"
+#include "coordinator/mtu_monitor.h"
 #include "coordinator/takeover_backoff.h"
 
 namespace batchstore {
@@ -64,6 +65,7 @@ class Standby {
   bool is_only_standby_;  // While the group has a leader.
   TakeoverBackoff backoff_{context_.get_timing().lease_duration};
   MetadataMonitor metadata_monitor_{context_};
+  MtuMonitor mtu_monitor_{context_};
   // Whether its address revision may exceed that of the stored view. It then takes over, since the leader may
   // be on a removed host, where no client finds it.
   bool may_have_newer_addresses_ = context_.environment.config.address_revision != 0;

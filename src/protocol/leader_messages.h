@@ -13,7 +13,7 @@ namespace batchstore {
 enum class LeaderHealth : uint8_t {
   kIsolated,  // It hears from no majority. Servers count such a message as silence.
   kHealthy,
-  kBlocked,   // Its requests to etcd are failing. A standby with reliable access to etcd should take over.
+  kBlocked,   // Its etcd requests or large packets fail. A standby with neither fault should take over.
   kStopping,  // It serves until a standby has taken over.
 };
 

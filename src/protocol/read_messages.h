@@ -32,8 +32,15 @@ struct ExtentCheck {
   uint64_t generation = 0;  // TableSpec::generation. A leader with an older catalog may yet apply the resize.
 };
 
-// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h. `extent_check` follows
-// unless it is empty.
+// Lets the leader finish the lookups that need several plans before it starts more of them.
+struct LookupProgress {
+  uint32_t plan_count = 1;  // Of the whole lookup, in the group where it needs the most.
+  bool has_grants = false;  // Some leader has admitted one of its plans.
+  BATCHSTORE_FIELDS(plan_count, has_grants)
+};
+
+// BATCHSTORE_FIELDS lists the body of an EncodedPlanRequest; see plan_messages.h. `extent_check` and
+// `progress` follow, up to the last that differs from its default.
 struct PlanRequest {
   uint64_t request_id = 0;
   TableId table = 0;
@@ -55,6 +62,7 @@ struct PlanRequest {
   std::vector<ServerId>
       excluded_servers;  // No copy on these servers, or at an excluded position, is granted.
   ExtentCheck extent_check;
+  LookupProgress progress;
   BATCHSTORE_FIELDS(table, creation_id, is_background, refusal_count, cache_id, change_log_id, cache_cursor,
                     cache_read_index, cached_items, items, excluded, allows_copies, excluded_servers)
 };

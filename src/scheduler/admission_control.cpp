@@ -13,6 +13,8 @@ constexpr uint32_t kShortBacklogRounds = 10;
 constexpr uint64_t kJobsPerOversizedJob = 256;
 // The wait for the planning round, the last grant's own round, and one for the messages.
 constexpr uint32_t kTransitRounds = 3;
+// Up to this backlog, a client's window may hold several plans of a lookup. Beyond it, they run one by one.
+constexpr uint32_t kPipelinedBacklogRounds = 24;
 
 uint32_t get_aging_rounds(const PlanJob& job) { return std::min(job.refusal_count, kMaxAgingRounds); }
 
@@ -33,7 +35,22 @@ uint32_t AdmissionControl::get_offset_limit(const PlanJob& job) const {
       std::max(job.remaining_rounds, kShortBacklogRounds + kTransitRounds) - kTransitRounds;
   // Only one job at a time may overflow the servers' queues, since its further grants are wasted.
   const uint32_t last_queued_offset = max_backlog_ > job.queue_capacity ? job.queue_capacity : UINT32_MAX;
-  return std::min({get_horizon(job), last_useful_offset, last_queued_offset});
+  return std::min({get_horizon(job), get_start_limit(job), last_useful_offset, last_queued_offset});
+}
+
+// Limits the first plan of a lookup that needs several. If all such lookups shared the tokens, all would time
+// out.
+uint32_t AdmissionControl::get_start_limit(const PlanJob& job) const {
+  const auto [plan_count, has_grants] = job.progress;
+  if (plan_count <= 1 || has_grants || max_backlog_ <= kShortBacklogRounds) return UINT32_MAX;
+  // It yields at most once per plan, so that longer lookups cannot starve it.
+  if (round_ < start_hold_end_ && job.refusal_count < plan_count) return kShortBacklogRounds;
+  return std::max(job.remaining_rounds / plan_count, kPipelinedBacklogRounds);
+}
+
+void AdmissionControl::record_refusal(const PlanJob& job) {
+  if (job.progress.has_grants)
+    start_hold_end_ = std::max<Round>(start_hold_end_, round_ + job.retry_after_rounds + kHorizonRounds);
 }
 
 uint32_t AdmissionControl::get_horizon(const PlanJob& job) const {

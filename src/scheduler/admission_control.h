@@ -33,14 +33,18 @@ class AdmissionControl {
   uint32_t get_offset_limit(const PlanJob& job) const;
 
   void record_admission(const PlanJob& job, uint32_t last_offset);
+  // Call after setting job.retry_after_rounds.
+  void record_refusal(const PlanJob& job);
 
  private:
   uint32_t get_horizon(const PlanJob& job) const;
+  uint32_t get_start_limit(const PlanJob& job) const;
 
   uint32_t position_count_;
   Round round_ = 0;
   uint32_t max_backlog_ = 0;
   Round extension_end_ = 0;            // From this round on, every grant is within the horizon again.
+  Round start_hold_end_ = 0;           // Until this round, a lookup with grants awaits its retry.
   uint64_t jobs_since_oversized_ = 0;  // Admitted since the last job that passed the extended horizon.
   double background_credit_ = 0;       // In tokens.
 };

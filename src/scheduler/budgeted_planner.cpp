@@ -29,6 +29,7 @@ BudgetedPlanner::BudgetedPlanner(std::shared_ptr<const Layout> layout, uint64_t 
       prices_(layout_->get_parameters().position_count),
       admission_(layout_->get_parameters().position_count),
       retry_pacer_(layout_->get_parameters().position_count),
+      continuation_pacer_(layout_->get_parameters().position_count),
       copies_(layout_->get_parameters(), seed) {}
 
 void BudgetedPlanner::set_down_positions(const PositionSet& down, const PositionSet& slow) {
@@ -44,7 +45,10 @@ void BudgetedPlanner::plan_jobs(Calendar& calendar, std::span<PlanJob* const> jo
   const uint32_t max_backlog = find_max_backlog(calendar);
   const BatchGuarantee guarantee = find_guarantee(calendar, jobs, max_backlog);
   admission_.start_round(calendar.get_round(), max_backlog);
-  if (max_backlog == 0) retry_pacer_.clear_queue();  // The queued lookups were abandoned.
+  if (max_backlog == 0) {  // The queued lookups were abandoned.
+    retry_pacer_.clear_queue();
+    continuation_pacer_.clear_queue();
+  }
   // A short queue is full before its backlog makes a larger recovery set the cheaper one.
   const uint32_t deadline = std::min(guarantee.deadline, jobs.front()->queue_capacity - 1);
   size_t request_count = 0;
@@ -144,8 +148,9 @@ uint32_t BudgetedPlanner::plan_job(Calendar& calendar, PlanJob& job) {
   release_grants(calendar, job);
   job.retry_after_rounds = kMinRetryRounds + last_offset - std::min(last_offset, kHorizonRounds + 1);
   if (!job.is_background) {
-    job.retry_after_rounds =
-        std::max(job.retry_after_rounds, retry_pacer_.assign_delay(calendar.get_round(), job));
+    RetryPacer& pacer = job.progress.has_grants ? continuation_pacer_ : retry_pacer_;
+    job.retry_after_rounds = std::max(job.retry_after_rounds, pacer.assign_delay(calendar.get_round(), job));
+    admission_.record_refusal(job);
   }
   return 0;
 }

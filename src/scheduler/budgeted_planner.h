@@ -68,6 +68,7 @@ class BudgetedPlanner {
   PriceTable prices_;
   AdmissionControl admission_;
   RetryPacer retry_pacer_;
+  RetryPacer continuation_pacer_;  // For lookups with grants, which do not queue behind the others.
   CopyPlanner copies_;
   PositionSet down_;
   PositionSet slow_;

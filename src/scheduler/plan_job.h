@@ -29,7 +29,8 @@ struct PlanJob {
   bool is_background = false;  // Repair: refused at a shorter backlog than lookups, but never starved.
   uint32_t refusal_count = 0;  // Each refusal moves it forward in its round, and extends its horizon.
   uint32_t remaining_rounds = UINT32_MAX;  // Until its lookup times out.
-  uint32_t queue_capacity = UINT32_MAX;    // The servers refuse reads beyond this many waiting ones.
+  LookupProgress progress;
+  uint32_t queue_capacity = UINT32_MAX;  // The servers refuse reads beyond this many waiting ones.
   // Both are per request, or empty for a job that reads no copies. CopyDirectory sets `hot_rows`.
   std::vector<RowKey> rows;
   std::vector<HotRow*> hot_rows;  // Null for a cold row.

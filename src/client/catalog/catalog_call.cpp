@@ -11,8 +11,9 @@ namespace batchstore::client {
 namespace {
 
 constexpr Duration kLeaderSearchTimeout = std::chrono::milliseconds(250);  // Then a list tries another group.
-// Each attempt pauses the tables' writes.
-constexpr uint32_t kMaxSnapshotAttempts = 3;
+// Each attempt pauses the tables' writes for up to 1 s, so further attempts wait for kSnapshotBackoff.
+constexpr uint32_t kImmediateSnapshotAttempts = 3;
+constexpr Backoff kSnapshotBackoff{std::chrono::seconds(2), std::chrono::seconds(8)};
 
 // Returns the creation ids of the tables on which the cluster takes further steps after `command`.
 std::vector<uint64_t> list_awaited_tables(const CatalogCommand& command) {
@@ -181,14 +182,15 @@ void CatalogCall::handle_completion(Catalog catalog) {
   if (!code) return abort({ErrorCode::kNotFound, "the snapshot was abandoned or dropped"});
   if (*code == ReplyCode::kOk)
     return finish({ErrorCode::kNotFound, "the snapshot was created, but dropped before the call returned"});
-  if (++abandonment_count_ == kMaxSnapshotAttempts) {
-    return finish({ErrorCode::kUnavailable,
+  prepare_new_request();
+  if (++abandonment_count_ < kImmediateSnapshotAttempts) return send_request();
+  last_failure_ = {ErrorCode::kUnavailable,
                    fmt::format("the snapshot was abandoned {} times, because a group changed its leader or "
                                "did not pause its writes in time",
-                               kMaxSnapshotAttempts)});
-  }
-  prepare_new_request();
-  send_request();
+                               abandonment_count_)};
+  retry_timer_->set_deadline(
+      context_.runtime.get_time() +
+      kSnapshotBackoff.draw_delay(context_.runtime, abandonment_count_ - kImmediateSnapshotAttempts));
 }
 
 bool CatalogCall::handle_refusal(const CatalogReply& reply) {

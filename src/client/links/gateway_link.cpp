@@ -13,6 +13,10 @@ constexpr int kTimeoutsPerNewConnection = 4;
 constexpr Duration kMaxMoveDelay = std::chrono::seconds(1);
 // A gateway with a slow path to a leader stops and resumes serving its group about once per round trip.
 constexpr Duration kGroupLossHoldTime = std::chrono::seconds(3);
+// A gateway is slow if its round trip exceeds kSlowRoundTripFactor times another's by kMinSlowRoundTrip.
+constexpr Duration kMinSlowRoundTrip = std::chrono::milliseconds(50);
+constexpr int kSlowRoundTripFactor = 4;
+constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -77,6 +81,7 @@ void GatewayLink::run_check() {
   are_checks_suspended_ = !context_.calls.has_calls();
   if (are_checks_suspended_) return fallback_time_.reset();
   check_silence(now);
+  measure_round_trips(now);
   choose_gateway(now);
   contact_gateways(now);
 }
@@ -108,6 +113,11 @@ void GatewayLink::record_probe_reply(Gateway& gateway) {
   const std::optional<Duration> probe_time = std::exchange(gateway.probe_time, std::nullopt);
   if (probe_time && gateway.health && !is_outlier)
     context_.reply_timeout.record_round_trip(now - *probe_time);
+  if (!gateway.health) {
+    gateway.round_trips = {};
+  } else if (probe_time) {
+    gateway.round_trips = {now - *probe_time, gateway.round_trips[0], gateway.round_trips[1]};
+  }
   if (gateway.unanswered_probe_count > 0) --gateway.unanswered_probe_count;
   if (gateway.unanswered_probe_count > 0 || !gateway.probe_deadline) return;
   gateway.is_overdue = has_route() && now > *gateway.probe_deadline;
@@ -134,6 +144,29 @@ void GatewayLink::check_silence(Duration now) {
       gateway.peer.report_silence();
     }
   }
+}
+
+// The timeout adapts to the current gateway, so only a comparison shows that it has gradually become slow.
+void GatewayLink::measure_round_trips(Duration now) {
+  const auto has_long_round_trip = [](const Gateway& gateway) {
+    return gateway.is_answering() && gateway.get_round_trip() > kMinSlowRoundTrip;
+  };
+  if (now < next_measurement_time_ || current_ == nullptr || gateways_.size() < 2) return;
+  if (get_timeout() <= kMinSlowRoundTrip && std::ranges::none_of(gateways_, has_long_round_trip)) return;
+  next_measurement_time_ = now + kMeasurementInterval;
+  for (Gateway& gateway : gateways_) {
+    if (gateway.is_answering()) send_probe(gateway);
+  }
+}
+
+bool GatewayLink::is_slow(const Gateway& gateway, Duration now) const {
+  return std::ranges::any_of(gateways_, [&](const Gateway& other) {
+    const Duration round_trip = std::ranges::max(other.round_trips);
+    return other.is_answering() && now >= other.stable_time && round_trip != Duration{} &&
+           other.count_served_groups() >= gateway.count_served_groups() &&
+           (&other == current_ || now >= other.return_time) &&
+           gateway.get_round_trip() > kSlowRoundTripFactor * round_trip + kMinSlowRoundTrip;
+  });
 }
 
 // Keeps connections to the first two gateways that answer, and retries the failed ones that rank higher.
@@ -170,7 +203,7 @@ GatewayLink::Gateway* GatewayLink::find_best_gateway(Duration now) {
   const bool is_current_answering = current_ != nullptr && current_->is_answering();
   Gateway* best = nullptr;
   for (Gateway* gateway : ranking_) {
-    if (!gateway->is_answering()) continue;
+    if (!gateway->is_answering() || is_slow(*gateway, now)) continue;
     if (has_route() && gateway != current_ && now < gateway->stable_time) {
       schedule_check(gateway->stable_time);
     } else if (is_current_answering && gateway != current_ && now < gateway->return_time &&

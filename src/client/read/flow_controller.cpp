@@ -53,7 +53,14 @@ void FlowController::add_call(Entry& call) {
   const size_t plan_rows = get_plan_rows(call.options.reply_bytes);
   while (size_class.flows.size() < call.parts.size())
     size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
-  for (ReadPart& part : call.parts) part.flow = &size_class.flows[part.group];
+  size_t plan_count = 1;
+  for (const ReadPart& part : call.parts)
+    plan_count = std::max(plan_count, (part.targets.size() + plan_rows - 1) / plan_rows);
+  for (ReadPart& part : call.parts) {
+    part.flow = &size_class.flows[part.group];
+    part.call_parts = call.parts;
+    if (!call.options.is_background) part.progress.plan_count = static_cast<uint32_t>(plan_count);
+  }
   call.has_waited = !size_class.recent_calls.empty();
   size_class.recent_calls[get_arrival_key(call)] = &call;
   schedule_steps();
@@ -64,6 +71,14 @@ void FlowController::remove_call(Entry& call) {
   size_class.recent_calls.erase(get_arrival_key(call));
   size_class.overdue_calls.erase(get_deadline_key(call));
   schedule_steps();
+}
+
+void FlowController::record_grants(const ReadPart& granted_part) {
+  if (granted_part.options->is_background || granted_part.progress.has_grants) return;
+  for (ReadPart& part : granted_part.call_parts) {
+    part.progress.has_grants = true;
+    if (!part.batches.empty()) readers_[part.group]->repeat_refused_plans(part);
+  }
 }
 
 void FlowController::schedule_steps() {

@@ -34,6 +34,8 @@ class FlowController {
   void add_group(GroupReader& reader) { readers_.push_back(&reader); }
   void add_call(Entry& call);
   void remove_call(Entry& call);
+  // A leader has admitted a plan of the call that `granted_part` belongs to.
+  void record_grants(const ReadPart& granted_part);
   // Call when rows have stopped counting, or a group may have a route again.
   void schedule_steps();
 

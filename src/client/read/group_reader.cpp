@@ -74,6 +74,14 @@ void GroupReader::remove_part(ReadPart& part) {
   }
 }
 
+void GroupReader::repeat_refused_plans(const ReadPart& part) {
+  for (const BatchId id : part.batches) {
+    ReadBatch& batch = *batches_.find_batch(id);
+    if (batch.get_phase() == ReadBatch::Phase::kDelayed && batch.get_retry_state().cause == RetryCause::kBusy)
+      batch.set_timer(Duration{});
+  }
+}
+
 Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const {
   if (Status status = leader_.check_leader(); !status.ok()) return status;
   for (const BatchId id : part.batches)
@@ -167,6 +175,8 @@ void GroupReader::request_plan(ReadBatch& batch) {
   request.extent_check = options.extent_check;
   request.is_background = options.is_background;
   request.refusal_count = batch.get_retry_state().refusal_count;
+  request.progress = batch.get_part().progress;
+  batch.plan.is_continuation = request.progress.has_grants;
   request.remaining_rounds = count_rounds(options.deadline - now, context_.config.get_round_duration());
   request.items.clear();
   for (const ReadAttempt& attempt : batch.get_attempts()) {
@@ -207,6 +217,7 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
     case ReplyCode::kOk:
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!batch.is_plan_valid(plan, leader_.get_view().members.size())) return false;
+      context_.flow_controller.record_grants(part);
       start_reads(batch, plan);
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       break;
@@ -215,6 +226,7 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       ++context_.statistics.busy_replies;
       retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * context_.config.get_round_duration());
+      if (part.progress.has_grants && !batch.plan.is_continuation) batch.set_timer(Duration{});
       break;
     case ReplyCode::kUnknownTable:
       part.sink->complete_part(make_table_dropped_status(table));

@@ -19,6 +19,8 @@ class GroupReader final : private PlanListener {
   // Requires a route, and at most one plan's targets. `part` must stay valid until remove_part.
   void start_targets(ReadPart& part, std::span<ReadTarget> targets);
   void remove_part(ReadPart& part);
+  // Ends the retry delays that the leader gave `part` before its call had grants.
+  void repeat_refused_plans(const ReadPart& part);
   // Explains why `part` is incomplete, as kUnavailable, kBusy or kTimeout.
   // `cause` applies unless one of its batches has a more specific one.
   Status describe_delay(const ReadPart& part, RetryCause cause = RetryCause::kNone) const;

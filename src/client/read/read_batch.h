@@ -40,6 +40,7 @@ struct BatchPlan {
   PositionSet readable;
   std::vector<Pin> pins;
   Duration request_time{};
+  bool is_continuation = false;  // The request had LookupProgress::has_grants.
   Duration arrival_time{};
   Duration last_round_time{};
   PlanTiming timing;

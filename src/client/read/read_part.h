@@ -101,6 +101,8 @@ struct ReadPart {
   ReadSink* sink = nullptr;
   GroupId group = 0;
   ReadFlow* flow = nullptr;
+  std::span<ReadPart> call_parts;  // Includes this one.
+  LookupProgress progress;         // Equal in all of them.
   std::vector<ReadTarget> targets;
   size_t admitted_count = 0;
   size_t done_count = 0;

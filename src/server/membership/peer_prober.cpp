@@ -1,10 +1,10 @@
 #include "server/membership/peer_prober.h"
 
+#include "protocol/probe_padding.h"
+
 namespace batchstore {
 namespace {
 
-// Above a jumbo frame, so that a link that loses only large packets fails the probe.
-constexpr size_t kProbeBytes = 10'000;
 // Overload causes many probes, and padding them all would add to it.
 constexpr Duration kPaddingInterval = std::chrono::seconds(10);
 
@@ -33,10 +33,7 @@ void PeerProber::send_probe(ServerId server, Probe& probe) {
   network.close(probe.connection);
   probe.connection = network.connect(context_.environment.config.servers[server].address, *this);
   network.prioritize_connection(probe.connection);
-  // A notice of epoch 0 has no effect, and so serves as padding.
-  if (probe.is_padded)
-    context_.send(probe.connection,
-                  CatalogNotice{.catalog = {.tables = {{.name = std::string(kProbeBytes, ' ')}}}});
+  if (probe.is_padded) context_.send(probe.connection, make_probe_padding());
   context_.send(probe.connection, LeaderProbe{});
   if (!retry_timer_->is_set())
     retry_timer_->set_deadline(context_.get_time() + context_.get_timing().get_settle_timeout());

@@ -18,6 +18,7 @@ bool RepairInstaller::install_symbol(const TableEntry& table, StripeId stripe, B
   BufferedBucket& buffered = buckets_[key];
   const uint64_t digest = store_.get_bucket_digest(table.spec.id, bucket);
   if (std::exchange(buffered.digest, digest) != digest) buffered.symbols.clear();
+  buffered.repeated_symbol_count = buffered.symbols.contains(stripe) ? buffered.repeated_symbol_count + 1 : 0;
   buffered.symbols[stripe].assign(symbol.begin(), symbol.end());
   buffered.byte_count = buffered.symbols.size() * symbol.size();
   if (request_missing_symbols(table, bucket, buffered)) {
@@ -47,11 +48,20 @@ bool RepairInstaller::request_missing_symbols(const TableEntry& table, uint64_t 
   return has_missing_symbols;
 }
 
+// Buckets that fill concurrently would evict each other forever, so the largest is retained too, unless its
+// missing symbols have failed to decode in two rotations of the repair queue.
 void RepairInstaller::limit_memory(const BucketKey& retained_key) {
   size_t byte_count = 0;
-  for (const auto& [key, buffered] : buckets_) byte_count += buffered.byte_count;
-  if (byte_count > kMaxBufferedRepairBytes)
-    std::erase_if(buckets_, [&](const auto& entry) { return entry.first != retained_key; });
+  std::pair<size_t, BucketKey> largest{0, retained_key};
+  for (const auto& [key, buffered] : buckets_) {
+    byte_count += buffered.byte_count;
+    if (buffered.repeated_symbol_count <= 2 * buffered.symbols.size())
+      largest = std::max(largest, std::pair(buffered.byte_count, key));
+  }
+  if (byte_count <= kMaxBufferedRepairBytes) return;
+  std::erase_if(buckets_, [&](const auto& entry) {
+    return entry.first != retained_key && entry.first != largest.second;
+  });
 }
 
 void RepairInstaller::discard_symbols(absl::FunctionRef<bool(TableId)> should_discard) {

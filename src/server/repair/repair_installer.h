@@ -27,6 +27,7 @@ class RepairInstaller {
     uint64_t digest =
         0;  // Of the stored bucket. If it changes, a buffered symbol may be older than the stored one.
     size_t byte_count = 0;
+    size_t repeated_symbol_count = 0;  // Since `symbols` last grew.
     absl::btree_map<StripeId, Buffer> symbols;
   };
 

@@ -47,6 +47,7 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
         : intake_.send_result(connection,
                               {.request_id = write.request_id, .code = code, .version = restore_generation});
   }
+  if (intake_.is_full() && has_writable_row(request.operation.table, valid_writes)) refuse_blocked_writes();
   uint64_t turn_offset = 0;
   for (QueuedWrite& write : intake_.admit_writes(connection, request, valid_writes)) {
     queue_write(std::move(write), turn_offset++);
@@ -56,6 +57,31 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
 Primary::Row* Primary::find_row(RowId id, Phase phase) {
   const auto entry = rows_.find(id);
   return entry != rows_.end() && entry->second.phase == phase ? &entry->second : nullptr;
+}
+
+bool Primary::has_writable_row(TableId table, std::span<const RowWrite> writes) const {
+  return std::ranges::any_of(writes, [&](const RowWrite& write) {
+    const RowKey key = get_row_key(*context_.state.get_tables().find_table(table), write.row);
+    return replicator_.can_write(key) && !replicator_.awaits_eviction(key);
+  });
+}
+
+void Primary::refuse_blocked_writes() {
+  for (const RowId& id : blocked_rows_) {
+    const Row* row = find_row(id, Phase::kBlocked);
+    if (row != nullptr && !replicator_.can_write(row->key)) fail_row(id, ReplyCode::kBusy);
+  }
+  if (!replicator_.has_overdue_eviction()) return;
+  absl::btree_map<RowId, Row*> stalled_rows;  // Sorted, since the order of rows_ is random.
+  for (auto& [id, row] : rows_) {
+    if (row.phase == Phase::kReplicating && replicator_.awaits_eviction(row.key)) stalled_rows[id] = &row;
+  }
+  for (const auto& [id, row] : stalled_rows) {
+    const std::span<QueuedWrite> writes(row->writes);
+    for (QueuedWrite& write : writes.first(row->batch_size)) intake_.detach_write(write);
+    for (QueuedWrite& write : writes.subspan(row->batch_size)) finish_write(write, ReplyCode::kBusy);
+    row->writes.resize(row->batch_size);
+  }
 }
 
 void Primary::set_phase(Row& row, Phase phase) {

@@ -62,6 +62,9 @@ class Primary {
   };
 
   Row* find_row(RowId id, Phase phase);
+  bool has_writable_row(TableId table, std::span<const RowWrite> writes) const;
+  // Answers the queued writes of the rows that cannot be written with kBusy. Batches in flight continue.
+  void refuse_blocked_writes();
   void set_phase(Row& row, Phase phase);
   void queue_write(QueuedWrite write, uint64_t turn_offset);
   void make_waiting(RowId id, Row& row, uint64_t turn_offset = 0);

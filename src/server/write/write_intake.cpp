@@ -66,6 +66,27 @@ void WriteIntake::finish_write(const QueuedWrite& write) {
     status_.write_latency.add_sample(context_.get_time() - request.arrival_time);
   }
   send_result(request.connection, write.result);
+  release_write(request);
+}
+
+void WriteIntake::detach_write(QueuedWrite& write) {
+  const std::shared_ptr<QueuedRequest> request = write.request;
+  if (request->inputs.size() == write.input.size()) return;
+  write.request =
+      std::make_shared<QueuedRequest>(QueuedRequest{.connection = request->connection,
+                                                    .operation = request->operation,
+                                                    .is_single_row_call = request->is_single_row_call,
+                                                    .arrival_time = request->arrival_time,
+                                                    .deadline = request->deadline,
+                                                    .unanswered_count = 1,
+                                                    .queue_cost = get_queue_cost({.input = write.input})});
+  write.request->inputs.assign(write.input.begin(), write.input.end());
+  write.input = write.request->inputs;
+  queued_bytes_ += write.request->queue_cost;
+  release_write(*request);
+}
+
+void WriteIntake::release_write(QueuedRequest& request) {
   if (--request.unanswered_count != 0) return;
   queued_bytes_ -= request.queue_cost;
   last_progress_time_ = context_.get_time();

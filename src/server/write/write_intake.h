@@ -15,6 +15,9 @@ class WriteIntake {
   // size.
   std::vector<QueuedWrite> admit_writes(ConnectionId connection, const WriteRequest& request,
                                         std::span<const RowWrite> writes);
+  bool is_full() const { return queued_bytes_ >= context_.environment.config.limits.queued_write_bytes; }
+  // Moves `write` to a request of its own, so that it does not keep the other writes' inputs in the queue.
+  void detach_write(QueuedWrite& write);
   // Sends write.result.
   void finish_write(const QueuedWrite& write);
   // For a write that was not admitted.
@@ -22,6 +25,7 @@ class WriteIntake {
 
  private:
   void refuse_writes(ConnectionId connection, std::span<const RowWrite> writes);
+  void release_write(QueuedRequest& request);
   void send_replies();
 
   const ServerContext& context_;

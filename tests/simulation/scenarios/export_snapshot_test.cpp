@@ -33,6 +33,18 @@ TEST_F(ExportSnapshot, ACreationSucceedsWithASlowEtcd) {
   cluster_->world.metadata.max_processing_delay = delay;
 }
 
+TEST_F(ExportSnapshot, ACreationIsRetriedUntilEtcdIsFastAgain) {
+  start_cluster({.layout_server_count = 14});
+  const Duration delay = std::exchange(cluster_->world.metadata.max_processing_delay, 700ms);
+  std::optional<Status> status;
+  cluster_->clients[0].start_command(CreateSnapshots{{{table_->spec, "export"}}}, 60s,
+                                     [&](const Result<Catalog>& catalog) { status = catalog.get_status(); });
+  run_for(40s);
+  cluster_->world.metadata.max_processing_delay = delay;
+  run_for(21s);
+  EXPECT_EQ(status.value_or(Status{ErrorCode::kTimeout, "no result"}).message, "");
+}
+
 TEST_F(ExportSnapshot, TheLeaseEndsWithTheLastPartAfterATakeover) {
   start_cluster({});
   const TableId snapshot =

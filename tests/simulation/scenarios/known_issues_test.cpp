@@ -83,32 +83,5 @@ TEST_F(KnownIssue, RepeatedlyPausedLeadersAreReplacedWithinASecond) {
   expect_failure(outage < 1s);
 }
 
-TEST_F(KnownIssue, ShortTimeoutsKeepTheGoodputUnderOverload) {
-  constexpr size_t kClientCount = 100;
-  constexpr uint32_t kReadBudget = 200;
-  start_cluster({.read_budget = kReadBudget}, {.cache_bytes = 0}, {.row_count = 100'000, .dimension = 16});
-  while (cluster_->clients.size() < kClientCount) cluster_->add_client({.cache_bytes = 0});
-  Random random(1);
-  const auto measure_goodput = [&](Duration timeout) {
-    size_t lookup_count = 0;
-    bool is_running = true;
-    std::function<void(size_t)> repeat_lookup = [&](size_t client) {
-      std::vector<int64_t> ids(600);
-      for (int64_t& id : ids) id = static_cast<int64_t>(random.draw_index(100'000));
-      cluster_->clients[client].start_read(*table_, std::move(ids), timeout,
-                                           [&, client](const Status& status) {
-                                             lookup_count += is_running && status.ok() ? 1 : 0;
-                                             if (is_running) repeat_lookup(client);
-                                           });
-    };
-    for (size_t client = 0; client < kClientCount; ++client) repeat_lookup(client);
-    run_for(10s);
-    is_running = false;
-    run_for(timeout);
-    return lookup_count * 600 / 10;
-  };
-  expect_failure(measure_goodput(2s) > cluster_->servers.size() * kReadBudget / 2);
-}
-
 }  // namespace
 }  // namespace batchstore::simulation

@@ -64,6 +64,21 @@ TEST_F(LateGateway, ClientsReturnOnlyAfterTheDelayHasEnded) {
   EXPECT_EQ(count_clients("gateway0"), client_count);
 }
 
+TEST_F(LateGateway, ClientsLeaveASlowGatewayThatIsNeverOverdue) {
+  start_gateways(2, 4);
+  const size_t client_count = count_clients("gateway0");
+  ASSERT_GT(client_count, 0);
+  for (Duration delay = 1ms; delay <= 40ms; delay += 1ms) {
+    set_delay("gateway0", delay);
+    run_load(200ms);
+  }
+  run_load(3s);
+  EXPECT_LT(run_load(5s) / 1ms, 50);
+  set_delay("gateway0", {});
+  run_load(3s);
+  EXPECT_EQ(count_clients("gateway0"), client_count);
+}
+
 TEST_F(LateGateway, ATimeoutDoesNotReportALeaderThatWasNeverContacted) {
   start_gateways(1, 3);
   set_hook([](const FrameInfo& info) {

@@ -10,8 +10,10 @@ class StalledWrites : public SnapshotScenario {
  protected:
   // Stops etcd and one holder of kRow. Of the rows with the primary of kRow, stalled_ids_ have that holder,
   // and writable_ids_ do not.
-  void start_cluster_without_evictions() {
-    start_cluster({.code = "simplex3,simplex3", .limits = {.skipped_holder_percent = 0}}, {.cache_bytes = 0},
+  void start_cluster_without_evictions(uint64_t queued_write_bytes = Limits{}.queued_write_bytes) {
+    Limits limits{.skipped_holder_percent = 0};
+    limits.queued_write_bytes = queued_write_bytes;
+    start_cluster({.code = "simplex3,simplex3", .limits = limits}, {.cache_bytes = 0},
                   {.row_count = kRowCount, .dimension = 4096});
     const ServerId primary = get_plain_server(kRow);
     PositionSet holders = get_holders(kRow);
@@ -60,6 +62,22 @@ TEST_F(StalledWrites, ToAnUnreachablePrimaryDelayOthersOnlyUntilTheSilenceTimeou
     stalled_calls.push_back(start_write(WriteKind::kPut, stalled_ids_, 0, 8s));
   EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, writable_ids_, 0, 5s)), ErrorCode::kOk);
   for (const PendingCall& call : stalled_calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+}
+
+TEST_F(StalledWrites, ThatAwaitAnEvictionLeaveQueueSpaceToOtherRows) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_without_evictions(/*queued_write_bytes=*/4 << 20));
+  stalled_ids_.resize(90);
+  std::vector<PendingCall> stalled_calls;
+  while (stalled_calls.size() < 4) {
+    cluster_->add_client({.cache_bytes = 0});
+    stalled_calls.push_back(start_write(WriteKind::kPut, stalled_ids_, cluster_->clients.size() - 1));
+    run_for(100ms);
+  }
+  run_for(3s);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, writable_ids_, 0, 1s)), ErrorCode::kOk);
+  cluster_->world.metadata.is_available = true;
+  for (const PendingCall& call : stalled_calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  cluster_->servers[failed_holder_].resume();
 }
 
 // The parameter says whether the write is called before the restore or after it.

@@ -42,6 +42,17 @@ TEST_F(WaitingWrites, OfAPausedTableDelayNoOtherTable) {
   EXPECT_EQ(put_value({0}, 1), ErrorCode::kOk);
 }
 
+TEST_F(WaitingWrites, OfAPausedTableLeaveQueueSpaceToOtherTables) {
+  start_cluster({.code = "replica3", .limits = {.queued_write_bytes = 1 << 17}});
+  create_source({.row_count = 1000, .dimension = 4096});
+  start_stuck_restore();
+  const PendingCall call = start_put(make_id_range(0, 1000), 1);
+  run_for(1s);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, make_id_range(0, 30), 0, 1s)), ErrorCode::kOk);
+  cluster_->world.metadata.is_available = true;
+  EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+}
+
 TEST_F(WaitingWrites, KeepTheirOrderAcrossPauses) {
   start_cluster({.read_budget = 2000, .limits = {.retained_delta_bytes = 1 << 20}}, {.cache_bytes = 0},
                 {.row_count = 40000, .dimension = 256});

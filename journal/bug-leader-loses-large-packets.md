@@ -1,0 +1,19 @@
+# A leader whose large packets were lost was not replaced
+
+**Finder:** an independent tester (a model).
+
+**Symptom.** With the leader's packets above 1,400 bytes dropped, every lookup of 512 rows failed for 45 s, beside a healthy standby.
+
+**Cause.** Standbys judge a leader by its heartbeats, which are small.
+
+**Fix.** A client that gets no replies disconnects, which starts a check by `MtuMonitor`: a small and then a padded probe to five servers. Only a quick
+reply to the first without a reply to the second counts, three times at the same majority, so that load does not. The leader then reports `kBlocked`,
+and a standby takes over only if its own padded probes pass. A fault at a client, at the servers or at every coordinator therefore changes no leader.
+
+**Failed attempt.** A check for each new client also ran at the start of every job, and one seed of `ResourceOverload` failed with it.
+
+**Cost.** Up to five connections and 50 kB per second while clients disconnect. In the tester's case, lookups now wait for up to 10 s. No message changes;
+a standby of 0.5.0 takes over without checking its own link. A standby that loses large packets does not replace a leader that cannot reach etcd.
+The loss of only incoming large packets is not detected.
+
+**Tests:** the `LeaderMtu` scenarios.
