@@ -1,4 +1,6 @@
 // One server's links to its peers lose only some messages, while the leader and the clients reach it.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -72,6 +74,18 @@ TEST_F(PartialLink, AServerWhoseLargePacketsAreLostIsEvicted) {
   expect_eviction([](const FrameInfo& info, const std::string& server) {
     return info.source == server && info.frame.size() > 1500;
   });
+}
+
+// A known issue: stalled Prepares alone cause no eviction.
+TEST_F(PartialLink, WritesContinueWhileAPrimaryDeliversOnlyProbes) {
+  start_cluster({});
+  cluster_->set_frame_hook(
+      [name = cluster_->servers[get_plain_server(kRow)].get_name()](const FrameInfo& info) {
+        const bool is_stalled = info.source == name && get_message_type(info.frame) == MessageType::kPrepare;
+        return is_stalled ? FrameAction::kHold : FrameAction::kDeliver;
+      });
+  const bool is_written = wait_for_call(start_write(WriteKind::kPut, {kRow})) == ErrorCode::kOk;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
 }  // namespace
