@@ -1,5 +1,6 @@
 """Deployed clusters with dead hosts, wrong host lists, outdated plan directories and another wire version."""
 
+import json
 import shutil
 import socket
 import time
@@ -196,10 +197,17 @@ def test_another_wire_version_needs_a_full_stop(cluster, tmp_path, hosts, ssh_op
     assert rule_file.with_name("alerts.yml.old").read_text() == "groups: []\n"
     power_on(tmp_path, hosts[2])
     cluster.run_command("deploy", *ssh_option, program=next_release)
-    wait_until(
-        lambda: "no node is down" in cluster.run_command("status", check=False, program=next_release).stdout,
-        "all nodes run",
-    )
+
+    def are_all_nodes_ready():
+        nodes = json.loads(cluster.run_command("status", "--json", program=next_release).stdout)["nodes"]
+        return all(
+            node["state"] in ("in_sync", "leader", "standby", "up")
+            and "error" not in node
+            and not node.get("drained")
+            for node in nodes
+        )
+
+    wait_until(are_all_nodes_ready, "all nodes run")
 
     cluster.run_command("deploy", "--full-stop", *ssh_option)
     assert_table_equals(cluster.cluster_file, rows)
