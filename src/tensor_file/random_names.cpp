@@ -1,8 +1,11 @@
 #include "tensor_file/random_names.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <numeric>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -36,13 +39,84 @@ bool is_random_word(std::span<const PathWords> paths, size_t index) {
   for (const PathWords& words : paths) {
     if (index >= words.size()) return false;
     const std::string_view word = words[index];
-    if (word.size() != first_word.size() || !std::ranges::all_of(word, absl::ascii_isxdigit) ||
-        word.find_first_not_of('0') >= word.size() - 1)
-      return false;
+    if (word.size() != first_word.size() || word.find_first_not_of('0') >= word.size() - 1) return false;
     has_inner_letter |= has_letter_after_digit(word);
     has_other_form |= !std::ranges::equal(word, first_word, {}, absl::ascii_isdigit, absl::ascii_isdigit);
   }
   return first_word.size() >= kMinRandomNameLength && has_inner_letter && has_other_form;
+}
+
+// Returns `word` with one 0 for each of its numbers.
+std::string get_word_form(std::string_view word) {
+  std::string form;
+  for (const char character : word) {
+    if (!absl::ascii_isdigit(character)) {
+      form += character;
+    } else if (!form.ends_with('0')) {
+      form += '0';
+    }
+  }
+  return form;
+}
+
+// The word at `offset` from the start or the end of each path.
+struct WordColumn {
+  size_t offset = 0;
+  bool is_from_end = false;
+
+  size_t get_index(const PathWords& words) const { return is_from_end ? words.size() - 1 - offset : offset; }
+  std::string_view get_word(const PathWords& words) const { return words[get_index(words)]; }
+};
+
+// Returns the columns whose words differ only in numbers.
+std::vector<WordColumn> list_uniform_columns(std::span<const PathWords> paths) {
+  std::vector<WordColumn> columns;
+  const size_t word_count = std::ranges::min(paths, {}, &PathWords::size).size();
+  for (size_t index = 0; index < 2 * word_count; ++index) {
+    const WordColumn column{index / 2, index % 2 == 1};
+    const std::string form = get_word_form(column.get_word(paths.front()));
+    const auto has_form = [&](const PathWords& words) {
+      return get_word_form(column.get_word(words)) == form;
+    };
+    if (std::ranges::all_of(paths, has_form)) columns.push_back(column);
+  }
+  return columns;
+}
+
+// Returns whether the first number in `column` ascends through all `paths`, from a value below any timestamp.
+bool is_ascending_column(std::span<const PathWords> paths, WordColumn column) {
+  std::optional<uint64_t> previous_number;
+  for (const PathWords& words : paths) {
+    const std::string_view word = column.get_word(words);
+    const auto* start = std::ranges::find_if(word, absl::ascii_isdigit);
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(std::string(start, std::find_if_not(start, word.end(), absl::ascii_isdigit)),
+                          &number) ||
+        (previous_number ? number <= *previous_number : number >= kMinTimestamp))
+      return false;
+    previous_number = number;
+  }
+  return paths.size() > 1;
+}
+
+// Returns the indices of the `words` that are in none of `columns`.
+std::vector<size_t> list_other_indices(const PathWords& words, std::span<const WordColumn> columns) {
+  std::vector<size_t> indices(words.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  for (const WordColumn column : columns) std::erase(indices, column.get_index(words));
+  return indices;
+}
+
+// Returns whether one of the uniform `columns` counts the shards, and a digit is outside them.
+bool has_counter_and_other_digits(std::span<const PathWords> paths, std::span<const WordColumn> columns) {
+  const auto has_other_digit = [&](const PathWords& words) {
+    return std::ranges::any_of(list_other_indices(words, columns), [&](size_t index) {
+      return std::ranges::any_of(words[index], absl::ascii_isdigit);
+    });
+  };
+  return std::ranges::any_of(columns,
+                             [&](WordColumn column) { return is_ascending_column(paths, column); }) &&
+         std::ranges::any_of(paths, has_other_digit);
 }
 
 std::string mask_words(const std::string& path, const PathWords& words, std::span<const size_t> indices) {
@@ -70,8 +144,12 @@ std::vector<std::string> mask_random_names(std::vector<std::string> paths) {
   std::vector<size_t> random_indices;
   for (size_t index = 0; index < words.front().size(); ++index)
     if (is_random_word(words, index)) random_indices.push_back(index);
-  for (size_t index = 0; index < paths.size(); ++index)
-    paths[index] = mask_words(paths[index], words[index], random_indices);
+  const std::vector<WordColumn> columns = list_uniform_columns(words);
+  const bool has_counter = has_counter_and_other_digits(words, columns);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    paths[index] = mask_words(paths[index], words[index],
+                              has_counter ? list_other_indices(words[index], columns) : random_indices);
+  }
   return paths;
 }
 

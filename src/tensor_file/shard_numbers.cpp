@@ -14,9 +14,6 @@
 namespace batchstore {
 namespace {
 
-// A directory's only file may have a larger number that is no shard number.
-constexpr uint64_t kMinTimestamp = 100'000;
-
 // A number in a path, and the text before it. The last component of a path has no number.
 struct PathComponent {
   std::string_view text;

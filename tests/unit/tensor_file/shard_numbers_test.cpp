@@ -1,6 +1,10 @@
 #include "tensor_file/shard_numbers.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <random>
+#include <ranges>
 
 namespace batchstore {
 namespace {
@@ -70,6 +74,9 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"3fa-p0", "7c1-p2"}, "shard 1 is missing between 3fa-p0 and 7c1-p2"},
       {{"a/p-0-3fa", "b/p-2-7c1"}, "shard 1 is missing before b/p-2-7c1"},
       {{"3xk/p0", "7qz/p2"}, "is missing"},
+      {{"gpu-a100x-p-0", "cpu-p-2"}, "shard 1 is missing before cpu-p-2"},
+      {{"p-0-gpu-a100x", "p-2-cpu"}, "shard 1 is missing between"},
+      {{"b2kmn-p-0", "b2kmn-p-1", "d5xj2-p-1"}, "are the same shard"},
       {{"p-0-3fa", "p-1-27b", "p-1-9ce"}, "p-1-27b and p-1-9ce are the same shard"},
       {{"a/p-0-of-4", "a/p-1-of-4", "b/p-2-of-4"}, "declares 4 shards, but the input has 3"},
       {{"a/p-0-of-3", "a/p-1-of-3", "b/p-2-of-4"}, "declares 3 shards, but the input has 2"},
@@ -105,6 +112,40 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"a.npy", "a.npy", "b.npy"}, "a.npy and a.npy are the same shard"}};
   for (const auto& [paths, expected_message] : cases)
     EXPECT_THAT(check_paths(paths).ToString(), testing::HasSubstr(expected_message));
+}
+
+// Replaces each # with a hexadecimal digit, and each ? with a character of a Kubernetes pod's suffix.
+std::string make_random_name(std::string name, std::mt19937& generator) {
+  for (char& character : name) {
+    const std::string_view alphabet = character == '#' ? "0123456789abcdef" : "bcdfghjklmnpqrstvwxz2456789";
+    if (character == '#' || character == '?') character = alphabet[generator() % alphabet.size()];
+  }
+  return name;
+}
+
+TEST(ShardNumbers, FindsEachGapAmongRandomNames) {
+  constexpr size_t kShardCount = 4;
+  int refusal_count = 0;
+  for (const uint32_t seed : std::views::iota(0U, 200U)) {
+    std::mt19937 generator(seed);
+    for (const char* name :
+         {"trainer-?????", "tmp????????", "########", "########-####-4###-a###-############"}) {
+      for (const char* pattern : {"{0}/part-{1}", "{0}-part-{1}", "part-{1}-{0}", "rank{1}/{0}", "{0}_{1}"}) {
+        std::vector<std::string> paths(kShardCount);
+        for (size_t index = 0; index < kShardCount; ++index)
+          paths[index] =
+              fmt::format(fmt::runtime(pattern), make_random_name(name, generator), index) + ".npy";
+        refusal_count += check_paths(paths).ok() ? 0 : 1;
+        for (size_t missing_index = 0; missing_index + 1 < kShardCount; ++missing_index) {
+          std::vector<std::string> remaining_paths = paths;
+          std::erase(remaining_paths, paths[missing_index]);
+          EXPECT_FALSE(check_paths(remaining_paths).ok()) << testing::PrintToString(remaining_paths);
+        }
+      }
+    }
+  }
+  // Of 4,000 complete lists. One part of a UUID can be a decimal number in all shards.
+  EXPECT_LT(refusal_count, 20);
 }
 
 }  // namespace
