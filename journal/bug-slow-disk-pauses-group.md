@@ -16,6 +16,8 @@ A first version also counted pauses without overdue folds, and evicted healthy m
 
 **Cost.** Writes wait about 4 s before the first eviction.
 
-**Limit.** Until the eviction, neither `cluster status` nor a write's error names the member. A member whose pauses are all shorter slows the group's writes, and stays.
+Until the eviction, `cluster status` and the error of a write that times out name the member. The leader adds its position to its status and its view replies.
+
+**Limit.** A member whose pauses are all shorter slows the group's writes, and stays.
 
 **Tests.** `SlowDisk.*`.

@@ -202,11 +202,17 @@ void GroupState::check_invariants() const {
   }
 }
 
-bool GroupState::is_throttled() const {
+PositionSet GroupState::get_backlogged_positions() const {
+  PositionSet backlogged;
   for (const Position position : joined - lagging) {
-    if (sessions[position].reply.progress.is_full) return true;
+    if (sessions[position].reply.progress.is_full) backlogged.insert(position);
   }
-  return commits.get_unstable_count() >= config.limits.unstable_commits;
+  return backlogged;
+}
+
+bool GroupState::is_throttled() const {
+  return !get_backlogged_positions().empty() ||
+         commits.get_unstable_count() >= config.limits.unstable_commits;
 }
 
 // Until the view in etcd shows that the disks are in use, a group whose disks were all empty would look new.

@@ -66,6 +66,8 @@ struct GroupState {
   }
   bool can_open(Duration now) const;
   bool is_leading(Duration now) const { return phase == LeaderPhase::kOpen && quorum.has_lease(now); }
+  // Returns the members that pause writes, because their retained deltas are at the limit.
+  PositionSet get_backlogged_positions() const;
   // Returns whether a member's retained deltas or the unstable commits are at their limit.
   bool is_throttled() const;
   bool accepts_writes() const;

@@ -407,12 +407,12 @@ void Leader::handle_catalog_request(ConnectionId connection, const CatalogReques
 
 void Leader::handle_view_request(ConnectionId connection, const ViewRequest& request) {
   const auto send_view = [this, connection, request](bool is_current) {
-    context_.send(connection,
-                  ViewReply{.request_id = request.request_id,
-                            .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
-                            .view = group_.view,
-                            .commit_index = group_.commits.get_commit_index(),
-                            .catalog_progress = group_.get_catalog_progress(context_.get_time())});
+    context_.send(connection, ViewReply{.request_id = request.request_id,
+                                        .code = is_current ? ReplyCode::kOk : ReplyCode::kRetry,
+                                        .view = group_.view,
+                                        .commit_index = group_.commits.get_commit_index(),
+                                        .catalog_progress = group_.get_catalog_progress(context_.get_time()),
+                                        .backlogged = group_.get_backlogged_positions()});
   };
   group_.phase == LeaderPhase::kFencing ? confirmer_.confirm_term(0, send_view) : send_view(is_leading());
 }
@@ -457,6 +457,7 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.readable = group_.readable;
   status.slow = group_.slow;
   status.full_disks = full_disks_;
+  status.backlogged = group_.get_backlogged_positions();
   for (const TableSpec& table : group_.tables.get_catalog().tables) {
     if (table.parent_id == 0 && group_.paused_tables.contains(table.id))
       status.paused_tables.push_back(table.name);

@@ -207,7 +207,8 @@ void GroupRelay::handle_leader_change() {
                                .view = leader_.get_view(),
                                .commit_index = leader_.get_commit_index(),
                                .catalog_progress = leader_.get_catalog_progress(),
-                               .group = group_});
+                               .group = group_,
+                               .backlogged = leader_.get_backlogged_positions()});
     return true;
   });
   on_change_();

@@ -44,7 +44,8 @@ struct ViewReply {
   GroupView view;
   CommitIndex commit_index = 0;
   CatalogProgress catalog_progress;
-  GroupId group = 0;  // Set by a gateway.
+  GroupId group = 0;       // Set by a gateway.
+  PositionSet backlogged;  // Their retained deltas pause the group's writes.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewReply);
 

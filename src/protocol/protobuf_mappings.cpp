@@ -36,7 +36,8 @@ BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milliseconds)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group)
+BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group,
+                           backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index)
 
@@ -67,7 +68,7 @@ BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_r
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
                            planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
                            paused_tables, awaits_silent_holders, hot_copies, copy_reads, copy_loads,
-                           lent_rounds, diverged_servers, drain_sequence)
+                           lent_rounds, diverged_servers, drain_sequence, backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency,

@@ -85,6 +85,7 @@ struct CoordinatorStatus {
   PositionSet readable;          // The positions that plans may name.
   PositionSet slow;              // Those of `readable` that plans avoid.
   PositionSet full_disks;        // Their rows take no writes.
+  PositionSet backlogged;        // Their retained deltas pause the group's writes.
   bool has_closed_rows = false;  // Some rows await more holders after a takeover.
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.

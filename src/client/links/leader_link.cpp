@@ -250,6 +250,7 @@ void LeaderLink::install_view(const ViewReply& reply, Duration request_time) {
   view_arrival_time_ = context_.runtime.get_time();
   view_time_ = request_time;
   catalog_progress_ = reply.catalog_progress;
+  backlogged_ = reply.backlogged;
   const std::chrono::milliseconds restore_age(catalog_progress_.restore_age_milliseconds);
   context_.generations.record_generation(catalog_progress_.served_generation,
                                          view_arrival_time_ - restore_age * 9 / 10);  // Clocks may drift.

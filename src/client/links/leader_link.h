@@ -63,6 +63,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
 
   // As of the last ViewReply.
   const CatalogProgress& get_catalog_progress() const { return catalog_progress_; }
+  const PositionSet& get_backlogged_positions() const { return backlogged_; }
 
   void record_commit_index(CommitIndex index);
   CommitIndex get_commit_index() const { return commit_index_; }
@@ -132,6 +133,7 @@ class LeaderLink final : private PeerLink::Observer, private GatewayLink::Group 
   Duration view_time_ = Duration::min();
   Duration view_arrival_time_ = Duration::min();
   CatalogProgress catalog_progress_;
+  PositionSet backlogged_;
   CommitIndex commit_index_ = 0;
   Duration commit_index_time_ = Duration::min();
   Duration check_time_{};

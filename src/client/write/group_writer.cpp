@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "io/backoff.h"
 #include "protocol/status_messages.h"
+#include "protocol/write_backlog.h"
 
 namespace batchstore::client {
 namespace {
@@ -120,14 +121,20 @@ std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) con
   if (Status status = leader_.check_leader(); !status.ok()) return status;
   const Write& write = entry->second;
   const uint64_t row = source.make_row_write(write.index).row;
+  std::string cause;
+  if (const PositionSet& backlogged = leader_.get_backlogged_positions(); !backlogged.empty()) {
+    cause = "; " + describe_write_backlog(leader_.get_view(), backlogged, [&](ServerId server) {
+              return context_.config.servers[server].name;
+            });
+  }
   if (write.last_code == ReplyCode::kOk) {
-    return Status{ErrorCode::kTimeout, fmt::format("the primary of row {} has not answered", row)};
+    return Status{ErrorCode::kTimeout, fmt::format("the primary of row {} has not answered{}", row, cause)};
   }
   if (write.last_code == ReplyCode::kDiskFull)
     return source.describe_rejection(write.index, {.code = write.last_code});
   if (write.last_code == ReplyCode::kBusy) {
     return Status{ErrorCode::kBusy,
-                  fmt::format("the primary of row {} is overloaded and answered BUSY", row)};
+                  fmt::format("the primary of row {} is overloaded and answered BUSY{}", row, cause)};
   }
   return Status{ErrorCode::kUnavailable,
                 fmt::format("a server that holds row {} is unreachable, or group {} is recovering", row,

@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "config/cluster_layout.h"
+#include "protocol/write_backlog.h"
 
 namespace batchstore {
 namespace {
@@ -206,9 +207,16 @@ absl::Status check_group_serving(const ClusterStatus& status, GroupId group) {
     return absl::UnavailableError(
         fmt::format("group {} has no leader{}{}", group, cause.empty() ? "" : ": ", cause));
   }
+  const CoordinatorStatus& leader = state.leader_status;
+  std::string cause;
+  if (!leader.backlogged.empty()) {
+    cause = "; " + describe_write_backlog(leader.view, leader.backlogged, [&](ServerId server) {
+              return status.nodes[server].node.get_name();
+            });
+  }
   return absl::UnavailableError(fmt::format(
-      "group {} accepts no {} of some or all rows, with {} of {} servers in sync", group,
-      state.leader_status.accepts_reads ? "writes" : "reads", state.in_sync_count, state.members.size()));
+      "group {} accepts no {} of some or all rows, with {} of {} servers in sync{}", group,
+      leader.accepts_reads ? "writes" : "reads", state.in_sync_count, state.members.size(), cause));
 }
 
 absl::Status check_node_ready(const NodeStatus& node) {

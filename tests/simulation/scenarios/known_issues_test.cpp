@@ -2,6 +2,7 @@
 // fails the test until EXPECT_NONFATAL_FAILURE is removed.
 #include <gtest/gtest-spi.h>
 
+#include "simulation/cluster/cpu_starvation.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -66,6 +67,15 @@ TEST_F(KnownIssue, AServerWithALongRoundTripRejoins) {
   run_for(30s);
   expect_failure(cluster_->get_view(0).members[0].state == MemberState::kInSync);
   host.extra_delay = {};
+}
+
+TEST_F(KnownIssue, AServerThatLacksCpuTimeIsNotEvicted) {
+  start_cluster({});
+  CpuStarvation starvation(*cluster_, /*seed=*/1);
+  starvation.start_pauses(cluster_->servers[get_plain_server(kRow)], 0.9, 600ms);
+  measure_slowest_write(100ms, 10s);
+  expect_failure(get_eviction_count() == 0);
+  starvation.restore_servers();
 }
 
 TEST_F(KnownIssue, RepeatedlyPausedLeadersAreReplacedWithinASecond) {

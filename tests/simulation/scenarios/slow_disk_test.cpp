@@ -1,5 +1,7 @@
 // Trap: a disk completes each operation before it counts as stalled, but its backlog pauses the group's
 // writes.
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -28,6 +30,22 @@ TEST_F(SlowDisk, AMemberWhoseBacklogKeepsPausingWritesIsEvicted) {
   const PendingCall put = start_put(ids_, 2);
   EXPECT_LT(measure_slowest_write(500ms, 15s), 6s);
   EXPECT_GT(get_eviction_count(), 0);
+  cluster_->servers[slow_server].get_disk().get_behavior() = {};
+  EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
+}
+
+TEST_F(SlowDisk, TheStatusAndATimeoutNameTheMemberBeforeItsEviction) {
+  const ServerId slow_server = (get_plain_server(kRow) + 1) % 7;
+  cluster_->servers[slow_server].get_disk().get_behavior() = kSlowReads;
+  const PendingCall put = start_put(ids_, 2);
+  const auto get_backlogged = [&] { return cluster_->find_leader(0)->get_status().backlogged; };
+  wait_until([&] { return get_backlogged().size() == 1 && get_backlogged().contains(slow_server); });
+  run_for(2s);
+  const PendingCall write = start_write(WriteKind::kPut, {kRow}, 0, 1s);
+  ASSERT_EQ(wait_for_call(write), ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT((*write)->message,
+              testing::HasSubstr("unfolded deltas on " + cluster_->config.servers[slow_server].name));
+  EXPECT_EQ(get_eviction_count(), 0);
   cluster_->servers[slow_server].get_disk().get_behavior() = {};
   EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
 }

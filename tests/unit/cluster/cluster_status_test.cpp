@@ -70,6 +70,16 @@ TEST_F(ClusterStatusTest, ASlowServerLowersTheBatchSizeOnce) {
   EXPECT_EQ(status.groups[0].current_batch_size, 6);
 }
 
+TEST_F(ClusterStatusTest, TheErrorNamesTheServersWhoseBacklogPausesWrites) {
+  const auto get_error = [&] { return std::string(check_cluster_serving(derive_status()).message()); };
+  leader.accepts_writes = false;
+  leader.view.members[2].server = 15;
+  leader.backlogged.insert(2);
+  EXPECT_THAT(get_error(), testing::EndsWith("unfolded deltas on server-15"));
+  for (const Position position : {4, 5, 6, 7}) leader.backlogged.insert(position);
+  EXPECT_THAT(get_error(), testing::EndsWith("on server-15, server-4, server-5 and 2 more"));
+}
+
 TEST_F(ClusterStatusTest, WritesAreBlockedUntilAViewReplacesASilentPrimary) {
   EXPECT_TRUE(check_cluster_serving(derive_status()).ok());
   leader.readable.erase(3);
