@@ -17,4 +17,7 @@ path, or has no record keeps its ports if all are free, and otherwise moves all.
 That needs a file system with creation times, and a copy made at least 2 s after the cluster. Moving the ports of every directory without a record would have cut off the clients of each upgraded cluster.
 Until `up` has run in a copy, its `cluster.toml` is a valid client file of the original.
 
-**Tests.** The tests of copied directories in `tests/cluster/test_diverged_histories.py`.
+**Open: such a copy also moves its ports at the original's path.** An independent tester (a model) found that. No file that 0.5.0 writes contains the directory's path, logs included, so the directory cannot tell
+a restore from a second cluster. Keeping the ports would bring back the lost writes above. Moving them prints a warning, and clients must read `cluster.toml` again.
+
+**Tests.** The tests of copied directories in `tests/cluster/test_diverged_histories.py`, one of which is expected to fail.

@@ -8,6 +8,9 @@
 
 **Fix.** A rolling restart waits for etcd before each server or coordinator of a group with a leader. `expand` and `set-read-budget` refuse before any change. The errors name etcd.
 
+Another independent tester (a model) found two gaps: `replace-host` skipped the check, although it cannot start an external etcd, and a full etcd passed it. All topology commands,
+`restart` and `deploy --full-stop` now share `check_etcd_writable`, which also fails on an alarm.
+
 **Cost.** With an existing etcd that no coordinator reaches, `cluster restart` times out, so restart them by hand.
 
-**Test.** `test_no_command_restarts_a_node_while_etcd_is_down`.
+**Tests.** `test_no_command_restarts_a_node_while_etcd_is_down`, `test_no_command_stops_a_leader_while_an_external_etcd_is_down` and `test_a_full_etcd_is_reported_and_compacted`.

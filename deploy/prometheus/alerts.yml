@@ -35,11 +35,18 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has {{ $value }} positions out of sync, which is more than f."
       - alert: BatchstoreNoStandby
-        expr: count by (cluster, group) (batchstore_coordinator_leader) < 2
+        expr: >-
+          count by (cluster, group) (
+            batchstore_coordinator_leader unless on (cluster, node) (
+              batchstore_coordinator_address_hash != on (cluster, group) group_left max by (cluster, group) (
+                batchstore_coordinator_address_hash and on (cluster, node) batchstore_coordinator_leader == 1
+              )
+            )
+          ) < 2
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} has only one coordinator running."
+          summary: "Group {{ $labels.group }} has no running standby with its leader's cluster.toml."
       - alert: BatchstoreOverloaded
         expr: >-
           rate(batchstore_coordinator_busy_replies_total[5m])

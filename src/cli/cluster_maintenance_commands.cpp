@@ -66,6 +66,8 @@ absl::Status run_restart(const RestartSelection& options) {
   return restart_nodes(*session, hosts, restart);
 }
 
+constexpr Duration kEtcdStartTimeout = std::chrono::seconds(30);
+
 struct BackupSelection {
   ClusterLocation location;
   std::string file;
@@ -94,12 +96,12 @@ absl::Status run_backup(const BackupSelection& options) {
 absl::Status run_restore(const BackupSelection& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(
       const auto session, ClusterSession::open(options.location.get_cluster_file(), Role::kAdministrator));
-  return restore_metadata(*session, options.file);
+  return restore_metadata(*session, options.file, kEtcdStartTimeout);
 }
 
 struct RebuildOptions {
   ClusterLocation location;
-  Duration timeout = std::chrono::seconds(30);
+  Duration timeout = kEtcdStartTimeout;
 };
 
 void add_rebuild_options(CLI::App& command, RebuildOptions& options) {

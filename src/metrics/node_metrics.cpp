@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "config/cluster_layout.h"
+#include "protocol/topology.h"
 
 namespace batchstore {
 namespace {
@@ -130,6 +131,8 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
                                         const LayoutParameters& parameters, const CoordinatorStatus& status) {
   MetricsBuilder builder(config, node, NodeRole::kCoordinator);
   builder.add_gauge("coordinator_leader", "1 on a leader and 0 on a standby.", status.is_leader);
+  builder.add_gauge("coordinator_address_hash", "Hash of the nodes in its cluster.toml.",
+                    static_cast<uint32_t>(hash_addresses(config)));
   builder.add_counter("coordinator_plan_requests", "Plan requests received.", status.plan_requests);
   builder.add_counter("coordinator_plan_messages", "Messages that carried the plan requests.",
                       status.plan_request_batches);

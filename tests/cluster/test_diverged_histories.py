@@ -197,3 +197,15 @@ def test_only_the_copy_of_a_directory_without_a_port_owner_moves_its_ports(clust
         assert addresses == {node["address"] for node in cluster.list_nodes()}
     finally:
         copy.destroy()
+
+
+@pytest.mark.xfail(strict=True, reason="a directory of version 0.5.0 does not record its path")
+def test_a_directory_without_a_port_owner_keeps_its_ports_when_it_is_put_back(cluster, tmp_path):
+    cluster.run_command("down")
+    (cluster.directory / "port-owner").unlink()
+    time.sleep(2)  # Certificates have a resolution of one second.
+    expected_addresses = {node["address"] for node in cluster.list_nodes()}
+    copy_directory(cluster.directory, tmp_path / "copy")
+    copy_directory(tmp_path / "copy", cluster.directory)
+    cluster.run_command("up")
+    assert {node["address"] for node in cluster.list_nodes()} == expected_addresses

@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import ssl
+import threading
 from pathlib import Path
 
 import batchstore
@@ -177,7 +178,25 @@ def test_a_full_etcd_is_reported_and_compacted(start_cluster):
     fill_etcd(cluster)
     wait_until(lambda: cluster.get_status()["etcd"]["alarms"] == ["NOSPACE"], "the status shows the alarm")
     assert "NOSPACE" in cluster.get_error("status")
+    expected_pids = [node["pid"] for node in cluster.list_nodes()]
+    for command in (("set-read-budget", 4000), ("restart",)):
+        assert "NOSPACE" in cluster.get_error(*command, "--timeout", 2, "--ssh", "false")
+    assert [node["pid"] for node in cluster.list_nodes()] == expected_pids
     for _ in range(2):
         cluster.run_command("compact-etcd")
     assert_new_table_is_empty(cluster)
     wait_until(lambda: cluster.get_status()["serving"], "the alarm is cleared")
+
+
+def test_a_restore_of_the_metadata_waits_for_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.run_command("stop-node", "coordinator-0", "coordinator-1")
+    cluster.run_command("backup-metadata", tmp_path / "backup")
+    cluster.run_command("stop-node", "etcd-0")
+    shutil.rmtree(cluster.directory / "nodes/etcd-0")
+    timer = threading.Timer(3, cluster.run_command, ("start-node", "etcd-0"))
+    timer.start()
+    try:
+        cluster.run_command("restore-metadata", tmp_path / "backup")
+    finally:
+        timer.join()

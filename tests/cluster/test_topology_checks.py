@@ -1,6 +1,7 @@
 """Topology commands that must refuse, and nodes that have missed a change."""
 
 import shutil
+import subprocess
 
 import pytest
 from support.local_cluster import EXECUTABLE, Cluster, wait_until
@@ -123,3 +124,24 @@ def test_remove_host_relies_on_no_unreachable_host(tmp_path, hosts, ssh_option):
     marker.touch()
     cluster.run_command(*remove)
     assert cluster.get_node("coordinator-0")["state"] != "down"
+
+
+def test_no_command_stops_a_leader_while_an_external_etcd_is_down(tmp_path, hosts, ssh_option):
+    url = f"http://{hosts[5]}:2379"
+    command = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls=http://{hosts[5]}:2380"]
+    with subprocess.Popen(
+        [*command, f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+    ) as etcd:
+        try:
+            host_list = "".join(f"{host} 1\n" for host in hosts[:3])
+            options = ("--etcd-endpoints", url, "--allow-insecure-etcd", "--coordinators", 1)
+            cluster = plan_cluster(tmp_path, host_list, *options, "--deploy", *ssh_option)
+            open_host(tmp_path, hosts[2]).run_command("down")
+        finally:
+            etcd.kill()
+    wait_until(lambda: cluster.get_status()["etcd"]["failed_endpoints"], "the status reports etcd")
+    text = cluster.cluster_file.read_text()
+    for command in (("replace-host", hosts[2], hosts[3]), ("deploy", "--full-stop")):
+        assert "etcd is down" in cluster.get_error(*command, "--timeout", 5, *ssh_option)
+    assert cluster.cluster_file.read_text() == text
+    assert cluster.list_nodes(state="leader")

@@ -99,6 +99,11 @@ absl::StatusOr<ClusterMetadata> collect_metadata(ClusterSession& session, const 
   return compute_metadata(session.get_config(), session.get_parameters(), replies, stored);
 }
 
+absl::Status open_running_store(BlockingStore& store, const ClusterConfig& config, Duration timeout) {
+  BATCHSTORE_RETURN_IF_ERROR(store.open(config, ReadConsistency::kLinearizable));
+  return wait_until(timeout, [&] { return store.read_key(kCatalogKey).status(); });
+}
+
 }  // namespace
 
 absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem::path& path,
@@ -117,11 +122,11 @@ absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem
   return write_text_file(path, {reinterpret_cast<const char*>(content.data()), content.size()});
 }
 
-absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path) {
+absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path, Duration timeout) {
   BATCHSTORE_ASSIGN_OR_RETURN(const Backup backup, read_backup(session.get_config(), path));
   BATCHSTORE_RETURN_IF_ERROR(check_nodes(session.query_status(), backup));
   BlockingStore store;
-  BATCHSTORE_RETURN_IF_ERROR(store.open(session.get_config(), ReadConsistency::kLinearizable));
+  BATCHSTORE_RETURN_IF_ERROR(open_running_store(store, session.get_config(), timeout));
   BATCHSTORE_RETURN_IF_ERROR(create_key(store, kCatalogKey, backup.catalog));
   for (GroupId group = 0; group < backup.views.size(); ++group) {
     BATCHSTORE_ASSIGN_OR_RETURN(const Buffer stored_view, read_complete_view(store, group));
@@ -134,8 +139,7 @@ absl::Status restore_metadata(ClusterSession& session, const std::filesystem::pa
 absl::StatusOr<Catalog> rebuild_metadata(ClusterSession& session, Duration timeout) {
   start_local_storage_nodes(session, timeout);
   BlockingStore store;
-  BATCHSTORE_RETURN_IF_ERROR(store.open(session.get_config(), ReadConsistency::kLinearizable));
-  BATCHSTORE_RETURN_IF_ERROR(wait_until(timeout, [&] { return store.read_key(kCatalogKey).status(); }));
+  BATCHSTORE_RETURN_IF_ERROR(open_running_store(store, session.get_config(), timeout));
   // The revisions are read before the servers are asked, so a coordinator that starts to lead meanwhile fails
   // a swap.
   std::vector<std::string> keys = {kCatalogKey};

@@ -10,8 +10,8 @@ absl::Status back_up_metadata(const ClusterConfig& config, const std::filesystem
                               ReadConsistency consistency);
 
 // Refuses a backup that is older than a running server's view, and overwrites no key. Can be repeated after a
-// failure.
-absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path);
+// failure. Waits up to `timeout` for etcd.
+absl::Status restore_metadata(ClusterSession& session, const std::filesystem::path& path, Duration timeout);
 
 // Replaces etcd's content by what the servers have logged, and returns the new catalog. First starts the
 // servers and etcd members that run from the session's directory. Refuses while a group has a leader. Can be

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cluster/maintenance/etcd_readiness.h"
 #include "cluster/maintenance/maintenance.h"
 #include "common/errors.h"
 
@@ -73,9 +74,9 @@ absl::StatusOr<uint32_t> count_allowed_restarts(const ClusterStatus& status,
       BATCHSTORE_RETURN_IF_ERROR(check_node_ready(node));
     }
   }
-  if (has_group(next.role) && status.groups[next.config->group].leader && is_etcd_down(status)) {
-    return absl::UnavailableError(
-        fmt::format("etcd is down, so {} could not serve after a restart", next.get_name()));
+  if (has_group(next.role) && status.groups[next.config->group].leader) {
+    BATCHSTORE_RETURN_IF_ERROR(
+        add_error_context(next.get_name() + " could not serve after a restart", check_etcd_writable(status)));
   }
   if (next.role != NodeRole::kServer) return 1;
   const uint32_t missing_count = parameters.position_count - status.groups[next.config->group].in_sync_count;
@@ -149,6 +150,12 @@ absl::Status restart_nodes(ClusterSession& session, RemoteHosts& hosts, const Re
   }
   std::deque<Node> queue = order_restarts(initial_status, options.nodes);
   if (queue.empty()) return make_failed_precondition("none of the nodes is running");
+  // The etcd members restart first, which clears no alarm.
+  if (queue.front().role == NodeRole::kEtcd) {
+    BATCHSTORE_RETURN_IF_ERROR(session.wait_for_status(options.timeout, [](const ClusterStatus& status) {
+      return add_error_context("no node was restarted", check_etcd_writable(status));
+    }));
+  }
   const size_t total_count = queue.size();
   while (!queue.empty()) {
     BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> batch,

@@ -2,6 +2,7 @@
 // gap. So a change restarts only those.
 #include "cluster/maintenance/topology_change.h"
 
+#include "cluster/maintenance/etcd_readiness.h"
 #include "cluster/maintenance/host_change.h"
 #include "cluster/maintenance/maintenance.h"
 #include "cluster/maintenance/outdated_nodes.h"
@@ -36,8 +37,10 @@ class TopologyChange {
     const ClusterStatus status = session_->query_status();
     BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
     BATCHSTORE_RETURN_IF_ERROR(check_wire_versions(status));
-    if (!options_.is_plan_only && !options_.repairs_cluster && is_etcd_down(status))
-      return make_failed_precondition("etcd is down; start the cluster first");
+    if (!options_.is_plan_only) {
+      BATCHSTORE_RETURN_IF_ERROR(add_error_context("nothing was changed; start or repair etcd first",
+                                                   check_etcd_writable(status, options_.repairs_cluster)));
+    }
     if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
       return make_failed_precondition("group 0 has no leader; start the cluster first");
     BATCHSTORE_ASSIGN_OR_RETURN(const TopologyEdit edit, edit_config(*session_, status));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/maintenance/etcd_readiness.h"
 #include "cluster/maintenance/outdated_nodes.h"
 #include "cluster/plan/support_files.h"
 #include "cluster/remote/remote_hosts.h"
@@ -23,14 +24,17 @@ absl::Status check_skipped_hosts(const ClusterConfig& config, const ClusterStatu
   return absl::OkStatus();
 }
 
+bool has_leader(const ClusterStatus& status) {
+  return std::ranges::any_of(status.groups,
+                             [](const GroupStatus& group) { return group.leader.has_value(); });
+}
+
 // Beside a leader of this release, a node of another wire version has only missed the upgrade.
 absl::StatusOr<std::vector<Node>> list_incompatible_nodes(const ClusterStatus& status) {
-  const bool has_leader =
-      std::ranges::any_of(status.groups, [](const GroupStatus& group) { return group.leader.has_value(); });
   std::vector<Node> nodes;
   for (const NodeStatus& node : status.nodes) {
     if (!node.is_incompatible()) continue;
-    if (!has_leader) {
+    if (!has_leader(status)) {
       return make_failed_precondition("{}: {}. No host was changed; stop the clients and pass --full-stop",
                                       node.node.get_name(), std::string(node.reply.status().message()));
     }
@@ -121,6 +125,10 @@ absl::Status deploy_cluster(ClusterSession& session, const DeployOptions& option
   const ClusterStatus status = session.query_status();
   BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
   BATCHSTORE_RETURN_IF_ERROR(check_skipped_hosts(config, status, hosts));
+  if (options.stops_all_nodes && has_leader(status)) {
+    BATCHSTORE_RETURN_IF_ERROR(
+        add_error_context("no host was changed; start or repair etcd first", check_etcd_writable(status)));
+  }
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> outdated_nodes, options.stops_all_nodes
                                                                           ? list_deployed_nodes(config)
                                                                           : list_incompatible_nodes(status));
