@@ -3,6 +3,7 @@
 #include "common/bytes.h"
 #include "common/errors.h"
 #include "storage/file_names.h"
+#include "storage/file_restoration.h"
 #include "storage/unreadable_blocks.h"
 
 namespace batchstore::storage {
@@ -79,9 +80,8 @@ class BodyWriter {
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
                                                 const std::string& temporary_name, CapturedState& state,
                                                 const DeferredWrites& deferred_writes,
-                                                const LogStart& log_start) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                              directory.open_file(temporary_name, OpenMode::kCreate));
+                                                const LogStart& log_start, std::shared_ptr<File>& file) {
+  BATCHSTORE_ASSIGN_OR_RETURN(file, directory.open_file(temporary_name, OpenMode::kCreate));
   BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
   BodyWriter body(directory, *file, get_first_cursor(log_start.position));
   uint64_t record_bytes = 0;
@@ -103,18 +103,22 @@ absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
   return size;
 }
 
-absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name) {
+absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
+                                std::shared_ptr<File>& file) {
   BATCHSTORE_RETURN_IF_ERROR(directory.sync_directory());
-  BATCHSTORE_RETURN_IF_ERROR(directory.rename_file(temporary_name, kCheckpointName));
-  return directory.sync_directory();
+  absl::Status status = file->check_name();
+  // An earlier attempt that lacked space may have left an incomplete copy under `temporary_name`.
+  const bool is_replaced = absl::IsFailedPrecondition(status);
+  if (status.ok()) status = directory.rename_file(temporary_name, kCheckpointName);
+  if (is_replaced || (absl::IsNotFound(status) && absl::IsNotFound(file->check_name())))
+    return restore_file(directory, temporary_name, kCheckpointName, file);
+  return status.ok() ? directory.sync_directory() : status;
 }
 
-absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                              directory.open_file(kCheckpointName, OpenMode::kExisting));
+absl::Status enable_log(const StoreDirectory& directory, File& file, const LogStart& log_start) {
   BATCHSTORE_RETURN_IF_ERROR(
-      directory.write_file(*file, sizeof(CheckpointHeader), wire::encode(make_alignment_field(log_start))));
-  return file->sync();
+      directory.write_file(file, sizeof(CheckpointHeader), wire::encode(make_alignment_field(log_start))));
+  return file.sync();
 }
 
 absl::StatusOr<CheckpointInfo> read_checkpoint(const StoreDirectory& directory, BatchVisitor visit_batch) {

@@ -29,18 +29,20 @@ struct CheckpointSize {
   uint64_t pending_bytes = 0;  // The part of them that CapturedState::pending_bytes covers.
 };
 
-// Writes and syncs the file `temporary_name`. Holds one batch in memory at a time. Empties `state` after the
-// last step that needs space.
+// Opens `temporary_name` as `file`, writes it and syncs it. Holds one batch in memory at a time. Empties
+// `state` after the last step that needs space.
 absl::StatusOr<CheckpointSize> write_checkpoint(const StoreDirectory& directory,
                                                 const std::string& temporary_name, CapturedState& state,
                                                 const DeferredWrites& deferred_writes,
-                                                const LogStart& log_start);
+                                                const LogStart& log_start, std::shared_ptr<File>& file);
 
-// Makes the directory durable, and then replaces the checkpoint by that file, atomically and durably.
-absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name);
+// Makes the directory durable, and then replaces the checkpoint by `file`, atomically and durably. If
+// `temporary_name` was deleted, replaces both the checkpoint and `file` by a copy of `file`.
+absl::Status install_checkpoint(const StoreDirectory& directory, const std::string& temporary_name,
+                                std::shared_ptr<File>& file);
 
-// Changes the checkpoint's LogStart::batch_alignment from 0, atomically and durably.
-absl::Status enable_log(const StoreDirectory& directory, const LogStart& log_start);
+// Changes the LogStart::batch_alignment of the checkpoint `file` from 0, atomically and durably.
+absl::Status enable_log(const StoreDirectory& directory, File& file, const LogStart& log_start);
 
 // Visits all batches of the checkpoint. Fails with NotFound if there is none, with DataLoss on any damage,
 // and with FailedPrecondition if the format version is unknown.

@@ -118,14 +118,14 @@ void Checkpointer::start_checkpoint() {
   previous_generation_bytes_ = store_.log.get_generation_bytes();
   const LogStart log_start = store_.log.start_generation(2 * max_generation_bytes_);
   store_.buffer.run_after_flush(
-      [this, state = std::move(state), log_start, size]() mutable {
+      [this, state = std::move(state), log_start, size, file = std::shared_ptr<File>()]() mutable {
         BATCHSTORE_RETURN_IF_ERROR(store_.symbol_files.sync_files());
         if (state.emit_records != nullptr) {  // Otherwise an earlier attempt has written the file.
-          BATCHSTORE_ASSIGN_OR_RETURN(*size,
-                                      write_checkpoint(store_.directory, kNextCheckpointName, state,
-                                                       store_.symbol_files.get_deferred_writes(), log_start));
+          BATCHSTORE_ASSIGN_OR_RETURN(
+              *size, write_checkpoint(store_.directory, kNextCheckpointName, state,
+                                      store_.symbol_files.get_deferred_writes(), log_start, file));
         }
-        BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(store_.directory, kNextCheckpointName));
+        BATCHSTORE_RETURN_IF_ERROR(install_checkpoint(store_.directory, kNextCheckpointName, file));
         stored_pending_bytes_ = size->pending_bytes;
         return absl::OkStatus();
       },

@@ -81,21 +81,7 @@ class PosixFile final : public File {
     return attributes.st_size;
   }
 
-  // Asks only for the inode: a query of the timestamps can make the next write update them.
-  absl::Status check_name() override {
-    struct statx opened {};
-    struct statx named {};
-    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) != 0 ||
-        ::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) != 0) {
-      return make_errno_status("stat", path_);
-    }
-    if (opened.stx_ino == named.stx_ino && opened.stx_dev_major == named.stx_dev_major &&
-        opened.stx_dev_minor == named.stx_dev_minor) {
-      return absl::OkStatus();
-    }
-    return make_failed_precondition("{} was replaced by another file while the server had it open",
-                                    path_.string());
-  }
+  absl::Status check_name() override { return compare_inode(AT_FDCWD, path_.c_str()); }
 
   // Linux reports no alignment before version 6.1, or for a file system without direct I/O.
   size_t get_sector_bytes() override {
@@ -111,7 +97,10 @@ class PosixFile final : public File {
 
   // Bypasses the page cache, which saves a third of the CPU time; see journal/symbol-store.md.
   absl::Status write_durably(uint64_t offset, Bytes data) override {
-    if (!durable_descriptor_.is_open()) BATCHSTORE_RETURN_IF_ERROR(open_durable_descriptor());
+    if (!durable_descriptor_.is_open() && !open_durable_descriptor()) {
+      BATCHSTORE_RETURN_IF_ERROR(write(offset, data));
+      return sync();
+    }
     if (reinterpret_cast<uintptr_t>(data.data()) % kBlockBytes == 0)
       return write_fully(durable_descriptor_, offset, data);
     const AlignedBuffer blocks(data.size());
@@ -151,6 +140,23 @@ class PosixFile final : public File {
   }
 
  private:
+  // Fails like check_name unless statx's arguments `descriptor` and `path` refer to this file.
+  // Asks only for the inode: a query of the timestamps can make the next write update them.
+  absl::Status compare_inode(int descriptor, const char* path) const {
+    struct statx opened {};
+    struct statx named {};
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) != 0 ||
+        ::statx(descriptor, path, AT_EMPTY_PATH, STATX_INO, &named) != 0) {
+      return make_errno_status("stat", path_);
+    }
+    if (opened.stx_ino == named.stx_ino && opened.stx_dev_major == named.stx_dev_major &&
+        opened.stx_dev_minor == named.stx_dev_minor) {
+      return absl::OkStatus();
+    }
+    return make_failed_precondition("{} was replaced by another file while the server had it open",
+                                    path_.string());
+  }
+
   absl::Status write_fully(const FileDescriptor& descriptor, uint64_t offset, Bytes data) const {
     while (!data.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(
@@ -162,18 +168,27 @@ class PosixFile final : public File {
     return absl::OkStatus();
   }
 
-  absl::Status open_durable_descriptor() {
-    durable_descriptor_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CLOEXEC | O_DSYNC));
-    if (!durable_descriptor_.is_open()) return make_errno_status("open", path_);
+  // Returns a closed descriptor and sets errno on failure, and also if path_ now refers to another file.
+  FileDescriptor reopen_file(int flags) const {
+    FileDescriptor reopened(::open(path_.c_str(), flags | O_CLOEXEC));
+    if (!reopened.is_open() || compare_inode(reopened.get(), "").ok()) return reopened;
+    reopened = FileDescriptor();
+    errno = ENOENT;
+    return reopened;
+  }
+
+  bool open_durable_descriptor() {
+    durable_descriptor_ = reopen_file(O_WRONLY | O_DSYNC);
+    if (!durable_descriptor_.is_open()) return false;
     ::fcntl(durable_descriptor_.get(), F_SETFL, O_DIRECT);  // Where this is refused, O_DSYNC suffices.
-    return absl::OkStatus();
+    return true;
   }
 
   // Returns -1 if the file cannot be opened for direct I/O.
   int get_direct_descriptor() {
     const std::scoped_lock lock(direct_open_mutex_);
     if (should_open_direct_descriptor_) {
-      direct_descriptor_ = FileDescriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
+      direct_descriptor_ = reopen_file(O_RDONLY | O_DIRECT);
       should_open_direct_descriptor_ = !direct_descriptor_.is_open() && errno != EINVAL;
     }
     return direct_descriptor_.get();

@@ -31,6 +31,7 @@ void plan_new_log(RecoveredStore& store, CapturedState state, const std::string&
   const StoreDirectory directory = store.directory;
   SymbolFiles* symbol_files = store.symbol_files.get();
   const LogStart log_start = store.log_start;
+  const auto checkpoint_file = std::make_shared<std::shared_ptr<File>>();
   store.remaining_steps.emplace_back([symbol_files, symbols = store.unwritten_symbols] {
     BATCHSTORE_RETURN_IF_ERROR(symbol_files->write_logged_batch(*symbols));
     return symbol_files->sync_files();
@@ -38,16 +39,17 @@ void plan_new_log(RecoveredStore& store, CapturedState state, const std::string&
   store.remaining_steps.emplace_back([=, state = std::move(state), size = store.checkpoint_size]() mutable {
     BATCHSTORE_ASSIGN_OR_RETURN(
         *size, write_checkpoint(directory, temporary_name, state, symbol_files->get_deferred_writes(),
-                                {log_start.position}));
+                                {log_start.position}, *checkpoint_file));
     return absl::OkStatus();
   });
-  store.remaining_steps.emplace_back([=] { return install_checkpoint(directory, temporary_name); });
+  store.remaining_steps.emplace_back(
+      [=] { return install_checkpoint(directory, temporary_name, *checkpoint_file); });
   store.remaining_steps.emplace_back([=, log_files = store.log_files]() mutable {
     for (size_t index = 0; index < log_files.size(); ++index) {
       BATCHSTORE_RETURN_IF_ERROR(reset_log_file(log_files[index], {log_start.position.cursor.salt, index, 0},
                                                 directory.get_reserve()));
     }
-    return enable_log(directory, log_start);
+    return enable_log(directory, **checkpoint_file, log_start);
   });
 }
 

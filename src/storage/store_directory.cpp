@@ -72,6 +72,11 @@ absl::Status StoreDirectory::rename_file(const std::string& old_name, const std:
       [&] { return files_->rename_file(get_full_name(old_name), get_full_name(new_name)); });
 }
 
+absl::Status StoreDirectory::remove_file(const std::string& name) const {
+  const absl::Status status = files_->remove_file(get_full_name(name));
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 absl::Status StoreDirectory::write_file(File& file, uint64_t offset, Bytes data) const {
   return reserve_->run_with_reserve([&] { return file.write(offset, data); });
 }

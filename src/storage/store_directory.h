@@ -22,7 +22,8 @@ class StoreDirectory {
   absl::StatusOr<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) const;
   absl::StatusOr<std::vector<std::string>> list_files() const;
   absl::Status rename_file(const std::string& old_name, const std::string& new_name) const;
-  absl::Status remove_file(const std::string& name) const { return files_->remove_file(get_full_name(name)); }
+  // Succeeds if the file does not exist.
+  absl::Status remove_file(const std::string& name) const;
   absl::Status sync_directory() const { return files_->sync_directory(); }
   absl::Status write_file(File& file, uint64_t offset, Bytes data) const;
   // Does not wait for the device.

@@ -224,9 +224,9 @@ absl::StatusOr<std::vector<std::string>> SymbolFiles::truncate_files(const std::
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<std::string> names, directory_.list_files());
   std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
   for (const std::string& name : names) {
-    BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                                directory_.open_file(name, OpenMode::kExisting));
-    BATCHSTORE_RETURN_IF_ERROR(file->truncate(0));
+    const absl::StatusOr<std::shared_ptr<File>> file = directory_.open_file(name, OpenMode::kExisting);
+    if (absl::IsNotFound(file.status())) continue;  // It was deleted after the listing.
+    BATCHSTORE_RETURN_IF_ERROR(file.ok() ? (*file)->truncate(0) : file.status());
   }
   return names;
 }

@@ -43,6 +43,10 @@ void SimulatedDisk::limit_operations(uint64_t operation_count) {
   if (state_->open_files != nullptr) state_->open_files->limit_operations(operation_count);
 }
 
+void SimulatedDisk::set_operation_hook(std::function<void()> hook) {
+  state_->operation_hook = std::move(hook);
+}
+
 void SimulatedDisk::crash_process() {
   if (state_->open_files != nullptr) state_->open_files->crash();
 }

@@ -2,6 +2,7 @@
 // use it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -49,6 +50,8 @@ class SimulatedDisk {
   void stall_jobs(Duration duration);
   // Makes the open FileSystem fail after `operation_count` operations, as if its process crashed there.
   void limit_operations(uint64_t operation_count);
+  // Unless it is null, `hook` runs before each operation, also between those of one job.
+  void set_operation_hook(std::function<void()> hook);
 
   // Each of these five calls ends the open FileSystem, if any: its running jobs stop at a random operation,
   // none completes, and its later operations fail. The store may be destroyed before or after the call.

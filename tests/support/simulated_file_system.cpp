@@ -211,6 +211,7 @@ void SimulatedFileSystem::stall_jobs(Duration duration) {
 absl::Status SimulatedFileSystem::begin_operation(double error_probability) {
   if (remaining_operations_ == 0) return absl::AbortedError("the simulated process has crashed");
   --remaining_operations_;
+  if (disk_->operation_hook) disk_->operation_hook();
   return disk_->random.draw_boolean(error_probability) ? absl::UnavailableError("simulated I/O error")
                                                        : absl::OkStatus();
 }

@@ -17,6 +17,7 @@ struct SimulatedDiskState {
   SimulatedFileSystem* open_files = nullptr;
   uint64_t sync_count = 0;
   uint64_t device_read_count = 0;
+  std::function<void()> operation_hook;
 };
 
 class SimulatedFileSystem final : public FileSystem {

@@ -73,6 +73,37 @@ TEST_F(FileDamageTest, AnIdleStoreRestoresAllItsDeletedFiles) {
   EXPECT_EQ(read_symbol(kShape, 2), 2U);
 }
 
+TEST_F(FileDamageTest, ASecondDeletionAtAnyOperationOfTheRestorationLosesNothing) {
+  constexpr TableShape kDroppedShape{2, 100, 4, 1000, /*is_dense=*/true};
+  const auto remove_all_files = [&] {
+    for (const std::string& name : disk.list_files()) ASSERT_TRUE(files->remove_file(name).ok());
+  };
+  for (uint64_t deletion_index = 1, operation_count = 1; operation_count >= deletion_index - 1;
+       ++deletion_index) {
+    SCOPED_TRACE(deletion_index);
+    write_synced_symbols(deletion_index, deletion_index);
+    store->create_table(kDroppedShape);
+    write_symbol(kDroppedShape, 0, 1);
+    wait_until_idle();
+    ASSERT_TRUE(flush_store());
+    remove_all_files();
+    operation_count = 0;
+    disk.set_operation_hook([&] {
+      if (++operation_count == deletion_index) remove_all_files();
+    });
+    store->get_space();
+    store->drop_table(kDroppedShape.id);
+    wait_until_idle();
+    disk.set_operation_hook(nullptr);
+    store->get_space();
+    wait_until_idle();
+    ASSERT_EQ(observer.failure, absl::OkStatus());
+    disk.lose_power();
+    ASSERT_EQ(reopen_store(), absl::OkStatus());
+    ASSERT_EQ(read_symbol(kShape, deletion_index % 4), deletion_index);
+  }
+}
+
 TEST_F(FileDamageTest, DamageToTheLastEntriesAfterAFlushIsNoTornWrite) {
   write_synced_symbols(1, 2);
   ASSERT_TRUE(flush_store());

@@ -139,6 +139,39 @@ TEST_F(PosixStoreTest, DirectReadsSeeTheNewestSymbolWhileItsPagesAreDirty) {
   }
 }
 
+TEST_F(PosixStoreTest, ALogFileThatIsDeletedAgainAfterItsRestorationLosesNothing) {
+  store->create_table(kShape);
+  for (uint64_t tag = 1; tag <= 3; ++tag) {
+    for (const char* name : {"log-0", "log-1"}) ASSERT_TRUE(std::filesystem::remove(directory_ / name));
+    write_symbol(kShape, tag, tag);
+    ASSERT_TRUE(sync_store()) << observer.failure;
+  }
+  reopen_store();
+  for (uint64_t tag = 1; tag <= 3; ++tag) EXPECT_EQ(read_symbol(kShape, tag), tag);
+}
+
+TEST_F(PosixStoreTest, AnOpenFileDoesNotAccessAnotherFileThatTookItsName) {
+  const std::shared_ptr<File> file = files->open_file("file", OpenMode::kCreate).value();
+  ASSERT_TRUE(files->remove_file("file").ok());
+  const std::shared_ptr<File> other_file = files->open_file("file", OpenMode::kCreate).value();
+  const Buffer expected_content(kBlockBytes, std::byte{1});
+  ASSERT_EQ(file->write_durably(0, expected_content), absl::OkStatus());
+  EXPECT_EQ(other_file->get_size().value(), 0U);
+  Buffer content(kBlockBytes);
+  ASSERT_EQ(file->read_directly(0, content), absl::OkStatus());
+  EXPECT_TRUE(content == expected_content);
+}
+
+TEST_F(PosixStoreTest, ARecreatedDataDirectoryFailsTheStore) {
+  store->create_table(kShape);
+  ASSERT_TRUE(sync_store());
+  std::filesystem::rename(directory_, scratch_ / "moved");
+  std::filesystem::create_directory(directory_);
+  write_symbol(kShape, 1, 1);
+  store->sync([] { ADD_FAILURE() << "the sync completed"; });
+  EXPECT_TRUE(run_until([&] { return !observer.failure.ok(); }));
+}
+
 TEST_F(PosixStoreTest, AnEmptiedSymbolFileIsCorruptUntilRewritten) {
   store->create_table(kShape);
   ASSERT_TRUE(import_symbols(kShape, 0, {1, 2}) && sync_imports(kShape));
