@@ -21,3 +21,7 @@ kernel's writeback delay.
 **Tests.** `MaintenanceShare.*` in `tests/simulation/scenarios/maintenance_share_test.cpp`, and
 `DeviceErrorTest.AnIndexPageThatIsDamagedOnTheDeviceIsRewrittenFromThePageCache`.
 `test_restarted_server_scrubs_at_once_with_a_real_clock` covers the order of evaluation, but only that of the compiler in use.
+
+**A wrong test.** `TheScrubberKeepsItsPeriodAcrossRestarts` flipped a random bit of the file, and failed for 11 of 60 seeds. In each failing round, a copy of the disk
+still yielded every symbol unchanged: the bit was in unused space, such as that of an index page that had moved. The test now flips bits until a symbol changes, and
+again requires every round's damage to be found within one period. It passes for those 60 seeds, and fails for 30 of 30 if a start ignores the saved position.

@@ -1,5 +1,6 @@
 // Trap: lookups or new snapshots keep the scrubber, or the copying of a restore, from finishing.
 #include "simulation/scenarios/snapshot_scenario.h"
+#include "simulation/scenarios/stored_symbols.h"
 
 namespace batchstore::simulation {
 namespace {
@@ -47,28 +48,25 @@ TEST_F(MaintenanceShare, TheScrubberKeepsItsPeriodAcrossRestarts) {
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
   run_for(20s);
   ServerNode& server = cluster_->servers[0];
-  int unused_bit_count = 0;
   for (int round_index = 0; round_index < 12; ++round_index) {
     server.crash();
     server.start();  // Empties the log, whose replay could repair the damage.
-    ASSERT_TRUE(server.get_disk().flip_random_bit("symbols-"));
+    const StoredSymbols intact_symbols = read_stored_symbols(server.get_disk());
+    ASSERT_EQ(intact_symbols.size(), ids_.size());
+    do {  // An index page that has moved leaves unused bytes behind.
+      ASSERT_TRUE(server.get_disk().flip_random_bit("symbols-"));
+    } while (read_stored_symbols(server.get_disk()) == intact_symbols);
     const uint64_t initial_count = get_probe_count("server.corrupt_symbol_read");
-    const auto is_detected = [&] { return get_probe_count("server.corrupt_symbol_read") != initial_count; };
-    for (int restart_count = 0; restart_count < 5 && !is_detected(); ++restart_count) {
+    for (int restart_count = 0; get_probe_count("server.corrupt_symbol_read") == initial_count;
+         ++restart_count) {
+      ASSERT_LT(restart_count, 5) << "round " << round_index;
       server.crash();
       server.start();
       wait_until([&] { return server.get_status().is_serving; });
       run_for(kLongScrubPeriod / 5 + 100ms);
     }
-    if (!is_detected()) {
-      // Only a bit in unused space may be missed, and then uninterrupted passes miss it too.
-      ++unused_bit_count;
-      run_for(3 * kLongScrubPeriod);
-      ASSERT_FALSE(is_detected()) << "round " << round_index;
-    }
     run_for(5s);
   }
-  EXPECT_LE(unused_bit_count, 2);
 }
 
 TEST_F(MaintenanceShare, AServerRejoinsAfterARestoreWhileLookupsUseTheWholeBudget) {
