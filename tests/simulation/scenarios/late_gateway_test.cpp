@@ -79,6 +79,24 @@ TEST_F(LateGateway, ClientsLeaveASlowGatewayThatIsNeverOverdue) {
   EXPECT_EQ(count_clients("gateway0"), client_count);
 }
 
+TEST_F(LateGateway, ClientsDoNotReturnToAGatewayThatKeepsLosingAGroup) {
+  start_gateways(2, 4);
+  const size_t client_count = count_clients("gateway0");
+  ASSERT_GT(client_count, 0);
+  const auto get_unserved_groups = [&] { return cluster_->gateways[0].get_status().unserved_groups; };
+  for (int count = 0; count < 3; ++count) {
+    separate_hosts("gateway0", cluster_->find_leader(0)->get_name());
+    for (int step = 0; step < 100 && get_unserved_groups().empty(); ++step) run_load(50ms);
+    ASSERT_FALSE(get_unserved_groups().empty());
+    cluster_->world.links.heal_partitions();
+    run_load(1s);
+    ASSERT_TRUE(get_unserved_groups().empty());
+    EXPECT_EQ(count_clients("gateway0"), 0);
+  }
+  run_load(3s);
+  EXPECT_EQ(count_clients("gateway0"), client_count);
+}
+
 TEST_F(LateGateway, ATimeoutDoesNotReportALeaderThatWasNeverContacted) {
   start_gateways(1, 3);
   set_hook([](const FrameInfo& info) {

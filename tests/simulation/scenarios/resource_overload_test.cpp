@@ -1,4 +1,5 @@
 // Seeded overloads of CPUs and links. They may cost latency, but no throughput, member or leader.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/scenarios/scenario.h"
@@ -148,6 +149,35 @@ TEST_P(ResourceOverload, RecoversFromASpikeAHogOrATakeover) {
   if (trigger != 2) {
     EXPECT_EQ(cluster_->get_view(0).term, initial_view_.term);
   }
+}
+
+// A known issue. The seed selects Bottleneck::kSharedCore.
+class OverloadOnAContendedCore : public ResourceOverload {
+ protected:
+  // Gives each time slice to another process with a probability of one half.
+  void steal_time_slices() {
+    constexpr Duration kTimeSlice = 60ms;
+    if (!is_contended_) return;
+    EventQueue& events = cluster_->world.events;
+    if (slice_random_.draw_boolean(0.5)) processors_.front()->add_work(events.get_time(), kTimeSlice);
+    events.schedule_after(kTimeSlice, [this] { steal_time_slices(); });
+  }
+
+  Random slice_random_{GetParam()};
+  bool is_contended_ = true;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadOnAContendedCore, ::testing::Values(117));
+
+TEST_P(OverloadOnAContendedCore, KeepsItsThroughput) {
+  constexpr int kSampleCount = 4;
+  steal_time_slices();
+  capacity_ = 0;
+  for (int count = 0; count < kSampleCount; ++count) capacity_ += measure_capacity() / kSampleCount;
+  offer_load(2, 2s);
+  const double share = offer_load(2, 6s).lookups_per_second / capacity_;
+  is_contended_ = false;
+  EXPECT_GT(share, 0.4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.9), "share");
 }
 
 // OVERLOAD_SEED_COUNT selects a longer run.

@@ -1,4 +1,6 @@
 // Closed loops whose timeout is too short to serve one lookup of every client.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -14,14 +16,10 @@ struct Load {
   Duration timeout{};
 };
 
-class ShortTimeouts : public Scenario, public testing::WithParamInterface<Load> {};
-INSTANTIATE_TEST_SUITE_P(Loads, ShortTimeouts,
-                         testing::Values(Load{7, 100, 600, 2s}, Load{7, 100, 600, 1s},
-                                         Load{7, 20, 200, 500ms}, Load{28, 40, 1200, 2s},
-                                         Load{28, 100, 200, 1s}, Load{7, 100, 60, 500ms}));
-
-TEST_P(ShortTimeouts, KeepTheGoodputUnderOverload) {
-  const Load& load = GetParam();
+class ShortTimeouts : public Scenario, public testing::WithParamInterface<Load> {
+ protected:
+  // Returns the completed rows per token.
+  double measure_goodput(const Load& load) {
   start_cluster({.layout_server_count = load.server_count, .read_budget = kReadBudget}, {.cache_bytes = 0},
                 {.row_count = kRowCount, .dimension = 16});
   while (cluster_->clients.size() < load.client_count) cluster_->add_client({.cache_bytes = 0});
@@ -42,7 +40,21 @@ TEST_P(ShortTimeouts, KeepTheGoodputUnderOverload) {
   is_running = false;
   run_for(load.timeout);
   const double token_count = 10.0 * load.server_count * kReadBudget;
-  EXPECT_GT(static_cast<double>(lookup_count * load.id_count) / token_count, 0.52);
+  return static_cast<double>(lookup_count * load.id_count) / token_count;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Loads, ShortTimeouts,
+                         testing::Values(Load{7, 100, 600, 2s}, Load{7, 100, 600, 1s},
+                                         Load{7, 20, 200, 500ms}, Load{28, 40, 1200, 2s},
+                                         Load{28, 100, 200, 1s}, Load{7, 100, 60, 500ms}));
+
+TEST_P(ShortTimeouts, KeepTheGoodputUnderOverload) { EXPECT_GT(measure_goodput(GetParam()), 0.52); }
+
+// A known issue: lookups start too late to finish, and their tokens are lost.
+using VeryShortTimeouts = ShortTimeouts;
+TEST_F(VeryShortTimeouts, CostAtMostATenthOfTheGoodput) {
+  const double goodput = measure_goodput({7, 100, 600, 1s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 0.9), "goodput");
 }
 
 }  // namespace
