@@ -22,8 +22,8 @@ A successor now always fences enough witnesses that the rest are no majority. Th
 The witnesses had stayed while they were healthy, so after one of three hosts had restarted, another held a majority of them. That cost only a
 wait before, and would now block a takeover. They are therefore spread over the hosts again whenever they can be.
 
-The lease remains a condition of confirmation, because a successor of 0.5.0 still waits for it during a rolling upgrade. The first takeover after
-the upgrade needs a majority of the five witnesses that 0.5.0 chose, or of its three with f = 1.
+The lease remains a condition of confirmation, because a successor of 0.5.0 still waits for it during a rolling upgrade. [A predecessor of
+0.5.0](bug-upgrade-takeover-needs-old-witnesses.md) is still deposed by its lease.
 
 ## Cost
 

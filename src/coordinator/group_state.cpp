@@ -12,7 +12,7 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
       view(first_view),
       tables(layout),
       sessions(first_view.members.size()),
-      quorum(first_view),
+      quorum(first_view, layout->get_parameters().distance),
       commits(config.limits.remembered_changes, first_view.leader_id),
       settled_epoch(first_view.term) {}
 
@@ -78,9 +78,9 @@ void GroupState::end_session(Position position) {
   joined.erase(position);
 }
 
-void GroupState::apply_fence_reply(Position position, FenceReply reply) {
+void GroupState::apply_fence_reply(Position position, FenceReply reply, Duration now) {
   if (reply.epoch != sessions[position].first_epoch) return;
-  quorum.record_fence(position);
+  quorum.record_fence(position, now + reply.remaining_lease * 10 / 9);
   recovery.add_report(view, position, std::move(reply));
 }
 
@@ -122,7 +122,7 @@ PositionSet GroupState::advance_recovery(Duration now) {
 }
 
 bool GroupState::can_open(Duration now) const {
-  if (!quorum.has_deposed_predecessor() || !quorum.has_lease(now)) return false;  // I5.
+  if (!quorum.has_deposed_predecessor(now) || !quorum.has_lease(now)) return false;  // I5.
   // The last replies follow the majority's closely. Lookups before them would fail, and empty their caches.
   const auto is_awaited = [](const MemberSession& session) {
     return session.connection != 0 && session.reply.epoch == 0;

@@ -371,7 +371,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
                                               [&](auto& reply) { handle_heartbeat_reply(*position, reply); });
     default:
       return dispatch_message<FenceReply>(frame, [&](auto& reply) {
-        group_.apply_fence_reply(*position, std::move(reply));
+        group_.apply_fence_reply(*position, std::move(reply), context_.get_time());
         event_timer_->set_deadline({});
       });
   }

@@ -239,8 +239,7 @@ void MembershipPolicy::update_lag_flag(Member& member, Position position, Durati
   member.is_lagging = last_lag_time > now - group_.config.timing.get_settle_timeout();
 }
 
-// With 2 * distance - 1 witnesses, a successor reaches a majority of them under any failures that leave every
-// row decodable. Prefers healthy members, then an even spread over racks and hosts, then current witnesses.
+// Prefers healthy members, then an even spread over racks and hosts, then current witnesses.
 void MembershipPolicy::choose_witnesses(GroupView& view) const {
   struct Candidate {
     bool is_unhealthy = false;
@@ -272,7 +271,7 @@ void MembershipPolicy::choose_witnesses(GroupView& view) const {
   std::ranges::sort(candidates);
   interleave_domains(get_server_host);
   interleave_domains([](const NodeConfig& server) { return std::string_view(server.rack); });
-  candidates.resize(std::min<size_t>(candidates.size(), 2 * group_.classes.get_parameters().distance - 1));
+  candidates.resize(compute_witness_count(candidates.size(), group_.classes.get_parameters().distance));
   view.witnesses = {};
   for (const Candidate& candidate : candidates) view.witnesses.insert(candidate.position);
 }

@@ -16,10 +16,16 @@ Value find_majority_value(std::vector<Value> values, auto order) {
 
 }  // namespace
 
-TermQuorum::TermQuorum(const GroupView& view)
-    : sequences_(view.members.size()),
+size_t compute_witness_count(size_t position_count, size_t distance) {
+  return std::min(position_count, 2 * distance - 1);
+}
+
+TermQuorum::TermQuorum(const GroupView& view, size_t distance)
+    : witness_count_(compute_witness_count(view.members.size(), distance)),
+      sequences_(view.members.size()),
       lease_expiry_times_(view.members.size(), Duration::min()),
-      has_deposed_predecessor_(view.term == 1) {
+      predecessor_expiry_times_(view.members.size(), Duration::max()),
+      deposition_time_(view.term == 1 ? Duration::min() : Duration::max()) {
   set_views(view, view);
 }
 
@@ -42,10 +48,21 @@ bool TermQuorum::has_witness_majorities(const PositionSet& positions) const {
          (positions & proposed_witnesses_).size() > proposed_witnesses_.size() / 2;
 }
 
-void TermQuorum::record_fence(Position position) {
+// A successor of version 0.5.0 that cannot fence the witnesses waits for the lease instead.
+bool TermQuorum::can_witnesses_confirm(const PositionSet& positions, Duration now) const {
+  return !has_few_witnesses() && has_witness_majorities(positions) && has_lease(now);
+}
+
+void TermQuorum::record_fence(Position position, Duration lease_expiry_time) {
   fenced_.insert(position);
-  if (fenced_.size() > sequences_.size() / 2 && !has_witness_majorities(witnesses_ - fenced_))
-    has_deposed_predecessor_ = true;
+  predecessor_expiry_times_[position] = std::min(predecessor_expiry_times_[position], lease_expiry_time);
+  if (fenced_.size() <= sequences_.size() / 2) return;
+  if (!has_witness_majorities(witnesses_ - fenced_)) {
+    deposition_time_ = Duration::min();
+  } else if (has_few_witnesses()) {
+    deposition_time_ =
+        std::min(deposition_time_, find_majority_value(predecessor_expiry_times_, std::less()));
+  }
 }
 
 void TermQuorum::record_lease(Position position, Duration expiry_time) {
@@ -66,8 +83,7 @@ void TermQuorum::record_reply(Position position, uint64_t sequence, Duration now
   for (const Position witness : witnesses_ | proposed_witnesses_) {
     if (sequences_[witness] >= sequence) confirming.insert(witness);
   }
-  // A successor of version 0.5.0 that cannot fence the witnesses waits for the lease instead.
-  if (has_witness_majorities(confirming) && has_lease(now)) confirmed_sequence_ = sequence;
+  if (can_witnesses_confirm(confirming, now)) confirmed_sequence_ = sequence;
   has_uncounted_replies_ = true;
 }
 
@@ -82,7 +98,7 @@ uint64_t TermQuorum::get_confirmed_sequence() const {
 }
 
 PositionSet TermQuorum::choose_probe_targets(const PositionSet& responsive, Duration now) const {
-  if (has_witness_majorities(responsive & voters_) && has_lease(now)) return witnesses_ | proposed_witnesses_;
+  if (can_witnesses_confirm(responsive & voters_, now)) return witnesses_ | proposed_witnesses_;
   BATCHSTORE_PROBE("leader.term_probed_without_witnesses");
   return voters_;
 }

@@ -8,7 +8,9 @@
  * - RESTARTS: How many times a server restarts with an empty disk (0).
  * - VIEW_CHANGES: One view replaces two witnesses or one server. Its write stays in doubt for any time.
  * - LEASE_WAIT: The successor is of version 0.5.0, which waits for the lease if it cannot fence the witnesses.
- *   Time is then an order: the leader stops counting a heartbeat before the server's wait for it ends. */
+ *   Time is then an order: the leader stops counting a heartbeat before the server's wait for it ends.
+ * - FEW_WITNESSES: The first witnesses are those of a view of version 0.5.0, so a successor that finds them
+ *   waits only for the lease. That wait may end at any time, since the checked leader's clock may stop. */
 
 #include "common.pml"
 
@@ -22,6 +24,7 @@
 #define BOTH_QUORUMS 8           /* While a write is in doubt, the witnesses of both views confirm. */
 #define CHANGE_AFTER_DEPOSING 9  /* A leader changes witnesses and servers only after deposing its predecessor. */
 #define DROP_REPLACED_SERVER 10  /* A server's replies stop counting when the write that replaces it begins. */
+#define IGNORE_FEW_WITNESSES 11  /* Witnesses that a successor need not fence confirm nothing. */
 
 #define POSITION_COUNT 5
 #define ALL_POSITIONS (BIT(POSITION_COUNT) - 1)
@@ -36,6 +39,12 @@
 #endif
 #ifndef RESTARTS
 #define RESTARTS 0
+#endif
+
+#ifdef FEW_WITNESSES
+#define HAS_FEW_WITNESSES (LEADER.witnesses == FIRST_WITNESSES)
+#else
+#define HAS_FEW_WITNESSES false
 #endif
 
 #define IS_MAJORITY(subset, set) (2 * COUNT_BITS((subset) & (set)) > COUNT_BITS(set))
@@ -132,6 +141,7 @@ inline answer_request() {
   d_step {
     IS_MAJORITY(GET_COUNTED(LEADER.confirmations), ALL_POSITIONS) ||
         (IS_MAJORITY(GET_COUNTED(LEADER.confirmations), LEADER.witnesses) &&
+         REQUIRE(IGNORE_FEW_WITNESSES, !HAS_FEW_WITNESSES) &&
          REQUIRE(BOTH_QUORUMS, IS_MAJORITY(GET_COUNTED(LEADER.confirmations), LEADER.next_witnesses)) &&
          REQUIRE(WITNESSES_NEED_LEASE, IS_MAJORITY(GET_COUNTED(LEADER.lease_replies), ALL_POSITIONS))) ->
     is_read_fresh = !LEADER.has_stale_request;
@@ -154,7 +164,7 @@ inline depose_predecessor() {
   d_step {
     LEADER.phase == FENCING && REQUIRE(FENCE_POSITIONS, IS_MAJORITY(LEADER.fenced, ALL_POSITIONS)) &&
         (REQUIRE(FENCE_WITNESSES, IS_MAJORITY(LEADER.fenced, LEADER.witnesses)) ||
-         IS_MAJORITY(LEADER.waited, ALL_POSITIONS)) ->
+         IS_MAJORITY(LEADER.waited, ALL_POSITIONS) || HAS_FEW_WITNESSES) ->
     LEADER.phase = LEADING
   }
 }

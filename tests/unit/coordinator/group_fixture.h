@@ -42,7 +42,7 @@ class GroupFixture : public testing::Test {
     if (report.complete_index == 0) report.complete_index = make_stamp(4, 9);
     for (const Position position : positions) {
       report.epoch = group_.sessions[position].first_epoch;
-      group_.apply_fence_reply(position, report);
+      group_.apply_fence_reply(position, report, kNow);
     }
     report_progress(positions, {});
     group_.advance_recovery(kNow);

@@ -63,6 +63,7 @@ TEST_F(GroupStateTest, KeepsToTheLowerWOfAViewInDoubt) {
 }
 
 TEST_F(GroupStateTest, NeedsTheWitnessesOfAViewInDoubt) {
+  group_.quorum = TermQuorum(group_.view, /*distance=*/3);  // So that five witnesses suffice.
   add_reports(make_range(0, 14));
   GroupView proposed = group_.view;
   proposed.witnesses = make_range(5, 10);

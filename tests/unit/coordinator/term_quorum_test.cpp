@@ -21,11 +21,11 @@ class TermQuorumTest : public testing::Test {
     return quorum_.get_confirmed_sequence() == sequence_;
   }
   void record_fences(const PositionSet& positions) {
-    for (const Position position : positions) quorum_.record_fence(position);
+    for (const Position position : positions) quorum_.record_fence(position, 400ms);
   }
 
   GroupView view_{.term = 5, .members = std::vector<Member>(9), .witnesses = make_range(0, 3)};
-  TermQuorum quorum_{view_};
+  TermQuorum quorum_{view_, /*distance=*/2};
   uint64_t sequence_ = 0;
 };
 
@@ -66,23 +66,40 @@ TEST_F(TermQuorumTest, AServerThatIsBeingReplacedDoesNotCount) {
 
 TEST_F(TermQuorumTest, DeposesAtOnceWithAMajorityThatIncludesTheWitnesses) {
   record_fences(make_range(1, 5));
-  EXPECT_FALSE(quorum_.has_deposed_predecessor());
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(0ms));
   record_fences(make_range(5, 6));
-  EXPECT_TRUE(quorum_.has_deposed_predecessor());
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(0ms));
 }
 
 TEST_F(TermQuorumTest, DoesNotDeposeWhileAMajorityOfTheWitnessesIsUnfenced) {
   record_fences(make_range(2, 9));
-  EXPECT_FALSE(quorum_.has_deposed_predecessor());
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(1h));
   record_fences(make_range(1, 2));
-  EXPECT_TRUE(quorum_.has_deposed_predecessor());
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(0ms));
 }
 
 TEST_F(TermQuorumTest, AMajorityDeposesAPredecessorWithoutWitnesses) {
   view_.witnesses = {};
-  quorum_ = TermQuorum(view_);
+  quorum_ = TermQuorum(view_, /*distance=*/2);
   record_fences(make_range(4, 9));
-  EXPECT_TRUE(quorum_.has_deposed_predecessor());
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(0ms));
+}
+
+TEST_F(TermQuorumTest, WaitsForTheLeaseOfAPredecessorWithTooFewWitnesses) {
+  quorum_ = TermQuorum(view_, /*distance=*/3);
+  record_fences(make_range(5, 9));
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(1h));
+  quorum_.record_fence(4, 500ms);
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(499ms));
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(500ms));
+}
+
+TEST_F(TermQuorumTest, TooFewWitnessesConfirmNothing) {
+  quorum_ = TermQuorum(view_, /*distance=*/3);
+  grant_leases(make_range(0, 9));
+  EXPECT_EQ(quorum_.choose_probe_targets(make_range(0, 9), 0ms), make_range(0, 9));
+  EXPECT_FALSE(confirm_with(make_range(0, 4)));
+  EXPECT_TRUE(confirm_with(make_range(0, 5)));
 }
 
 }  // namespace
