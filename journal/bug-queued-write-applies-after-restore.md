@@ -15,8 +15,11 @@ write names only restores that are known to have begun by 0.5 s after its call, 
 client knows that from when it learned of a catalog, or from the age of the last restore, which a view reports. Without the age, a
 partition also cancelled the writes that were called after a restore.
 
-**Cost.** At most one view request per waiting write, and 0.6 s per restore. A new leader, or one of 0.5.0, knows no age. So a
+A new leader first counted the age from its own start, and simulator seed 9200828 had a write cancelled by a takeover that followed a restore.
+It now counts from when a server first showed it, as a standby, the catalog that this server still has.
+
+**Cost.** At most one view request per waiting write, and 0.6 s per restore. A coordinator that has just started, or one of 0.5.0, knows no age. So a
 write that waits over 0.5 s for such a leader's view is cancelled if its client had not learned of an earlier restore. A clock that
 stops between a write's call and its view can still order it after the restore.
 
-**Tests.** tests/python/test_queued_writes.py, and the scenarios `UnsentWrite` and `WriteWithoutView`.
+**Tests.** tests/python/test_queued_writes.py, and the scenarios `UnsentWrite`, `WriteWithoutView` and `WriteAwaitingATakeover`.

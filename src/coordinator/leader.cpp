@@ -30,6 +30,7 @@ Leader::Leader(const CoordinatorContext& context, const ViewProposal& first_view
         [copies](const CommitEntry& commit) { copies->record_commit(commit); });
   }
   install_view(first_view);
+  group_.restore_time = context.links.find_restore_time(first_view.catalog);
   send_heartbeats(group_.active | group_.unreachable);
   slice_timer_->set_deadline(slice_time_);
 }

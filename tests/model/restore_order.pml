@@ -14,7 +14,7 @@
 #define LIMIT_GENERATION 2   /* A write names only restores known to have begun by MAX_VIEW_DELAY after its call. */
 #define USE_CALL_TIME 3      /* That time is of the call, also if the write starts later. */
 #define AGE_OF_LAST 4        /* Each restore resets the age that the leader reports. */
-#define AGE_AFTER_TAKEOVER 5 /* A new leader counts the age from its own start. */
+#define AGE_AFTER_TAKEOVER 5 /* A new leader keeps the age only if a server had all restores of its catalog. */
 #define CHECK_GENERATION 6   /* A primary refuses a write that names a generation before its table's restore. */
 #define REPORT_AGE 7         /* The client subtracts the age from the view's arrival time. */
 #define REQUIRE_FRESH_VIEW 8 /* A write uses a view that was requested at most VIEW_LIFETIME before its call. */
@@ -105,7 +105,12 @@ active proctype run_leader() {
        takeover_count < TAKEOVERS ->
        takeover_count++;
        leader_generation = catalog_generation;
-       restore_time = (HAS_RULE(AGE_AFTER_TAKEOVER) -> now : 0)
+       restore_time = now
+     }
+  :: d_step { /* The successor saw the servers' catalog as soon as they had it. */
+       takeover_count < TAKEOVERS && REQUIRE(AGE_AFTER_TAKEOVER, leader_generation == catalog_generation) ->
+       takeover_count++;
+       leader_generation = catalog_generation
      }
   :: d_step {
        request_time != NEVER && reply_time == NEVER ->

@@ -110,6 +110,21 @@ TEST_F(WriteWithoutView, FollowsARestoreThatItsClientKnew) {
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
 }
 
+// The parameter says whether the write is called before the restore or after it.
+class WriteAwaitingATakeover : public WriteWithoutView, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteAwaitingATakeover, testing::Bool());
+
+TEST_P(WriteAwaitingATakeover, IsOrderedByItsCall) {
+  if (!GetParam()) restore_snapshot("first");
+  const PendingCall write = start_put_without_view();
+  run_for(1s);
+  if (GetParam()) restore_snapshot("first");
+  cluster_->find_leader(0)->crash();
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
+  expect_value(GetParam() ? 1 : 3);
+}
+
 // Expected to fail. See the README's known issues.
 TEST_F(DegradedRestore, OtherGroupsAcceptWritesWhileOneHasNoLeader) {
   start_cluster({.layout_server_count = 14, .coordinators_per_group = 1});
