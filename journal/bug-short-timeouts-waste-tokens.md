@@ -23,3 +23,19 @@
 **Cost.** Up to 29 bytes per plan request, and one early retry of each refused plan when its lookup gets its first grants. A lookup can still start too late to finish.
 
 **Test.** tests/simulation/scenarios/short_timeout_test.cpp.
+
+## Small lookups starved a large one
+
+**Found by** an independent tester (a model). The fix above had caused it.
+
+**Symptom.** Beside 30 closed loops of 32 ids, a lookup of 20,200 ids with 200 cache misses timed out after 10 s without a row.
+
+**Cause.** Its plan count includes the cached rows, so its first plan was limited to offset 24. The small lookups have no such limit, and held the backlog at 42.
+
+**Fix.** A refused first plan has no limit of its own while lookups with at most half as many plans start beyond offset 24.
+
+**Failed attempt.** Raising the limit by 2, 4 or 8 rounds per refusal lowered the second load's goodput from 0.56 to between 0.34 and 0.43, and the large lookup still took 1.6 to 3.6 s.
+
+**Cost.** In a mix of sizes, a large lookup can again start too late to finish. Of the test's six loads, only the fifth changed, from 0.87 to 0.81.
+
+**Test.** `MostlyCachedLookup`, whose lookups now take at most 0.7 s.

@@ -43,6 +43,9 @@ uint32_t AdmissionControl::get_offset_limit(const PlanJob& job) const {
 uint32_t AdmissionControl::get_start_limit(const PlanJob& job) const {
   const auto [plan_count, has_grants] = job.progress;
   if (plan_count <= 1 || has_grants || max_backlog_ <= kShortBacklogRounds) return UINT32_MAX;
+  // Much shorter lookups would take the tokens that it yields, and keep the backlog above its limit for ever.
+  if (job.refusal_count != 0 && round_ < overtake_end_ && 2 * overtaker_plan_count_ <= plan_count)
+    return UINT32_MAX;
   // It yields at most once per plan, so that longer lookups cannot starve it.
   if (round_ < start_hold_end_ && job.refusal_count < plan_count) return kShortBacklogRounds;
   return std::max(job.remaining_rounds / plan_count, kPipelinedBacklogRounds);
@@ -64,6 +67,11 @@ uint32_t AdmissionControl::get_horizon(const PlanJob& job) const {
 void AdmissionControl::record_admission(const PlanJob& job, uint32_t last_offset) {
   if (job.is_background && has_background_credit())
     background_credit_ -= static_cast<double>(job.grants.size());
+  if (!job.is_background && !job.progress.has_grants && last_offset > kPipelinedBacklogRounds &&
+      (round_ >= overtake_end_ || job.progress.plan_count <= overtaker_plan_count_)) {
+    overtaker_plan_count_ = job.progress.plan_count;
+    overtake_end_ = round_ + kHorizonRounds;
+  }
   const uint32_t horizon = kHorizonRounds + get_aging_rounds(job);
   if (last_offset > horizon) extension_end_ = round_ + last_offset - horizon;
   const bool is_oversized = last_offset > kExtendedHorizonRounds + get_aging_rounds(job);

@@ -43,8 +43,11 @@ class AdmissionControl {
   uint32_t position_count_;
   Round round_ = 0;
   uint32_t max_backlog_ = 0;
-  Round extension_end_ = 0;            // From this round on, every grant is within the horizon again.
-  Round start_hold_end_ = 0;           // Until this round, a lookup with grants awaits its retry.
+  Round extension_end_ = 0;   // From this round on, every grant is within the horizon again.
+  Round start_hold_end_ = 0;  // Until this round, a lookup with grants awaits its retry.
+  // Until overtake_end_, the fewest plans of a lookup that has started despite a long backlog.
+  uint32_t overtaker_plan_count_ = 0;
+  Round overtake_end_ = 0;
   uint64_t jobs_since_oversized_ = 0;  // Admitted since the last job that passed the extended horizon.
   double background_credit_ = 0;       // In tokens.
 };

@@ -1,6 +1,8 @@
 // Closed loops whose timeout is too short to serve one lookup of every client.
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -49,6 +51,48 @@ INSTANTIATE_TEST_SUITE_P(Loads, ShortTimeouts,
                                          Load{28, 100, 200, 1s}, Load{7, 100, 60, 500ms}));
 
 TEST_P(ShortTimeouts, KeepTheGoodputUnderOverload) { EXPECT_GT(measure_goodput(GetParam()), 0.52); }
+
+// The parameter is the number of ids of every fifth competitor. The others look up 32, which need one plan.
+class MostlyCachedLookup : public Scenario, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(CompetitorIds, MostlyCachedLookup, testing::Values(32, 200));
+
+// Its plan count includes the cached rows, so the leader expects it to time out.
+TEST_P(MostlyCachedLookup, IsNotStarvedBySmallerLookups) {
+  constexpr size_t kCachedCount = 10'000;
+  constexpr size_t kMissCount = 200;
+  start_cluster({.read_budget = 500}, {.cache_bytes = 16 << 20}, {.row_count = kRowCount, .dimension = 16});
+  std::vector<int64_t> cached_ids(kCachedCount);
+  std::iota(cached_ids.begin(), cached_ids.end(), 0);
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(wait_for_call(start_read(cached_ids)), ErrorCode::kOk);
+  Random random(1);
+  bool is_running = true;
+  size_t running_count = 30;
+  std::function<void(size_t)> run_competitor = [&](size_t client) {
+    std::vector<int64_t> ids(client % 5 == 0 ? GetParam() : 32);
+    for (int64_t& id : ids) id = static_cast<int64_t>(random.draw_index(kRowCount));
+    cluster_->clients[client].start_read(*table_, std::move(ids), kCallTimeout, [&, client](const Status&) {
+      is_running ? run_competitor(client) : static_cast<void>(--running_count);
+    });
+  };
+  for (size_t count = 0; count < running_count; ++count) {
+    cluster_->add_client({.cache_bytes = 0});
+    run_competitor(cluster_->clients.size() - 1);
+  }
+  run_for(1s);
+  int64_t next_missing_id = kCachedCount;
+  for (size_t attempt = 0; attempt < 4; ++attempt) {
+    // A miss in each plan shrinks the window, so the next lookup sends no cached plan before its misses.
+    std::vector<int64_t> ids = cached_ids;
+    for (size_t index = 0; index < ids.size(); index += 50) ids[index] = next_missing_id++;
+    ASSERT_EQ(wait_for_call(start_read(ids, 0, 40s)), ErrorCode::kOk);
+    ids.resize(kMissCount);
+    for (int64_t& id : ids) id = next_missing_id++;
+    ids.insert(ids.end(), cached_ids.begin(), cached_ids.end());
+    EXPECT_EQ(wait_for_call(start_read(std::move(ids), 0, 5s)), ErrorCode::kOk) << attempt;
+  }
+  is_running = false;
+  wait_until([&] { return running_count == 0; });
+}
 
 // A known issue: lookups start too late to finish, and their tokens are lost.
 using VeryShortTimeouts = ShortTimeouts;
