@@ -8,6 +8,9 @@
 
 **Fix.** The handler runs the event loop again, since the callback never returns. A write that remains unfinished fails the process.
 
+The first version also ran the application's other callbacks, and ended its waits. A second tester found that `exit(3)` then hung on a mutex that the
+callbacks share, or raced with the main thread's `exit(0)` and crashed or ended with 0. Now only the writes continue.
+
 **Cost.** None.
 
-**Test.** `ClientExit.InsideACallbackWaitsForTheQueuedWrites`.
+**Tests.** `ClientExit.InsideACallbackWaitsForTheQueuedWrites` and `ClientExit.InsideACallbackResumesNoOtherCodeOfTheApplication`.

@@ -15,6 +15,8 @@ write names only restores that are known to have begun by 0.5 s after its call, 
 client knows that from when it learned of a catalog, or from the age of the last restore, which a view reports. Without the age, a
 partition also cancelled the writes that were called after a restore.
 
+Another tester found that an `enqueue_writes` which blocked on a full queue counted as called when its wait ended. `CallTimeScope` now dates it from its start.
+
 A new leader first counted the age from its own start, and simulator seed 9200828 had a write cancelled by a takeover that followed a restore.
 It now counts from when a server first showed it, as a standby, the catalog that this server still has.
 

@@ -34,7 +34,8 @@ struct CallOptions {
   // Empty, or one element per id: receives the version read or written. 0 means never written.
   std::span<uint64_t> versions;
   // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
-  // refused before it starts calls it on the calling thread.
+  // refused before it starts calls it on the calling thread. After exit() inside it, the client finishes its
+  // queued writes, but calls no further callback and ends no wait.
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;

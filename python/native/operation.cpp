@@ -1,5 +1,6 @@
 #include "operation.h"
 
+#include "client/api/call_time_scope.h"
 #include "client/api/row_calls.h"
 #include "common/check.h"
 
@@ -109,6 +110,7 @@ void BufferedOperation::run_compare_and_set(const Client& client, const nb::tupl
 
 BufferedOperation::Pointer BufferedOperation::enqueue_writes(const Client& client, const nb::list& requests,
                                                              Timeout timeout) {
+  const client::CallTimeScope call_time_scope;
   auto result = std::make_unique<BufferedOperation>(client);
   std::vector<TableWrite> writes = result->retain_writes(requests);
   for (TableWrite& write : writes) {

@@ -1,6 +1,8 @@
 """Queued writes that overlap snapshots and restores."""
 
 import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import batchstore
 import numpy as np
@@ -47,6 +49,27 @@ def test_restore_ends_a_write_that_waits_for_a_queued_write():
         with pytest.raises(batchstore.CancelledError, match="restore"):
             second.result()
         assert table.get([0, 1, 2])[:, 0].tolist() == [0, 0, 1]
+
+
+def test_restore_ends_a_write_that_waits_for_space_in_the_queue():
+    slow_row_count = 3000  # At this read budget, their write outlasts the restore.
+    with (
+        batchstore.LocalCluster(3, read_budget=200, arguments=TOLERANT_TIMING) as cluster,
+        cluster.connect(timeout=120) as administrator,
+        cluster.connect(timeout=120, max_queued_writes=1) as trainer,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        table = trainer.create_table("items", 10, 4)
+        slow_table = trainer.create_table("slow", slow_row_count, 4)
+        table.create_snapshot("checkpoint")
+        trainer.enqueue_writes([Add(slow_table, np.arange(slow_row_count), np.ones((slow_row_count, 4)))])
+        blocked_call = executor.submit(trainer.enqueue_writes, [Add(table, [0], ONES)])
+        time.sleep(2)
+        administrator.open_table("items").restore_snapshot("checkpoint")
+        blocked_call.result()
+        with contextlib.suppress(batchstore.CancelledError):
+            trainer.flush()
+        assert table.get(0)[0] == 0
 
 
 def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():

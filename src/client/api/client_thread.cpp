@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "client/api/call_time_scope.h"
 #include "client/api/cancellation_scope.h"
 #include "client/api/deadline_scope.h"
 #include "client/row_ids.h"
@@ -76,7 +77,7 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   operation->thread = shared_from_this();
   const Duration now = engine_->loop->get_time();
   for (CallPart& part : request.parts) {
-    part.origin.call_time = now;
+    part.origin.call_time = now - CallTimeScope::get_elapsed_time();
     uint64_t max_id = 0;
     for (const int64_t id : part.ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
     part.max_id = static_cast<int64_t>(max_id);
@@ -244,14 +245,10 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
     statistics_ = engine_->core->get_statistics();
   }
   operation->status = std::move(status);
+  if (exit_status_) return end_operation_at_exit(*operation);
   completing_operations_.push_back(operation);
   if (operation->request.on_complete)
     std::exchange(operation->request.on_complete, nullptr)(operation->status);
-  publish_last_result();
-}
-
-void ClientThread::publish_last_result() {
-  const OperationPointer operation = std::move(completing_operations_.back());
   completing_operations_.pop_back();
   {
     const std::scoped_lock lock(operation->mutex);
@@ -259,6 +256,12 @@ void ClientThread::publish_last_result() {
   }
   operation->completion.notify_all();
   if (operation->request.is_queued_write) release_dependents(*operation);
+}
+
+void ClientThread::end_operation_at_exit(const Operation::State& operation) {
+  if (!operation.request.is_queued_write) return;
+  if (exit_status_) merge_status(*exit_status_, operation.status);
+  release_dependents(operation);
 }
 
 void ClientThread::release_dependents(const Operation::State& write) {
@@ -310,9 +313,13 @@ void ClientThread::stop() {
   }
 }
 
-void ClientThread::finish_queued_writes() {
+Status ClientThread::finish_queued_writes() {
+  // A second run could write to the buffers of static objects that have been destroyed since the first.
+  if (exit_status_) return *exit_status_;
+  Status& status = exit_status_.emplace();
   engine_->core->abandon_running_callback();
-  while (!completing_operations_.empty()) publish_last_result();
+  for (const OperationPointer& operation : std::exchange(completing_operations_, {}))
+    end_operation_at_exit(*operation);
   EventLoop& loop = *engine_->loop;
   std::unique_ptr<Timer> timer;
   timer = loop.create_timer([&] {
@@ -325,6 +332,10 @@ void ClientThread::finish_queued_writes() {
   });
   timer->set_deadline(Duration{});
   loop.run();
+  if (!queued_writes_.empty())
+    merge_status(status,
+                 {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted a queued write"});
+  return status;
 }
 
 ClientStatistics ClientThread::get_statistics() const {

@@ -62,8 +62,9 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // Cancels all calls and closes all connections. Waits for that, unless it is called from a callback.
   void stop();
   // For an exit handler that runs inside a callback, which therefore never returns. Continues this thread's
-  // work until the queued writes have ended, or are past their deadlines.
-  void finish_queued_writes();
+  // work until the queued writes have ended, or are past their deadlines, and returns their error. From now
+  // on no callback runs and no wait ends, since the application has decided to exit and may hold its mutexes.
+  Status finish_queued_writes();
 
   ClientStatistics get_statistics() const;
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
@@ -93,7 +94,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   void refresh_bindings(const OperationPointer& operation);
   void cancel_operation(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
-  void publish_last_result();
+  void end_operation_at_exit(const Operation::State& operation);
   void release_dependents(const Operation::State& write);
 
   std::unique_ptr<ClientEngine> engine_;
@@ -103,6 +104,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   absl::flat_hash_set<OperationPointer> operations_;     // In progress. I/O thread only.
   std::vector<QueuedWrite> queued_writes_;               // In progress. I/O thread only.
   std::vector<OperationPointer> completing_operations_;  // Their callbacks are running. I/O thread only.
+  std::optional<Status> exit_status_;  // Of the queued writes since finish_queued_writes. I/O thread only.
 
   mutable std::mutex mutex_;
   bool is_stopping_ = false;

@@ -23,15 +23,12 @@ std::vector<std::shared_ptr<WriteQueue>> list_drainable_queues() {
 
 // Runs before the destructors of the application's earlier statics, which the callbacks may use.
 void wait_for_all_queues() {
-  for (const auto& queue : list_drainable_queues()) queue->wait_at_exit();
+  for (const auto& queue : list_drainable_queues()) std::ignore = queue->wait_at_exit();
 }
 
 // Runs after them, because one of them may receive the errors from flush.
 [[gnu::destructor]] void drain_all_queues() {
-  for (const auto& queue : list_drainable_queues()) {
-    queue->wait_at_exit();
-    queue->report_at_exit();
-  }
+  for (const auto& queue : list_drainable_queues()) queue->report_at_exit();
 }
 
 }  // namespace

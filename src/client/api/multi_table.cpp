@@ -1,4 +1,5 @@
 // The Client's calls on the rows of several tables.
+#include "client/api/call_time_scope.h"
 #include "client/api/row_calls.h"
 
 namespace batchstore {
@@ -23,6 +24,7 @@ struct WriteCopy {
 
 Result<Operation> enqueue_copies(const Client::State& client, std::span<const TableWrite> writes,
                                  const CallOptions& options) {
+  const client::CallTimeScope call_time_scope;
   if (Status status = validate_handles(client, writes, options); !status.ok()) return status;
   const auto copies = std::make_shared<std::vector<WriteCopy>>();
   copies->reserve(writes.size());

@@ -126,17 +126,16 @@ void WriteQueue::drain() {
   report_unreceived_error(collect_results());
 }
 
-void WriteQueue::wait_at_exit() {
-  if (!wait_for_writes(0, kMaxTimeout) && thread_->is_current_thread()) thread_->finish_queued_writes();
+Status WriteQueue::wait_at_exit() {
+  if (wait_for_writes(0, kMaxTimeout) || !thread_->is_current_thread()) return {};
+  return thread_->finish_queued_writes();
 }
 
 void WriteQueue::report_at_exit() {
   if (!thread_->is_in_this_process()) return;
+  report_unreceived_error(wait_at_exit());
   const std::scoped_lock lock(mutex_);
   report_unreceived_error(collect_results());
-  if (thread_->is_current_thread() && !operations_.empty())
-    report_unreceived_error(
-        {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted a queued write"});
 }
 
 void WriteQueue::stop_client() {

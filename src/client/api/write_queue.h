@@ -23,9 +23,10 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   Status find_error(TableId table) const;
   // Flushes. An error, which no caller can receive any more, is printed and fails the process at its exit.
   void drain();
-  // For exit handlers. Unlike wait_for_writes, it also works on the client's thread.
-  void wait_at_exit();
-  // Like drain, after wait_at_exit.
+  // For exit handlers. Unlike wait_for_writes, it also works on the client's thread, where it returns
+  // the error of the writes that it has finished.
+  Status wait_at_exit();
+  // Like drain, but with wait_at_exit.
   void report_at_exit();
   // Drains, and stops the client's thread. If called on that thread, does both in the background.
   void stop_client();

@@ -105,6 +105,25 @@ TEST_F(ClientExit, InsideACallbackWaitsForTheQueuedWrites) {
   EXPECT_EXIT(run_program("callback_error", UnwrittenRows::kError), ExitedWithCode(1), "was never written");
 }
 
+TEST_F(ClientExit, InsideACallbackResumesNoOtherCodeOfTheApplication) {
+  const auto run_program = [] {
+    const Client client = connect_client();
+    const Table table = *client.create_table("frozen", {2, 1});
+    std::promise<void> submission;
+    const auto exit_after_submission = [&](const Status&) {
+      submission.get_future().wait();
+      exit_process(3);
+    };
+    const Operation first = *enqueue_add(client, table, {.on_complete = exit_after_submission});
+    std::ignore = enqueue_add(client, table, {.on_complete = [](const Status&) { std::_Exit(4); }});
+    submission.set_value();
+    std::ignore = first.wait();
+    std::_Exit(5);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("frozen")), ExitedWithCode(2), "");
+}
+
 TEST_F(ClientExit, ReleasingTheLastHandleInACallbackCancelsNoQueuedWrite) {
   EXPECT_EXIT(
       exit_process(enqueue_with_captured_handle("continue", UnwrittenRows::kZeros).wait().ok() ? 0 : 1),
