@@ -68,8 +68,7 @@ StoreSpace SpaceMonitor::get_space() {
       .is_low = writable_bytes <= capacity_bytes / kLowDivisor,
       .burst_bytes = unused_bytes / (kCopiesPerPendingByte + 1),
       .is_overcommitted = (kCopiesPerPendingByte + 1) * store_.observer.get_pending_bytes() >=
-                          subtract(free_bytes, headroom_bytes / 2),
-      .is_reserve_exhausted = lacks_space};
+                          subtract(free_bytes, headroom_bytes / 2)};
   // The caller may need more than burst_bytes for its pending bytes, so the log must not take most of them.
   // Other stores on a full disk count it as used space.
   if (unused_bytes <= reclaimable_bytes || writable_bytes == 0) checkpointer_.request_compaction();

@@ -85,8 +85,7 @@ struct StoreSpace {
   // The further pending bytes that fit now. The log and the pending bytes reduce it until the store has freed
   // them.
   uint64_t burst_bytes = 0;
-  bool is_overcommitted = false;      // The pending bytes alone reduce burst_bytes to 0.
-  bool is_reserve_exhausted = false;  // A write waits for space.
+  bool is_overcommitted = false;  // The pending bytes alone reduce burst_bytes to 0.
 
   bool needs_pause() const { return burst_bytes == 0; }
 };

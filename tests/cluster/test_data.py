@@ -140,10 +140,10 @@ def test_interrupted_export_leaves_no_file(commands: Commands, tmp_path: Path) -
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_interrupted_import_can_be_repeated(commands: Commands, tmp_path: Path, signal_number: int) -> None:
     huge = tmp_path / "huge.npy"
-    np.lib.format.open_memmap(huge, "w+", "float32", (10**9, 1))  # A sparse file.
+    np.lib.format.open_memmap(huge, "w+", "float32", (10**8, 1))  # A sparse file.
     with subprocess.Popen([EXECUTABLE, "import", *commands.target, huge], stderr=subprocess.PIPE) as process:
         assert process.stderr
-        assert b"of 1000000000 rows" in process.stderr.readline()
+        assert b"of 100000000 rows" in process.stderr.readline()
         process.send_signal(signal_number)
         process.communicate()
     assert process.returncode != 0

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -138,7 +139,21 @@ def test_corrupt_symbols_are_repaired_and_never_served(new_run: FaultRun) -> Non
     new_run.check_promises()
 
 
-def test_a_server_with_a_full_disk_is_evicted_restarts_and_returns(run: FaultRun) -> None:
+@pytest.fixture
+def free_disk_run(tmp_path: Path) -> Iterator[FaultRun]:
+    """Like `run`, but no server's disk is low, however full this machine's disk is."""
+    with mount_small_disk(tmp_path / "disk", 64 << 30):
+        run = FaultRun(tmp_path / "disk")
+        try:
+            run.start_cluster()
+            run.start_recorder()
+            yield run
+        finally:
+            run.destroy()
+
+
+def test_a_server_with_a_full_disk_is_evicted_restarts_and_returns(free_disk_run: FaultRun) -> None:
+    run = free_disk_run
     cluster = run.cluster
     server = cluster.list_members()[0]
     directory = Path(server["data_dir"])

@@ -97,6 +97,10 @@ def test_servers_with_exhausted_reserves_serve_reads_and_resume(small_run: Fault
             assert [node["pid"] for node in cluster.refresh_nodes(servers)] == [
                 node["pid"] for node in servers
             ]
+            wait_until(
+                lambda: "disk is full" in cluster.run_command("status", check=False).stdout,
+                "a server has stopped waiting for the transient files of its neighbors",
+            )
         max_counts = writer.result() + acknowledged_counts
         small_run.wait_for_recovery()
         rows = table.get(ids)

@@ -14,13 +14,23 @@ constexpr uint64_t kMinSharedPendingBytes = uint64_t{8} << 20U;
 // Covers the folds, a compaction and the next measurement of the free space.
 constexpr Duration kSharedSpaceTimeout = std::chrono::seconds(4);
 
+// Counts the other servers on the host of this one.
+uint64_t count_neighbors(const ServerEnvironment& environment) {
+  const auto get_host = [](const NodeConfig& node) {
+    return std::string_view(node.address).substr(0, node.address.rfind(':'));
+  };
+  const std::vector<NodeConfig>& servers = environment.config.servers;
+  return std::ranges::count(servers, get_host(servers[environment.id]), get_host) - 1;
+}
+
 }  // namespace
 
 Replica::Replica(const ServerEnvironment& environment,
                  absl::AnyInvocable<void(const absl::Status&)> on_failure)
     : environment_(environment),
       on_failure_(std::move(on_failure)),
-      progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })) {}
+      progress_timer_(environment.runtime.create_timer([this] { sync([] {}); })),
+      neighbor_count_(count_neighbors(environment)) {}
 
 absl::Status Replica::open() {
   const Limits& limits = environment_.config.limits;
@@ -173,25 +183,17 @@ bool Replica::write_symbol(const TableEntry& table, StripeId stripe, Bytes symbo
   return true;
 }
 
-// The other servers of the host are taken to have about as many pending bytes as this one.
+// The other servers of the host are taken to have as many pending bytes as this one had recently.
 bool Replica::awaits_shared_space() const {
+  const Duration now = environment_.runtime.get_time();
+  if (neighbor_count_ * get_pending_bytes() >= kMinSharedPendingBytes)
+    shared_burst_end_time_ = now + kSharedSpaceTimeout;
   if (store_->get_space().writable_bytes > 0) {
     shared_space_deadline_.reset();
     return false;
   }
-  const Duration now = environment_.runtime.get_time();
-  if (!shared_space_deadline_) {
-    const auto get_host = [](const NodeConfig& node) {
-      return std::string_view(node.address).substr(0, node.address.rfind(':'));
-    };
-    const std::vector<NodeConfig>& servers = environment_.config.servers;
-    const uint64_t neighbor_count =
-        std::ranges::count(servers, get_host(servers[environment_.id]), get_host) - 1;
-    const bool may_be_transient = neighbor_count * get_pending_bytes() >= kMinSharedPendingBytes;
-    shared_space_deadline_ = may_be_transient ? now + kSharedSpaceTimeout : now;
-  }
-  // The reserve covers a burst, so its exhaustion points to another program.
-  if (store_->get_space().is_reserve_exhausted) shared_space_deadline_ = now;
+  if (!shared_space_deadline_)
+    shared_space_deadline_ = now < shared_burst_end_time_ ? now + kSharedSpaceTimeout : now;
   return now < *shared_space_deadline_;
 }
 

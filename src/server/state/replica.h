@@ -108,7 +108,9 @@ class Replica : private StoreObserver {
   Epoch compared_epoch_ = 0;  // The joined epoch that compared_end_stripes_ belongs to.
   absl::btree_map<TableId, StripeId> compared_end_stripes_;
   mutable std::optional<Duration> shared_space_deadline_;  // Set while the disk is full.
-  uint64_t max_snapshot_count_ = 0;                        // Of one table.
+  const uint64_t neighbor_count_;
+  mutable Duration shared_burst_end_time_{};  // Until then, the neighbors may hold transient files.
+  uint64_t max_snapshot_count_ = 0;           // Of one table.
   bool has_unknown_record_ = false;
 };
 
