@@ -13,6 +13,21 @@
   It costs one store query per lookup, 80 µs on loopback, and two per step. Test: `test_diverging_ranks.py`.
 - **Before DistributedDataParallel:** An independent tester (a model) showed that the last writer's rows stayed, where torch broadcasts those of rank 0, and that rows
   computed from a lookup were applied once per rank. Rank 0 now raises for the first, and the second needs a barrier.
-- **Open:** An unfinished `async_op=True` collective passes for a barrier, because the group's sequence number counts started collectives. No fix was tried.
-- **Open:** The error follows the write. A writer cannot know whether the others will load too, and waiting for them would hang valid programs in which only rank 0
-  loads and evaluates. Ranks whose values agree in the first changed row are not detected. Test: `test_remaining_differences.py`.
+- **Third fix:** The error followed the write, and values that agreed in the first changed row passed. While a `DistributedDataParallel` or an optimizer with a
+  `process_group` holds the table, each write now waits in the group's store for one write of every rank, and compares a checksum of all its rows. The n-th writes pair
+  whatever their entries, because `torch.distributed.checkpoint` can order them per rank. Rank 0 does not wait for ranks that are creating a new wrapper.
+  It costs a checksum and about two store queries per rank for each write. A load on one rank, or on the ranks in turn, now warns after 10 s and raises after the group's timeout.
+  A shorter timeout would fail ranks that read a large checkpoint at different speeds. Test: `test_rank_writes.py`.
+- **Collectives that are no barrier:** The group's sequence number counts started collectives, and an independent tester (a model) showed that a rank finishes `gather` before
+  a third has started it: that one evaluated 1.87 instead of 1. The third fix covers synchronous ranks. For the others, a write consults torch's flight recorder. It waits for unfinished
+  collectives, and after only rooted ones for every rank's write. Raising instead would refuse a save on rank 0 that broadcasts its path.
+  Tests: `check_unfinished_collective` and `test_load_after_a_gather_waits_for_all_ranks` in that file.
+- **A second wrapper:** The same tester found that rank 0's load before a second `DistributedDataParallel` failed the job N steps later. Its log entry had the old replica's step count N, and a faster
+  rank applied it to the new replica. Entries now carry the number of joins. Test: `check_load_before_a_second_wrapper`.
+- **Further races:** The same tester showed that a late rank found an in-place write done, and so kept a prefetched row or did not expect Adam's reset count; that safetensors saved rows which another
+  rank was loading; and that simultaneous loads of different rows passed the log. The third fix removes these for synchronous ranks. If the ranks' loads before `DistributedDataParallel` differ,
+  rank 0 now reads all its rows back once. Tests: `check_late_in_place_writes`, `check_load_during_a_save` and `check_mixed_initial_rows`.
+- **Open:** Without a synchronous trainer, a load on one rank changes the rows of all. At that load, the program cannot be told from one that goes on to create `DistributedDataParallel`, or
+  from independent trainers, and both need the write. An error before the write would therefore refuse the standard way to resume. Test: `test_remaining_differences.py`.
+- **Open:** Without the flight recorder, such ranks take any started collective for a barrier. Python cannot list a group's pending work otherwise. Waiting for all ranks after every read would block
+  a load on rank 0 that follows a real barrier. NCCL has its own recorder, which was not tried for lack of a GPU. Test: the same file.

@@ -17,3 +17,7 @@
 - **Resets:** An independent tester (a model) reset an optimizer by loading a new one's state dict, or by clearing `state`, and got -0.2227 instead of -0.1284. A cleared state
   now counts as a new optimizer. A new optimizer's entries raise where they would show another's state, and pass its check on to an optimizer that adopts them.
   Test: `test_reset_optimizer_starts_from_zeros_or_raises`.
+- **The earlier optimizer:** An independent tester (a model) let a second optimizer step, and continued with the first: -0.7458 instead of -1.2685. After a load of an uncopied state dict, torch's two
+  also share `step`. A step or load now supersedes the weight's other optimizers, whose steps and state dicts raise until they load or the state is dropped, unless either has `continue_state=True`.
+  That also refuses an optimizer whose successor loaded an equal state and never stepped. Loading the state dict of a frozen module's new optimizer, which has no rows and reset only `step`, raises too.
+  Test: `test_optimizer_ownership.py`.

@@ -1,4 +1,4 @@
-"""Tells the prefetched inputs of PyTorch modules which rows this process has changed since."""
+"""Tells the PyTorch objects that refer to rows or optimizer states what this process has changed."""
 
 import contextlib
 import weakref
@@ -33,6 +33,29 @@ def notify_observers(creation_id: int, ids: NDArray[np.int64] | None) -> None:
         for reference in observers.valuerefs():
             if observer := reference():
                 observer.record_change(ascending_ids)
+
+
+class StateObserver(Protocol):
+    def record_drop(self, creation_id: int) -> None:
+        """This process has dropped the observed optimizer state of the table `creation_id`."""
+
+
+StateObservers = weakref.WeakValueDictionary[int, StateObserver]  # By their id.
+
+_observers_by_state: weakref.WeakValueDictionary[tuple[int, str], StateObservers] = (
+    weakref.WeakValueDictionary()
+)
+
+
+def get_state_observers(creation_id: int, kind: str) -> StateObservers:
+    """Like get_observers, for the table's optimizer state `kind`."""
+    return _observers_by_state.setdefault((creation_id, kind), weakref.WeakValueDictionary())
+
+
+def notify_state_drop(creation_id: int, kind: str) -> None:
+    for reference in get_state_observers(creation_id, kind).valuerefs():
+        if observer := reference():
+            observer.record_drop(creation_id)
 
 
 @contextlib.contextmanager

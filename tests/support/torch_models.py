@@ -81,15 +81,19 @@ def compare_with_local_model(
     assert_close(model.head.state_dict(), reference.head.state_dict())
 
 
-def _run_rank(rank: int, directory: Path, function: Callable[..., None], *arguments: Any) -> None:
+def _run_rank(
+    rank: int, rank_count: int, directory: Path, function: Callable[..., None], *arguments: Any
+) -> None:
     torch.set_num_threads(1)
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    torch.distributed.init_process_group("gloo", (directory / "rendezvous").as_uri(), rank=rank, world_size=2)
+    torch.distributed.init_process_group(
+        "gloo", (directory / "rendezvous").as_uri(), rank=rank, world_size=rank_count
+    )
     function(rank, *arguments)
     torch.distributed.barrier()
     torch.distributed.destroy_process_group()
 
 
-def run_ranks(directory: Path, function: Callable[..., None], *arguments: Any) -> None:
-    """Calls function(rank, *arguments) in each of two processes that form a process group."""
-    torch.multiprocessing.spawn(_run_rank, (directory, function, *arguments), nprocs=2)
+def run_ranks(directory: Path, function: Callable[..., None], *arguments: Any, rank_count: int = 2) -> None:
+    """Calls function(rank, *arguments) in each of the processes that form a process group."""
+    torch.multiprocessing.spawn(_run_rank, (rank_count, directory, function, *arguments), nprocs=rank_count)

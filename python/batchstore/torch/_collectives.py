@@ -63,5 +63,12 @@ class CollectiveCounts:
         is_replica = count_ranks() > 1 and (self.is_synchronous or not self._is_independent)
         return is_replica and count_collectives() == self._at_last_use
 
+    def count_since_read(self, part_name: str) -> int:
+        """Returns the number of collectives since the last lookup, step or read of the part, if any."""
+        counts = [
+            each for each in (self._at_last_use, self._at_view_reads.get(part_name)) if each is not None
+        ]
+        return max(0, count_collectives() - max(counts)) if counts and not self._is_independent else 0
+
     def has_collective_since_gradient_began(self) -> bool:
         return count_collectives() not in (0, self._at_gradient)

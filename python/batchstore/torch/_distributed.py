@@ -20,6 +20,7 @@ from batchstore.torch._version import (
     call_after_backward,
     count_ranks,
     disable_compilation,
+    find_function_call,
     find_method_call,
     get_backward_id,
 )
@@ -144,7 +145,7 @@ def _average_gradients(weights: list[TableWeight], group: Any) -> None:
     for weight, gradients in zip(weights, _gather_gradients(weights, group), strict=True):
         if gradients:
             ids, values = map(torch.cat, zip(*gradients, strict=True))
-            weight.grad = make_sparse_rows(ids, values.div_(group.size()), weight.shape)
+            weight.grad = make_sparse_rows(ids, values.div_(group.size()), weight.shape).coalesce()
 
 
 def _find_leaf_ids(output: Any) -> set[int] | None:
@@ -274,6 +275,13 @@ def join_data_parallel() -> None:
         module.get_submodule(name.rpartition(".")[0]).reducer_placeholder = _Placeholder(weight.device)
 
 
+def skip_state_broadcast(weight_name: str) -> None:
+    """Lightning broadcasts the parameters before it evaluates. The ranks share a table's rows already."""
+    call = find_function_call("torch.distributed.utils", "_sync_module_states") if count_ranks() else None
+    if call is not None and isinstance(ignored_names := call.get("params_and_buffers_to_ignore"), set):
+        ignored_names.add(weight_name)
+
+
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:
     failure_count = torch.tensor([int(has_failed)], device=device)
     distributed.all_reduce(failure_count, group=group)
@@ -299,16 +307,24 @@ def _is_within_rounding(gradient: torch.Tensor | None, mean: torch.Tensor | None
 
 def announce_refused_step(group: Any, device: torch.device) -> None:
     """Makes agree_on_gradients raise on the other ranks."""
-    _gather_tensors(torch.tensor([_REFUSED_STEP], device=device), group)
+    _gather_tensors(torch.tensor([_REFUSED_STEP] * 2, device=device), group)
 
 
-def agree_on_gradients(weights: list[TableWeight], group: Any) -> None:
-    """Gives all ranks the mean gradients. No rank returns before all have stopped reading."""
+def agree_on_gradients(weights: list[TableWeight], group: Any, options: str) -> None:
+    """Gives all ranks the mean gradients. No rank returns before all have stopped reading.
+
+    Each rank applies its share of the rows with its own `options`, which must therefore be equal.
+    """
     device = weights[0].device
-    checksums = _gather_tensors(torch.tensor([_hash_gradients(weights)], device=device), group)
-    distinct_checksums = set(torch.cat(checksums).tolist())
+    checksums = torch.tensor([_hash_gradients(weights), zlib.crc32(options.encode())], device=device)
+    distinct_checksums, option_checksums = map(set, torch.stack(_gather_tensors(checksums, group)).T.tolist())
     if _REFUSED_STEP in distinct_checksums:
         raise UnsupportedOperationError("another rank refused the optimizer step; nothing was written")
+    if len(option_checksums) > 1:
+        raise UnsupportedOperationError(
+            f"the ranks' optimizers differ, so nothing was written; this rank has {options}. "
+            "Give all ranks the same options and learning rate, and load an optimizer's state dict on all."
+        )
     if len(distinct_checksums) == 1:
         return
     own_gradients = [weight.grad for weight in weights]

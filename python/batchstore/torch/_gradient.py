@@ -6,6 +6,11 @@ import torch
 
 from batchstore.torch._version import disable_compilation
 
+# In torch, the result of these functions is uncoalesced if an argument is.
+_UNCOALESCED_RESULTS = frozenset(
+    {"add", "sub", "mul", "div", "neg", "clone", "detach", "to", "float", "double", "cpu", "cuda", "__get__"}
+)
+
 
 def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:
     """`ids` must be in range, and on the device of `values`."""
@@ -55,6 +60,13 @@ class RowGradient(torch.Tensor):
     """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
     has_added_tensor = False  # The program has added or copied another tensor to it.
+    is_coalesced_in_torch = False  # If not, coalesce() returns a copy, as for a local weight's gradient.
+
+    @staticmethod
+    def record_assignment(gradient: torch.Tensor) -> None:
+        """Call it before convert_tensor, for a sparse `gradient` that the program stores in `grad`."""
+        if not isinstance(gradient, RowGradient):
+            vars(gradient).setdefault("is_coalesced_in_torch", gradient.is_coalesced())
 
     @classmethod
     def convert_tensor(cls, gradient: torch.Tensor) -> None:
@@ -82,6 +94,14 @@ class RowGradient(torch.Tensor):
                 result = func(_extract_values(args[0]), *args[1:], **kwargs)
                 return args[0] if name.endswith("_") and result is not None else result
             result = func(*args, **kwargs)
+            gradients = [each for each in args if isinstance(each, cls)]
+            if not all(gradient.is_coalesced_in_torch for gradient in gradients):
+                if name == "coalesce" and result is args[0]:
+                    return result.clone()
+                if name in _UNCOALESCED_RESULTS and isinstance(result, torch.Tensor) and result.is_sparse:
+                    result.is_coalesced_in_torch = False
+            elif name == "detach" or func == torch.Tensor.data.__get__:
+                result.is_coalesced_in_torch = True
             if name in ("add_", "sub_", "copy_"):
                 result.has_added_tensor = True
             if name == "detach" or func == torch.Tensor.data.__get__:

@@ -3,16 +3,20 @@
 import contextlib
 import copy
 import threading
-from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, Any
 
 import torch
 
 from batchstore._arrays import get_torch_dtype
+from batchstore._row_changes import get_state_observers
 from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
+from batchstore.torch._collective_trace import wait_for_readers
 from batchstore.torch._inherited_state import InheritedState, make_foreign_state_error
 from batchstore.torch._memory import has_memory_for_copy, record_copy
+from batchstore.torch._version import count_ranks
+from batchstore.torch._write_barrier import RankWrite, compute_write_checksum
 
 if TYPE_CHECKING:
     from batchstore.torch._weight import TableWeight
@@ -51,6 +55,7 @@ class TableMatrix:
         self.shape: tuple[int, ...] = tuple(weight.shape)
         self.dtype: torch.dtype = weight.dtype
         self.part_name = "rows"
+        self.is_written_by_all_ranks = True  # False for a write that only completes an earlier change.
         self.inherited_state: InheritedState | None = None  # Of the optimizer whose entry this is.
         self.replacement = weight.replacement  # Set once a local tensor would no longer alias these values.
 
@@ -77,7 +82,7 @@ class TableMatrix:
     def check_not_replaced(self) -> None:
         if self.replacement.is_set():
             raise UnsupportedOperationError(
-                f"this view is outdated: a load, a conversion or Adam's first step has replaced the "
+                f"this view is outdated: a load, a conversion, a drop or a step has replaced the "
                 f"{self.part_name} of table "
                 f"{self._table.name!r}. To keep a state dict across that, deepcopy it first."
             )
@@ -120,8 +125,7 @@ class TableMatrix:
         """Stores those of `rows` that differ from what read_rows returns. `ids` are ascending."""
         self.check_not_replaced()
         if len(ids):
-            self._check_no_pending_read()
-            self.weight.replica.begin_write(self)
+            _begin_write(ids, {self: rows})
             for chunk_ids, chunk in _split_rows(ids, rows):
                 self._put_chunk(chunk_ids, chunk.cpu())
             self.expect_rows(ids, rows)
@@ -136,6 +140,11 @@ class TableMatrix:
                 f"another rank may not have read the {self.part_name} of table {self.weight.table.name!r} "
                 "yet; call torch.distributed.barrier() on all ranks between the read and the write"
             )
+        if self.weight.requires_grad and self.part_name == "rows" and counts.can_other_ranks_be_reading():
+            raise UnsupportedOperationError(
+                f"other ranks may still be reading table {self.weight.table.name!r}, whose rows all ranks "
+                "share; call torch.distributed.barrier() on all ranks before you overwrite them"
+            )
 
     def _make_copy_error(self, cause: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(
@@ -148,15 +157,10 @@ class TableMatrix:
 
     def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         table = self.weight.table
-        if self.weight.requires_grad and self.weight.collective_counts.can_other_ranks_be_reading():
-            raise UnsupportedOperationError(
-                f"other ranks may still be reading table {table.name!r}, whose rows all ranks share; "
-                "call torch.distributed.barrier() on all ranks before you overwrite them"
-            )
-        self.weight.record_write(ids.numpy())  # Another rank may have stored the same rows already.
         with contextlib.suppress(UnwrittenRowError):
             rounded_rows = rows.to(get_torch_dtype(table.dtype)).to(self.dtype)
             is_changed = find_changed_rows(old_rows := self._get_chunk(ids), rounded_rows)
+            self.weight.record_write(ids[~is_changed].numpy())  # Another rank may have stored them.
             ids, rows = ids[is_changed], rows[is_changed]
             if self.weight.requires_grad:
                 self.weight.replica.log_write(self, ids, old_rows[is_changed], rows)
@@ -169,6 +173,30 @@ class TableMatrix:
             )
         self.weight.invalidate_detached_views()
         table.put(ids, rows)
+
+
+def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
+    """Returns once no other rank needs the old values. `parts` has the new rows by matrix, of one weight."""
+    first = next(iter(parts))
+    weight, names = first.weight, " and ".join(matrix.part_name for matrix in parts)
+    for matrix in parts:
+        matrix._check_no_pending_read()
+    if first.is_written_by_all_ranks and (weight.requires_grad or isinstance(first, StateMatrix)):
+        if weight.replica.log:
+            checksum = compute_write_checksum(
+                tensor
+                for matrix, rows in parts.items()
+                for chunk_ids, chunk in _split_rows(ids, rows)
+                for tensor in (chunk_ids, chunk.to(matrix.dtype))
+            )
+            write = RankWrite(
+                f"{weight.table.creation_id} {names}", checksum, f"the {names} of table {weight.table.name!r}"
+            )
+            weight.replica.log.wait_for_writers(write, weight.has_synchronous_trainer)
+        if count_ranks() > 1 and not weight.has_synchronous_trainer():
+            wait_for_readers(weight.table.name, weight.collective_counts.count_since_read(first.part_name))
+    for matrix in parts:
+        weight.replica.begin_write(matrix)
 
 
 class ReinterpretedMatrix(TableMatrix):
@@ -209,6 +237,11 @@ class StateMatrix(TableMatrix):
         self.replacement = threading.Event()
         self._kind, self.initial_value = kind, initial_value
         self._columns = slice(first_column, first_column + width)
+        self._observers = get_state_observers(weight.table.creation_id, kind)
+        self._observers[id(self)] = self
+
+    def record_drop(self, creation_id: int) -> None:
+        self.replacement.set()
 
     def open_table(self) -> Table:
         return self._table.open_optimizer_state(self._kind)
@@ -259,16 +292,14 @@ def _put_state_parts(table: Table, ids: torch.Tensor, parts: dict[StateMatrix, t
 
 def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:
     """Stores all rows of several `parts` of one optimizer state, with one put per row."""
-    for matrix in parts:
-        matrix._check_no_pending_read()
-        matrix.weight.replica.begin_write(matrix)
     widest = max(parts, key=lambda matrix: matrix.shape[1])
-    for ids, _ in _split_rows(torch.arange(widest.shape[0], device="cpu"), parts[widest]):
+    _begin_write(all_ids := torch.arange(widest.shape[0], device="cpu"), parts)
+    for ids, _ in _split_rows(all_ids, parts[widest]):
         id_range = slice(int(ids[0]), int(ids[-1]) + 1)
         chunks = {matrix: rows[id_range].to("cpu", copy=True) for matrix, rows in parts.items()}
         _put_state_parts(widest.open_table(), ids, chunks)
     for matrix, rows in parts.items():
-        matrix.expect_rows(torch.arange(len(rows), device="cpu"), rows)
+        matrix.expect_rows(all_ids, rows)
         matrix._record_load()
 
 
@@ -278,7 +309,7 @@ class MomentMatrix(StateMatrix):
     def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         super().write_rows(ids, rows)
         if len(ids) < self.shape[0]:  # Otherwise the optimizer decides, because a load may bring counts too.
-            StepCountMatrix(self.weight).write_rows(ids, ids.new_zeros(len(ids), 1))
+            StepCountMatrix(self.weight).reset_counts(ids)
 
 
 class StepCountMatrix(StateMatrix):
@@ -286,6 +317,11 @@ class StepCountMatrix(StateMatrix):
 
     def __init__(self, weight: "TableWeight") -> None:
         super().__init__(weight, "adam", 2 * weight.shape[1], 1, 0)
+
+    def reset_counts(self, ids: torch.Tensor) -> None:
+        """A rank may do this alone, as in the state_dict call of the rank that saves."""
+        self.is_written_by_all_ranks = False
+        self.write_rows(ids, ids.new_zeros(()).expand(len(ids), 1))
 
     def is_stored(self) -> bool:
         return bool(self.open_table().dim == self._columns.stop)

@@ -12,7 +12,7 @@ from batchstore.errors import ArgumentTypeError, InvalidArgumentError, Unsupport
 from batchstore.table import Table
 from batchstore.torch import _operator  # noqa: F401  Registers torch.ops.batchstore.
 from batchstore.torch._autograd import GatheredRows, create_proxy
-from batchstore.torch._distributed import join_data_parallel
+from batchstore.torch._distributed import join_data_parallel, skip_state_broadcast
 from batchstore.torch._lookup import PrefetchedInput, check_weights, create_handle
 from batchstore.torch._matrix import TableMatrix
 from batchstore.torch._version import is_compiling
@@ -59,10 +59,13 @@ class TableModule(torch.nn.Module):
             value += self.num_embeddings
         super().__setattr__(name, value)
 
-    def named_modules(self, *arguments: Any, **options: Any) -> Iterator[tuple[str, torch.nn.Module]]:
+    def named_modules(
+        self, memo: Any = None, prefix: str = "", remove_duplicate: bool = True
+    ) -> Iterator[tuple[str, torch.nn.Module]]:
         if not is_compiling():
             join_data_parallel()
-        modules: Iterator[tuple[str, torch.nn.Module]] = super().named_modules(*arguments, **options)
+            skip_state_broadcast(f"{prefix}.weight" if prefix else "weight")
+        modules: Iterator[tuple[str, torch.nn.Module]] = super().named_modules(memo, prefix, remove_duplicate)
         return modules
 
     @property

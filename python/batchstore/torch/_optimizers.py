@@ -11,6 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
+from batchstore._row_changes import get_state_observers
 from batchstore.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
@@ -109,6 +110,7 @@ class _StatefulOptimizer(TableOptimizer):
             _continues_state=self._continues_state,
             _empty_step_counts=self._empty_step_counts,
             _inherited_states=self._inherited_states,
+            _superseded_weights=self._superseded_weights,
         )
 
     @cached_property
@@ -132,6 +134,7 @@ class _StatefulOptimizer(TableOptimizer):
             stored_state = None if self._continues_state else find_stored_state(weight.table, self.kind)
             self._inherited_states[weight] = InheritedState(stored_state)
             self._empty_step_counts[weight] = 0
+            self._superseded_weights.discard(weight)
         super()._initialize_state(group, weight)
         state = self.state[weight]
         has_state = state["step"] or self._empty_step_counts[weight] is None
@@ -148,6 +151,39 @@ class _StatefulOptimizer(TableOptimizer):
         for view in views.values():
             self._exported_matrices.add(view._matrix)
             view._matrix.inherited_state = self._inherited_states.get(weight)
+        get_state_observers(weight.table.creation_id, self.kind)[id(self)] = self
+
+    def record_drop(self, creation_id: int) -> None:
+        """Earlier state dicts share the dict of a weight's entries, and must keep the outdated views."""
+        for group, weight in list_weights(self):
+            if weight.table.creation_id == creation_id and weight in self.state:
+                self._superseded_weights.discard(weight)
+                state = self.state[weight] = dict(self.state[weight])
+                views = self._make_views(group, weight).items()
+                self._set_views(
+                    weight, {name: view for name, view in views if isinstance(state.get(name), TableView)}
+                )
+
+    @cached_property
+    def _superseded_weights(self) -> set[TableWeight]:
+        """Those whose stored state another optimizer has changed since this one stepped or loaded it."""
+        return set()
+
+    def _claim_state(self, weight: TableWeight) -> None:
+        """In torch, the other optimizers of `weight` would keep their own state, or share the step count."""
+        self._superseded_weights.discard(weight)
+        for other in () if self._continues_state else weight.optimizers:
+            if other is self or other.kind != self.kind or other._continues_state:
+                continue
+            if other._empty_step_counts[weight] is None and weight not in other._superseded_weights:
+                other._superseded_weights.add(weight)
+                for matrix in other._exported_matrices:
+                    if matrix.weight is weight:
+                        matrix.replacement.set()
+
+    def _check_not_superseded(self, weight: TableWeight) -> None:
+        if weight in self._superseded_weights:
+            raise make_foreign_state_error(weight.table, self.kind)
 
     def _take_inherited_state(self, weight: TableWeight, entry: Any) -> None:
         """In torch, the entry of another new optimizer would hold zeros, whatever the table stores."""
@@ -192,6 +228,7 @@ class _StatefulOptimizer(TableOptimizer):
         self._empty_step_counts[weight] = None if len(ids) or count is None else count + 1
         if len(ids):
             weight.stepped_ids[self.kind] = ids
+            self._claim_state(weight)
         if inherited_state := self._inherited_states.get(weight):
             inherited_state.record_step(ids.tolist())
         for other in weight.optimizers if len(ids) else ():
@@ -214,6 +251,7 @@ class _StatefulOptimizer(TableOptimizer):
         return state is not None and state.has_inherited_rows(_list_gradient_ids(weight))
 
     def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
+        self._check_not_superseded(weight)
         for name in self.state_names if weight.replica.has_changes() else ():
             weight.replica.check_rows(self._make_views(group, weight)[name]._matrix)
         if self._empty_step_counts[weight] not in (None, int(self.state[weight]["step"])):
@@ -267,6 +305,7 @@ class _StatefulOptimizer(TableOptimizer):
     def state_dict(self) -> dict[str, Any]:
         self._validate_state()
         for group, weight in list_weights(self):  # New views have no copy from an earlier checkpoint.
+            self._check_not_superseded(weight)
             self._initialize_state(group, weight)
         state_dict: dict[str, Any] = super().state_dict()
         return state_dict
@@ -288,7 +327,11 @@ class _StatefulOptimizer(TableOptimizer):
         def store_rows(_: object) -> None:
             _mark_replaced(old_matrices, copies)
             self._store_entries(copies)
+            for view, entry in copies:
+                if not view.is_alias_of(entry):
+                    self._claim_state(view._matrix.weight)
             for _group, weight in list_weights(self):
+                self._superseded_weights.discard(weight)
                 self._record_loaded_step(weight)
 
         if not HAS_EXTENSION_API:
@@ -309,6 +352,8 @@ class _StatefulOptimizer(TableOptimizer):
     def record_loaded_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         """Called when all rows of an entry were overwritten, which libraries also do in place."""
         self._adopt_stored_state(weight)
+        if matrix in self._exported_matrices:
+            self._claim_state(weight)
 
     def _adopt_stored_state(self, weight: TableWeight) -> None:
         self._empty_step_counts[weight] = None
@@ -348,7 +393,8 @@ class _StatefulOptimizer(TableOptimizer):
         copies = []
         for name, view in self._make_views(group, weight).items():
             if (entry := state.get(name)) is None:
-                if weight.save_rows is not False and weight.requires_grad:
+                is_reset = not state.get("step") and self.state[weight].get("step")
+                if weight.save_rows is not False and (weight.requires_grad or is_reset):
                     raise UnsupportedOperationError(
                         f"state_dict has no {self.kind} state for table {weight.table.name!r}"
                     )
@@ -520,15 +566,16 @@ class SparseAdam(_StatefulOptimizer):
     def _validate_state(self) -> None:
         super()._validate_state()
         for _, weight in list_weights(self):
-            self._reset_outdated_counts(weight)
-            self._check_lowered_step(weight)
+            if weight not in self._superseded_weights:
+                self._reset_outdated_counts(weight)
+                self._check_lowered_step(weight)
 
     def _reset_outdated_counts(self, weight: TableWeight) -> None:
         """The rows' counts must not override a lowered state["step"], or outlive their moments."""
         state, overwritten_types = self.state[weight], self._overwritten_types[weight]
         is_lowered = _ROW_STEP in state and state["step"] < state.get(_COUNTED_STEP, 0)
         if is_lowered or overwritten_types == {MomentMatrix}:
-            TableView(StepCountMatrix(weight), weight.device).copy_(torch.zeros(()))
+            StepCountMatrix(weight).reset_counts(torch.arange(len(weight), device="cpu"))
             state[_COUNTED_STEP] = _convert_count(state["step"])
         overwritten_types.clear()
 

@@ -24,7 +24,9 @@ if TYPE_CHECKING:
 
 
 def compute_row_checksums(rows: torch.Tensor) -> NDArray[np.uint32]:
-    row_bytes = rows.contiguous().view(torch.uint8).cpu().numpy() if len(rows) else ()
+    # contiguous() keeps any stride of a dimension of size 1, which view() refuses.
+    rows = rows.contiguous().as_strided(rows.shape, (rows.shape[1], 1))
+    row_bytes = rows.view(torch.uint8).cpu().numpy() if len(rows) else ()
     return np.fromiter(map(zlib.crc32, row_bytes), np.uint32, len(rows))
 
 

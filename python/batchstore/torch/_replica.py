@@ -1,13 +1,15 @@
 """Detects that another rank has overwritten rows which this rank's local replica would have kept.
 
-A load is no collective, so its rank appends the first row that it changes to a log in the group's store.
+WriteBarrier cannot compare writes that precede the group's training, or that the ranks order differently.
+Each writer therefore also appends the first row that it changes to a log in the group's store.
 """
 
 import json
 import os
 import weakref
+import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -18,6 +20,7 @@ from torch import distributed
 from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._raw_copy import compute_row_checksums
 from batchstore.torch._version import HAS_EXTENSION_API, count_ranks
+from batchstore.torch._write_barrier import RankWrite, WriteBarrier
 
 if TYPE_CHECKING:
     from batchstore.torch._matrix import TableMatrix
@@ -27,11 +30,13 @@ _BEFORE_JOIN = -1  # The step count of a write that preceded join_group.
 
 class _RowChange(NamedTuple):
     creation_id: int
+    join_count: int  # That of the writer's WriteBarrier.
     step_count: int
     part_name: str
     row_id: int
     old_checksum: int
     new_checksum: int
+    total_checksum: int = 0  # Of all rows that the rank wrote before join_group.
 
 
 class _ChangeLog:
@@ -39,11 +44,20 @@ class _ChangeLog:
         self.replicas: weakref.WeakSet[Replica] = weakref.WeakSet()
         self._group, self._process_id = weakref.ref(group), os.getpid()
         self._next_index, self._is_closed = 1, False
+        self.write_barrier = WriteBarrier(group, self._find_store())
 
     def _find_store(self) -> Any:
         """Returns None after the group's destruction, and in a forked child, which shares the socket."""
         entry = distributed.distributed_c10d._world.pg_map.get(self._group())
         return entry[1] if entry and not self._is_closed and os.getpid() == self._process_id else None
+
+    def record_join(self) -> None:
+        self.write_barrier.record_join(self._find_store())
+
+    def wait_for_writers(self, write: RankWrite, is_synchronous: Callable[[], bool]) -> None:
+        self.fetch_changes()  # Closes the log if its store has stopped.
+        if (store := self._find_store()) is not None:
+            self.write_barrier.wait_for_ranks(store, write, is_synchronous)
 
     def append_change(self, change: _RowChange) -> None:
         if (store := self._find_store()) is not None:
@@ -66,16 +80,24 @@ class _ChangeLog:
 _logs: weakref.WeakKeyDictionary[Any, _ChangeLog] = weakref.WeakKeyDictionary()
 
 
+def _merge_writes(writes: list[tuple[NDArray[np.int64], NDArray[np.uint32]]]) -> NDArray[np.int64]:
+    """Returns two rows: the distinct ids of `writes` in ascending order, and the last checksum of each."""
+    ids, checksums = (np.concatenate(chunks)[::-1] for chunks in zip(*writes, strict=True))
+    distinct_ids, indices = np.unique(ids, return_index=True)
+    return np.stack([distinct_ids, checksums[indices]])
+
+
 class Replica:
     """What this rank expects of one weight and its optimizer state since the last synchronous step."""
 
     def __init__(self, creation_id: int) -> None:
         self.log: _ChangeLog | None = None
-        self._creation_id, self._step_count = creation_id, 0
+        self._creation_id, self._step_count, self._join_count = creation_id, 0, 0
         self._changes: list[_RowChange] = []
         # By the name of the part: the ascending ids and the checksums of each chunk that this rank wrote.
         self._own_writes: dict[str, list[tuple[NDArray[np.int64], NDArray[np.uint32]]]] = defaultdict(list)
-        self._has_initial_rows = False
+        self._has_initial_rows = self._has_other_initial_rows = False
+        self._initial_checksum = 0
         self._unlogged_parts: set[str] = set()
         self._checked_rows: set[tuple[str, int]] = set()
         self._diverged_parts: set[str] = set()
@@ -84,24 +106,41 @@ class Replica:
         """All ranks of `group` call it before the same collective, from which on their replicas are equal."""
         if not HAS_EXTENSION_API:
             return
-        self.log = _logs.setdefault(group, _ChangeLog(group))
+        if group not in _logs:
+            _logs[group] = _ChangeLog(group)
+        self.log = _logs[group]
+        self.log.record_join()
+        self._join_count = self.log.write_barrier.join_count
         self.log.replicas.add(self)
         # DistributedDataParallel would broadcast the rows of rank 0, so those must be stored.
-        if (writes := previous._own_writes["rows"]) and group.rank() == 0:
+        if writes := previous._own_writes["rows"]:
+            self._initial_checksum = zlib.crc32(_merge_writes(writes).tobytes())
+        if writes and group.rank() == 0:
             self._own_writes["rows"], self._has_initial_rows = writes, True
         elif writes:
             row_id, checksum = (int(values[-1]) for values in writes[-1])
             self.log.append_change(
-                _RowChange(self._creation_id, _BEFORE_JOIN, "rows", row_id, checksum, checksum)
+                _RowChange(
+                    self._creation_id,
+                    self._join_count,
+                    _BEFORE_JOIN,
+                    "rows",
+                    row_id,
+                    checksum,
+                    checksum,
+                    self._initial_checksum,
+                )
             )
         self.log.fetch_changes()
         self._changes = [change for change in self._changes if change.step_count == _BEFORE_JOIN]
 
     def record_change(self, change: _RowChange) -> None:
-        if change.creation_id == self._creation_id and (
-            change.step_count != _BEFORE_JOIN or self._has_initial_rows
-        ):
+        # A slower rank may still log the changes of the replica that this one replaces.
+        is_current = change.creation_id == self._creation_id and change.join_count >= self._join_count
+        if is_current and (change.step_count != _BEFORE_JOIN or self._has_initial_rows):
             self._changes.append(change)
+            if change.step_count == _BEFORE_JOIN and change.total_checksum != self._initial_checksum:
+                self._has_other_initial_rows = True
 
     def begin_write(self, matrix: "TableMatrix") -> None:
         if self.log:
@@ -129,8 +168,9 @@ class Replica:
             old, new = (
                 int(compute_row_checksums(rows[:1].to(matrix.dtype))[0]) for rows in (old_rows, new_rows)
             )
+            counts = self.log.write_barrier.join_count, self._step_count
             self.log.append_change(
-                _RowChange(self._creation_id, self._step_count, matrix.part_name, int(ids[0]), old, new)
+                _RowChange(self._creation_id, *counts, matrix.part_name, int(ids[0]), old, new)
             )
 
     def _get_expected_checksum(self, first_change: _RowChange) -> int:
@@ -156,8 +196,18 @@ class Replica:
     def has_changes(self) -> bool:
         return bool(self._changes or self._diverged_parts)
 
+    def _verify_initial_rows(self, matrix: "TableMatrix") -> None:
+        """Loads that ran at once can leave any mix of the ranks' rows, so rank 0 reads all that it wrote."""
+        ids, checksums = _merge_writes(self._own_writes["rows"])
+        stored = [compute_row_checksums(rows) for _, rows in matrix.read_chunks(torch.from_numpy(ids))]
+        if not np.array_equal(np.concatenate(stored), checksums):
+            self._diverged_parts.add("rows")
+        self._has_other_initial_rows = False
+
     def check_rows(self, matrix: "TableMatrix") -> None:
         """Raises if `matrix` has a row that this rank does not expect. Call fetch_changes first."""
+        if self._has_other_initial_rows and matrix.part_name == "rows" and self._own_writes["rows"]:
+            self._verify_initial_rows(matrix)
         if matrix.part_name in self._diverged_parts or any(
             part_name == matrix.part_name
             and compute_row_checksums(matrix.read_rows(row_id, 1))[0] != expected
@@ -178,6 +228,7 @@ class Replica:
         self._step_count += 1
         self._changes = [change for change in self._changes if change.step_count >= self._step_count]
         self._own_writes.clear()
+        self._has_other_initial_rows = False
 
 
 def fetch_changes(replicas: Iterable[Replica]) -> None:

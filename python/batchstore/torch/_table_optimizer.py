@@ -193,6 +193,11 @@ class TableOptimizer(torch.optim.Optimizer):
             if (group := find_process_group(weight) if self._process_group is None else self._process_group)
         }
 
+    def _describe_next_step(self, group: Group, weight: TableWeight) -> str:
+        options = self._get_step_options(group, int(self.state[weight].get("step", 0)) + 1)
+        values = {name: float(value) for name, value in options.items()}
+        return f"{self.kind} with {values} and maximize={bool(group['maximize'])}"
+
     def _count_step(self, group: Group, weight: TableWeight) -> OptimizerStep:
         state = self.state[weight]
         state["step"] = int(state.get("step", 0)) + 1
@@ -247,8 +252,9 @@ class TableOptimizer(torch.optim.Optimizer):
                 announce_refused_step(*next(iter(devices.items())))
             raise
         for process_group in devices:
-            group_weights = [weight for weight, other in process_groups.items() if other is process_group]
-            agree_on_gradients(group_weights, process_group)
+            shared = [entry for entry in entries if process_groups.get(entry[1]) is process_group]
+            options = "; ".join(self._describe_next_step(*entry) for entry in shared)
+            agree_on_gradients([weight for _, weight in shared], process_group, options)
         gradients = _copy_gradients_to_host(_collect_gradients(weights) if devices else sparse_gradients)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
         with contextlib.ExitStack() as stack:

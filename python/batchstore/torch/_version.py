@@ -6,12 +6,15 @@ from typing import Any, TypeVar
 
 import torch
 
+from batchstore.errors import UnsupportedOperationError
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 HAS_EXTENSION_API: bool = torch.__version__ >= "2.4"
 """Custom operators, and hooks on optimizers and on accumulated gradients."""
 
 _HAS_DATA_ACCESS_ERRORS = hasattr(torch._C, "_set_storage_data_ptr_access_error_msg")
+_libraries: list[Any] = []  # The destruction of a library removes its kernels.
 
 
 def disable_compilation(function: Function) -> Function:
@@ -27,13 +30,18 @@ def is_capturing_cuda_graph() -> bool:
     return bool(torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing())
 
 
-def is_in_torch_save() -> bool:
-    """Tells a checkpoint from other uses of pickle, such as the arguments of a worker process."""
+def find_function_call(module_name: str, name: str) -> dict[str, Any] | None:
+    """Like find_method_call, for the function `name` of a Python module."""
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
-        if frame.f_code.co_name == "save" and frame.f_globals is vars(torch.serialization):
-            return True
-    return False
+        if frame.f_code.co_name == name and frame.f_globals.get("__name__") == module_name:
+            return frame.f_locals
+    return None
+
+
+def is_in_torch_save() -> bool:
+    """Tells a checkpoint from other uses of pickle, such as the arguments of a worker process."""
+    return find_function_call("torch.serialization", "save") is not None
 
 
 def get_storage(tensor: torch.Tensor) -> Any:
@@ -45,6 +53,24 @@ def forbid_data_access(tensor: torch.Tensor, message: str) -> None:
     if _HAS_DATA_ACCESS_ERRORS:
         with torch._C.DisableTorchFunction():
             torch._C._set_storage_data_ptr_access_error_msg(torch._C._storage_address(tensor), message)
+
+
+def forbid_data_assignment(tensor_types: tuple[type, ...]) -> None:
+    """Where forbid_data_access has no effect, makes `other.data = tensor` itself raise for `tensor_types`."""
+    if _HAS_DATA_ACCESS_ERRORS:
+        return
+    operator = torch.ops.aten._has_compatible_shallow_copy_type.default
+
+    def check_assignment(destination: torch.Tensor, source: torch.Tensor) -> bool:
+        if isinstance(source, tensor_types) and not isinstance(destination, tensor_types):
+            raise UnsupportedOperationError(
+                f"a {type(source).__name__} has no memory; assign its detach().clone() to .data"
+            )
+        return bool(operator.decompose(destination, source))
+
+    # Only tensor subclasses with __torch_dispatch__ have this dispatch key.
+    _libraries.append(library := torch.library.Library("aten", "IMPL"))
+    library.impl(operator, check_assignment, "PythonTLSSnapshot")
 
 
 def count_ranks() -> int:

@@ -84,7 +84,7 @@ class TableView(torch.Tensor):
         # A torch optimizer casts the state that it loads, and must not train the table's.
         is_loaded = dtype is not None and find_method_call(torch.optim.Optimizer, "load_state_dict")
         if is_copy or is_loaded or dtype not in (None, self.dtype):
-            return self._read_elements().to(device or self.device, dtype)
+            return self._read_elements().to(device or self.device, dtype, copy=not self._is_whole())
         device = torch.empty(0, device=device or self.device).device  # With its index.
         if device != self.device and device == self._matrix.weight.device:
             return TableView(self._matrix, device, self._make_layout())
@@ -233,7 +233,7 @@ class TableView(torch.Tensor):
                     *args[1:],
                     **kwargs,
                 )
-            if name == "_to_copy" or (name == "clone" and first._is_whole()):
+            if name in ("_to_copy", "clone") and first._is_whole():
                 return first._read_elements().to(kwargs.get("device") or first.device, kwargs.get("dtype"))
         written_views = _list_written_views(func, args, kwargs)
         for view in written_views:
@@ -281,5 +281,7 @@ class TableView(torch.Tensor):
             ids = torch.arange(len(new_rows), device="cpu") + views[key]._get_id_range().start
             views[key]._matrix.write_rows(ids[indices], new_rows[indices])
             views[key]._matrix.expect_rows(ids, new_rows)  # Another rank may have changed the others.
+            if count_ranks() > 1:
+                views[key]._matrix.weight.record_write(ids.numpy())
         originals = {id(copies[key]): views[key] for key in old_rows}
         return tree_map(lambda value: originals.get(id(value), value), result)

@@ -23,7 +23,12 @@ from batchstore.torch._gradient import RowGradient, make_sparse_rows
 from batchstore.torch._matrix import TableMatrix
 from batchstore.torch._raw_copy import RawCopies
 from batchstore.torch._replica import Replica, fetch_changes
-from batchstore.torch._version import disable_compilation, forbid_data_access, is_in_torch_save
+from batchstore.torch._version import (
+    disable_compilation,
+    forbid_data_access,
+    forbid_data_assignment,
+    is_in_torch_save,
+)
 from batchstore.torch._view import TableView
 
 _GRAD = torch.Tensor.grad
@@ -159,6 +164,8 @@ class TableWeight(torch.nn.Parameter):
     @grad.setter
     @disable_compilation
     def grad(self, gradient: torch.Tensor | None) -> None:
+        if gradient is not None and gradient.is_sparse:
+            RowGradient.record_assignment(gradient)
         _GRAD.__set__(self, gradient)
         if self.has_gradient_rows():
             self.collective_counts.record_assignment()
@@ -187,6 +194,13 @@ class TableWeight(torch.nn.Parameter):
         """Like Module.to on a local parameter, keeps this object, to which optimizers may refer."""
         if (dtype, device) == (self.dtype, self.device):
             return
+        table_dtype = get_torch_dtype(self.table.dtype)
+        if dtype != self.dtype and torch.promote_types(self.dtype, table_dtype) != self.dtype:
+            raise UnsupportedOperationError(
+                f"table {self.table.name!r} keeps its {table_dtype} rows, whereas a local weight that is "
+                f"converted from {self.dtype} to {dtype} would stay rounded. Convert only the outputs, "
+                "or delete the module and create a new one."
+            )
         self.detach_views()
         gradient, self.grad = self.grad, None
         torch.Tensor.data.__set__(
@@ -207,6 +221,8 @@ class TableWeight(torch.nn.Parameter):
         """Returns what a backward pass gives autograd for this weight. `collective_count` is the lookup's."""
         if self.deferred_zero_grad:
             self.deferred_zero_grad.begin_backward(self)
+        if (gradient := _GRAD.__get__(self)) is not None:
+            gradient.is_coalesced_in_torch = False
         self.collective_counts.record_gradient(collective_count, self.has_gradient_rows())
         ids = ids.to(self.device, non_blocking=self.is_cuda, copy=True)
         return make_sparse_rows(ids, values.to(self.device, self.dtype), self.shape)
@@ -220,6 +236,12 @@ class TableWeight(torch.nn.Parameter):
         self.collective_counts.is_synchronous = True
         previous, self.replica = self.replica, Replica(self.table.creation_id)
         self.replica.join_group(group, previous)
+
+    def has_synchronous_trainer(self) -> bool:
+        """Whether it has joined a group, and a DistributedDataParallel or a group's optimizer holds it."""
+        has_model = self.parallel_model is not None and self.parallel_model() is not None
+        has_optimizer = any(getattr(each, "_process_group", None) for each in self.optimizers)
+        return self.replica.log is not None and (has_model or has_optimizer)
 
     def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(
@@ -250,6 +272,7 @@ def _rebuild_weight(was_trainable: bool, *arguments: Any) -> TableWeight:
 
 # multiprocessing shares a local weight's memory with the other process, which a handle matches.
 ForkingPickler.register(TableWeight, TableWeight.reduce_to_handle)
+forbid_data_assignment((TableWeight, TableView))
 
 
 def check_replicas(weights: Sequence[TableWeight]) -> None:

@@ -29,7 +29,7 @@ def load_values(module, *values):
 def check_row_loads(rank, table):
     module = Embedding(table, freeze=False)
     load_values(module, *[[1], []][rank])
-    _model = DistributedDataParallel(module)  # It would broadcast the rows of rank 0.
+    DistributedDataParallel(module)  # It would broadcast the rows of rank 0. Later loads do not wait for it.
     assert module(ALL_IDS).eq(1).all()
     load_values(module, *[[2, 1], []][rank])  # As for the evaluation of averaged rows.
     assert module(ALL_IDS).eq(1).all()
@@ -52,17 +52,20 @@ def check_row_loads(rank, table):
 
 def check_state_loads(rank, table):
     module = Embedding(table, freeze=False)
-    step_all_rows(module, optimizer := SparseAdam(module, lr=1, process_group=torch.distributed.group.WORLD))
+    step_all_rows(DistributedDataParallel(module), optimizer := SparseAdam(module, lr=1))
     saved = copy.deepcopy(optimizer.state_dict())
-    step_all_rows(module, optimizer)
+    step_all_rows(DistributedDataParallel(module), optimizer)
     if rank == 0:
         optimizer.load_state_dict(saved)
     barrier()
-    with pytest.raises(UnsupportedOperationError, match="another rank"):
-        step_all_rows(module, optimizer)
+    if rank == 1:
+        with pytest.raises(UnsupportedOperationError, match="another rank"):
+            copy.deepcopy(optimizer.state_dict())
+    with pytest.raises(UnsupportedOperationError, match="optimizers differ"):
+        step_all_rows(DistributedDataParallel(module), optimizer)
     if rank == 1:
         optimizer.load_state_dict(saved)
-    step_all_rows(module, optimizer)
+    step_all_rows(DistributedDataParallel(module), optimizer)
     assert table.get(0)[0] == pytest.approx(-3, abs=1e-4)
 
 
@@ -73,7 +76,7 @@ def check_initial_loads(rank, table):
     for order in ((1, 0), (0, 1)):
         for writing_rank in order:
             load_values(module, *[rank + 1] * (rank == writing_rank))
-        _model = DistributedDataParallel(module)
+        DistributedDataParallel(module)
         if order[-1] == 0:
             assert module(ALL_IDS).eq(1).all()
         elif rank == 0:

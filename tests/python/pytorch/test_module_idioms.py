@@ -86,10 +86,11 @@ def check_load_after_evaluation(rank, table):
             model.load_state_dict(saved)
         torch.distributed.barrier()
         assert module(prefetched := module.prefetch(ALL_IDS)).eq(-1).all()
+    del model  # It would make each load wait for the other rank.
     for loading_rank in range(2):
         torch.distributed.barrier()
         if rank == loading_rank:
-            model.load_state_dict(saved)
+            module.load_state_dict({"weight": saved["module.weight"]})
     assert not module(prefetched).any()
 
 

@@ -346,6 +346,43 @@ class Program:
             if (entry := optimizer.state.get(module.weight, {}).get(name)) is not None:
                 entry.copy_(torch.full((DIM,), 0.5 + self.random.random()))
 
+    def run_coalesced_gradient_edit(self):
+        self.compute_full_gradient()
+        for _ in range(self.random.randint(0, 2)):
+            gradient = self.weight.grad
+            self.weight.grad = self.random.choice([gradient.coalesce, gradient.clone, gradient.detach])()
+            if self.random.random() < 0.3:
+                self.model.item(self.choose_ids()).sum().backward()
+        self.weight.grad.coalesce().values().mul_(-1)
+
+    def run_view_copy(self):
+        view = self.weight.data
+        view = self.random.choice([view, view[0].expand(3, DIM), view[:, :2], view.t()])
+        duplicate = view.to("cpu", copy=True)
+        duplicate[0] = 7
+        return duplicate, duplicate.stride()
+
+    def run_dtype_round_trip(self):
+        """It uses a second weight, which stays in bfloat16 after the error."""
+        if self.is_local:
+            return self.weight.detach().bfloat16()
+        module = batchstore.torch.Embedding(self.table).bfloat16()
+        with pytest.raises(batchstore.UnsupportedOperationError, match="stay rounded"):
+            module.float()
+        return module(ALL_IDS)
+
+    def run_alternating_optimizers(self):
+        self.compute_full_gradient()
+        (previous := self.sparse_optimizer).step()
+        self.sparse_optimizer = self.create_optimizer([self.weight])
+        self.sparse_optimizer.load_state_dict(
+            self.random.choice([dict, copy.deepcopy])(previous.state_dict())
+        )
+        self.sparse_optimizer.step()
+        if not self.is_local and previous.kind != "sgd":
+            with pytest.raises(batchstore.UnsupportedOperationError, match="another optimizer"):
+                previous.step()
+
     def get_observation(self):
         gradient = self.weight.grad
         return {

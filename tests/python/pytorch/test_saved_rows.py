@@ -201,13 +201,15 @@ def test_lookup_raises_for_a_row_that_was_written_in_held_raw_memory(table):
         module(IDS)
 
 
-@requires_torch_2
 @pytest.mark.parametrize("get_source", [lambda module: module.weight, lambda module: module.weight.data])
 def test_local_weight_whose_data_is_a_table_raises(table, get_source):
-    local = torch.nn.Embedding(100, 4)
-    local.weight.data = get_source(Embedding(table))
-    with pytest.raises(RuntimeError, match="has no memory"):
+    def look_up_assigned_rows():
+        local = torch.nn.Embedding(100, 4)
+        local.weight.data = get_source(Embedding(table))  # PyTorch 1.13 raises here already.
         local(IDS)
+
+    with pytest.raises(RuntimeError, match="has no memory"):
+        look_up_assigned_rows()
 
 
 @pytest.mark.parametrize("is_assigned", [False, pytest.param(True, marks=requires_torch_2)])

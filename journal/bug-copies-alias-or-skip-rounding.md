@@ -1,0 +1,10 @@
+# Three copies and conversions differed from torch's
+
+- **Found by:** an independent tester (a model), as leads.
+- **Symptom:** `grad.coalesce().values().mul_(-1)` changed the step, whereas in torch it changes a copy. `to(copy=True)` of an expanded view kept stride 0, so a write to one
+  row changed all. After `bfloat16().float()`, the outputs were not rounded.
+- **Cause:** A table's gradient is always coalesced, so `coalesce` returned it. A view's copy kept its strides. A conversion does not change the table.
+- **Fix:** A gradient records whether torch's would be coalesced, and `coalesce` copies it otherwise. Only a whole view skips torch's copy. A conversion that follows a
+  rounding one raises, since the alternative is to round the stored rows of all users.
+- **Cost:** One copy per `coalesce`. A program that converts back needs a new module.
+- **Test:** `tests/python/pytorch/test_random_programs.py`: `run_coalesced_gradient_edit`, `run_view_copy` and `run_dtype_round_trip`.

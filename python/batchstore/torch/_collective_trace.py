@@ -1,0 +1,56 @@
+"""Checks in torch's flight recorder that the collectives before a write have really been a barrier."""
+
+import os
+import pickle
+from typing import Any
+
+import torch
+from torch import distributed
+
+from batchstore.torch._write_barrier import wait_until
+
+_HAS_FLIGHT_RECORDER = hasattr(getattr(torch._C, "_distributed_c10d", None), "_dump_fr_trace")
+# Some ranks can finish these before others have started them.
+_ROOTED_COLLECTIVES = frozenset({"gloo:broadcast", "gloo:gather", "gloo:reduce", "gloo:scatter"})
+
+_inherited_groups: list[Any] = []  # A forked child shares the socket of their store.
+if _HAS_FLIGHT_RECORDER:
+    os.register_at_fork(after_in_child=lambda: _inherited_groups.append(distributed.group.WORLD))
+
+
+def _list_collectives(only_active: bool) -> list[dict[str, Any]]:
+    """Returns the latest ones of Gloo, oldest first."""
+    trace = torch._C._distributed_c10d._dump_fr_trace(includeStackTraces=False, onlyActive=only_active)
+    return list(pickle.loads(trace).get("entries", ()))
+
+
+def wait_for_readers(table_name: str, collective_count: int) -> None:
+    """Precedes a write. `collective_count` is that since this rank's last read, or 0 if it has not read.
+
+    If none of those collectives was a barrier, the write waits until all ranks have started one.
+    """
+    world = distributed.group.WORLD
+    if not _HAS_FLIGHT_RECORDER or world in _inherited_groups or distributed.get_backend() != "gloo":
+        return
+    store = distributed.distributed_c10d._get_default_store()
+    are_rooted = [entry["profiling_name"] in _ROOTED_COLLECTIVES for entry in _list_collectives(False)]
+    if are_rooted and are_rooted[-1]:
+        prefix = f"batchstore/writers/{world._get_sequence_number_for_group()}"
+        keys = [f"{prefix}/{rank}" for rank in range(world.size())]
+        try:
+            store.set(keys[world.rank()], "1")
+        except distributed.DistNetworkError:  # The store's rank has exited.
+            return
+        if collective_count and all(are_rooted[-collective_count:]):
+            wait_until(
+                lambda: store.check(keys),
+                store,
+                f"other ranks may still be reading table {table_name!r}, because broadcast, gather, reduce "
+                "and scatter are no barriers; call torch.distributed.barrier() on all ranks before the write",
+            )
+    if collective_count:
+        wait_until(
+            lambda: all(entry["retired"] for entry in _list_collectives(True)),
+            store,
+            f"a collective before a write of table {table_name!r} is unfinished",
+        )

@@ -1,0 +1,77 @@
+"""A table has one state for all its optimizers, so one raises where torch's would have kept another state."""
+
+import copy
+
+import pytest
+import torch
+from batchstore import UnsupportedOperationError
+from batchstore.torch import Adagrad, Embedding, SparseAdam
+from support.torch_models import ALL_IDS, compare_with_local_model, run_steps
+
+for_each_type = pytest.mark.parametrize("optimizer_type", [Adagrad, SparseAdam])
+
+
+def step_all_rows(module, optimizer):
+    optimizer.zero_grad()
+    module(ALL_IDS).sum().backward()
+    optimizer.step()
+
+
+@for_each_type
+@pytest.mark.parametrize("convert_state", [dict, copy.deepcopy, None], ids=["alias", "copy", "drop"])
+def test_earlier_optimizer_does_not_use_the_state_of_a_later_one(table, optimizer_type, convert_state):
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, first := optimizer_type(module))
+    saved, second = copy.deepcopy(first.state_dict()), optimizer_type(module)
+    if convert_state:
+        second.load_state_dict(convert_state(first.state_dict()))
+    else:
+        table.drop_optimizer_state(first.kind)
+    step_all_rows(module, second)
+    rows = table.get(ALL_IDS)
+    for use_optimizer in (first.step, first.state_dict):
+        with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+            use_optimizer()
+    assert torch.equal(table.get(ALL_IDS), rows)
+    first.load_state_dict(saved)
+    first.step()
+    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+        second.step()
+
+
+@pytest.mark.parametrize("name", ["Adagrad", "SparseAdam"])
+def test_alternating_optimizers_that_load_their_states_match_torch(table, name):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer(name))
+        optimizers = [optimizer, model.make_optimizer(name, lr=0.2)]
+        states = [copy.deepcopy(optimizer.state_dict()) for _ in optimizers]
+        for index in (0, 1, 0, 1):
+            optimizers[index].load_state_dict(states[index])
+            run_steps(model, optimizers[index], step_count=index + 1)
+            states[index] = copy.deepcopy(optimizers[index].state_dict())
+
+    compare_with_local_model(table, train_model)
+
+
+@for_each_type
+def test_new_state_of_a_frozen_module_does_not_reset_only_the_step(table, optimizer_type):
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, optimizer := optimizer_type(module))
+    module.requires_grad_(False)
+    with pytest.raises(UnsupportedOperationError, match="state_dict has no"):
+        optimizer.load_state_dict(optimizer_type([module.weight]).state_dict())
+    assert optimizer.state[module.weight]["step"] == 1
+
+
+@for_each_type
+def test_state_dict_from_before_a_drop_raises(table, optimizer_type):
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, optimizer := optimizer_type(module))
+    saved, name = optimizer.state_dict(), optimizer.state_names[0]
+    table.drop_optimizer_state(optimizer.kind)
+    assert not optimizer.state[module.weight][name].any()
+    step_all_rows(module, optimizer)
+    assert optimizer.state_dict()["state"][0][name].all()
+    for use_state_dict in (optimizer.load_state_dict, copy.deepcopy):
+        with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
+            use_state_dict(saved)

@@ -1,0 +1,211 @@
+"""Ranks that train one table together write it together, or raise before any of them writes."""
+
+import copy
+import datetime
+import time
+from unittest import mock
+
+import pytest
+import torch
+from batchstore import UnsupportedOperationError
+from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD
+from support.local_cluster import wait_until
+from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
+from torch import distributed
+from torch.nn.parallel import DistributedDataParallel
+
+pytestmark = requires_torch_2
+
+
+def step_all_rows(model, optimizer):
+    optimizer.zero_grad()
+    model(ALL_IDS).sum().backward()
+    optimizer.step()
+
+
+def set_store_timeout(seconds):
+    distributed.distributed_c10d._get_default_store().set_timeout(datetime.timedelta(seconds=seconds))
+
+
+def check_load_on_one_rank(rank, table):
+    model = DistributedDataParallel(Embedding(table, freeze=False))
+    step_all_rows(model, optimizer := Adagrad(model, lr=1))
+    checkpoints = [(each, copy.deepcopy(each.state_dict())) for each in (model, optimizer)]
+    step_all_rows(model, optimizer)
+    rows = table.get(ALL_IDS)
+    for loading_rank, (owner, saved) in enumerate(checkpoints):
+        distributed.barrier()
+        if rank == loading_rank:
+            set_store_timeout(1)
+            with pytest.raises(UnsupportedOperationError, match="only some ranks write"):
+                owner.load_state_dict(saved)
+            set_store_timeout(300)
+    distributed.barrier()
+    assert torch.equal(model.module(ALL_IDS), rows)
+    assert (table.open_optimizer_state("adagrad").get(ALL_IDS) == 2).all()
+    distributed.barrier()
+    for owner, saved in checkpoints:
+        owner.load_state_dict(saved)
+    step_all_rows(model, optimizer)
+    assert torch.equal(table.get(ALL_IDS), rows)
+
+
+def check_different_loads(rank, table):
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, _optimizer := SparseSGD(module, lr=1, process_group=distributed.group.WORLD))
+    rows = torch.ones(100, 4)
+    rows[-1] = rank
+    distributed.barrier()
+    with pytest.raises(UnsupportedOperationError, match="different values"):
+        module.load_state_dict({"weight": rows})
+    assert module(ALL_IDS).eq(-1).all()
+
+
+def check_loads_in_different_orders(rank, table):
+    model = DistributedDataParallel(Embedding(table, freeze=False))
+    step_all_rows(model, optimizer := Adagrad(model))
+    entries = [model.module.state_dict()["weight"], optimizer.state[model.module.weight]["sum"]]
+    distributed.barrier()
+    for entry in entries[:: 1 - 2 * rank]:
+        entry.copy_(torch.full((100, 4), 3.0))
+    distributed.barrier()
+    assert all(entry.eq(3).all() for entry in entries)
+
+
+def check_load_before_a_second_wrapper(rank, table):
+    """Rank 0 loads after rank 1 has entered the second constructor."""
+    module, store = Embedding(table, freeze=False), distributed.distributed_c10d._get_default_store()
+    step_all_rows(model := DistributedDataParallel(module), optimizer := SparseSGD(module, lr=1))
+    distributed.barrier()
+    join_group = module.weight.join_group
+
+    def report_join(group):
+        join_group(group)
+        store.set(f"has_joined/{rank}", "1")
+
+    if rank == 0:
+        store.wait(["has_joined/1"])
+        module.load_state_dict({"weight": torch.full((100, 4), 5.0)})
+    with mock.patch.object(module.weight, "join_group", report_join):
+        model = DistributedDataParallel(module)
+    for _ in range(3):
+        step_all_rows(model, optimizer)
+    assert module(ALL_IDS).eq(2).all()
+
+
+def check_optimizer_load_on_one_rank(rank, table):
+    module = Embedding(table, freeze=False)
+    optimizer = SparseAdam(module)
+    distributed.barrier()
+    if rank == 0:
+        state = {"step": 300, "exp_avg": torch.zeros(100, 4), "exp_avg_sq": torch.zeros(100, 4)}
+        optimizer.load_state_dict(optimizer.state_dict() | {"state": {0: state}})
+    with pytest.raises(UnsupportedOperationError, match="optimizers differ"):
+        step_all_rows(DistributedDataParallel(module), optimizer)
+    assert not table.get(ALL_IDS).any()
+
+
+def delay_second_rank(rank, has_written):
+    """Rank 1 continues once rank 0 has written the table, or has begun to wait."""
+    store, sleep = distributed.distributed_c10d._get_default_store(), time.sleep
+    if rank == 0:
+        mock.patch.object(
+            time, "sleep", lambda seconds: (store.set("is_waiting", "1"), sleep(seconds))
+        ).start()
+    else:
+        wait_until(lambda: store.check(["is_waiting"]) or has_written(), "rank 0 waits or has written")
+
+
+def check_rooted_collective(rank, table):
+    """Of three ranks, the first finishes the gather without the second."""
+    module = Embedding(table, freeze=False)
+    if rank < 2:
+        delay_second_rank(rank, lambda: table.get(ALL_IDS).all())
+    output = module(ALL_IDS).detach()
+    distributed.gather(output, [torch.empty_like(output) for _ in range(3)] if rank == 2 else None, dst=2)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert not output.any()
+    assert module(ALL_IDS).eq(1).all()
+
+
+def test_load_after_a_gather_waits_for_all_ranks(create_table, tmp_path):
+    run_ranks(tmp_path, check_rooted_collective, create_table(), rank_count=3)
+
+
+def check_unfinished_collective(rank, table):
+    entry = Embedding(table, freeze=False).state_dict()["weight"]
+    delay_second_rank(rank, lambda: table.get(ALL_IDS).all())
+    rows = entry + 1
+    work = distributed.all_reduce(torch.ones(1), async_op=True)
+    entry.copy_(rows)
+    work.wait()
+    distributed.barrier()
+    assert table.get(ALL_IDS).eq(1).all()
+
+
+def check_mixed_initial_rows(rank, table):
+    """The put of rank 1 is the last for row 0, but not for the last row."""
+    module, rows = Embedding(table, freeze=False), torch.ones(100, 4)
+    rows[0] += rank
+    for writing_rank in range(2):
+        if rank == writing_rank:
+            module.load_state_dict({"weight": rows})
+        distributed.barrier()
+    _model = DistributedDataParallel(module)
+    if rank == 0:
+        with pytest.raises(UnsupportedOperationError, match="another rank has overwritten"):
+            module(ALL_IDS)
+
+
+def check_late_in_place_writes(rank, table):
+    module = Embedding(table, freeze=False)
+    step_all_rows(model := DistributedDataParallel(module), optimizer := SparseAdam(module))
+    prefetched = module.prefetch([3])
+    distributed.barrier()
+    delay_second_rank(rank, lambda: not table.get(3).any())
+    module.state_dict()["weight"][3].zero_()
+    optimizer.state[module.weight]["exp_avg"][3].zero_()
+    distributed.barrier()
+    assert not model(prefetched).any()
+    assert not copy.deepcopy(optimizer.state_dict())["state"][0]["row_step"][3]
+
+
+def check_load_during_a_save(rank, table):
+    """Like safetensors, rank 1 saves through the storage."""
+    model = DistributedDataParallel(module := Embedding(table, freeze=False))
+    step_all_rows(model, SparseSGD(module, lr=1))
+    distributed.barrier()
+    delay_second_rank(rank, lambda: table.get(ALL_IDS).eq(5).all())
+    if rank == 1:
+        assert torch.empty(0).set_(module.state_dict()["weight"].untyped_storage()).eq(-1).all()
+    module.load_state_dict({"weight": torch.full((100, 4), 5.0)})
+
+
+def check_state_broadcast(rank, table):
+    """Lightning makes this call in validate, test and predict."""
+    from torch.distributed.utils import _sync_module_states
+
+    model = torch.nn.Sequential(Embedding(table), Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    torch.nn.init.constant_(model[2].bias, rank + 1)
+    _sync_module_states(model, distributed.group.WORLD, 2**20, src=0, params_and_buffers_to_ignore=set())
+    assert model[2].bias == 1
+    assert not table.get_versioned(ALL_IDS).written.any()
+
+
+@pytest.mark.parametrize(
+    "check_rank",
+    [
+        check_load_on_one_rank,
+        check_different_loads,
+        check_loads_in_different_orders,
+        check_load_before_a_second_wrapper,
+        check_optimizer_load_on_one_rank,
+        check_unfinished_collective,
+        check_mixed_initial_rows,
+        check_late_in_place_writes,
+        check_load_during_a_save,
+        check_state_broadcast,
+    ],
+)
+def test_two_ranks(create_table, tmp_path, check_rank):
+    run_ranks(tmp_path, check_rank, create_table())
