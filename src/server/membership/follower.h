@@ -72,7 +72,7 @@ class Follower {
   Scrubber scrubber_{context_, replica_, gate_, status_, symbols_, repairs_};
   ImportReceiver imports_{context_, replica_};
   DigestComparison comparison_{context_, replica_, links_};
-  CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_};
+  CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_, *peer_reader_};
   PeerProber prober_{context_};
   LeaderMonitor monitor_{context_.environment, replica_};
   // The previous process may have granted a lease just before it ended.

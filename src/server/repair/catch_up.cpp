@@ -5,13 +5,14 @@
 namespace batchstore {
 
 CatchUp::CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison,
-                 RepairQueue& repairs, Repairer& repairer, const ImportReceiver& imports)
+                 RepairQueue& repairs, Repairer& repairer, const ImportReceiver& imports, PeerReader& peer_reader)
     : context_(context),
       replica_(replica),
       comparison_(comparison),
       repairs_(repairs),
       imports_(imports),
       timer_(context.environment.runtime.create_timer([this] { advance_scan(); })),
+      peer_copies_(context, comparison, repairs, peer_reader, [this] { timer_->set_deadline({}); }),
       durable_epoch_(context.state.get_caught_up_epoch()) {
   repairer.on_progress = [this] { handle_repair_progress(); };
 }
@@ -45,6 +46,9 @@ void CatchUp::advance_scan() {
   if (!context_.session.is_following() || !has_stable_index || comparison_.is_running()) return;
   if (!scan_) begin_scan();
   erase_replaced_stores();
+  // The remaining space is for the symbols that writes need until the check has passed.
+  const bool awaits_check = replica_.get_store().has_other_stores() && peer_copies_.is_advancing();
+  if (awaits_check || comparison_.is_running()) return;
   if (!scan_ || has_repair_backlog()) return;
   for (; scan_->table_index < scan_->tables.size(); ++scan_->table_index) {
     if (const TableEntry* table = context_.state.get_tables().find_table(scan_->tables[scan_->table_index])) {
@@ -103,13 +107,17 @@ void CatchUp::sync_imported_symbols() {
 }
 
 // A damaged store is deleted once this server's rebuilt symbols are durable. If the disk cannot hold both, it
-// is deleted once peers have shown that they hold the symbols.
+// is deleted once the missing symbols have been decoded from peers, which are still readable.
 void CatchUp::erase_replaced_stores() {
   SymbolStore& store = replica_.get_store();
   if (!store.has_other_stores()) return;
   const bool is_rebuilt = !scan_ && context_.session.is_serving() && repairs_.count_pending_repairs() == 0;
   const StoreSpace space = store.get_space();
-  if (!is_rebuilt && !(has_recovery_sets_ && (space.writable_bytes == 0 || space.needs_pause()))) return;
+  const bool lacks_space = space.writable_bytes == 0 || space.needs_pause();
+  if (!is_rebuilt) {
+    if (space.is_low || lacks_space || peer_copies_.is_advancing()) peer_copies_.advance_check();
+    if (!lacks_space || !peer_copies_.has_passed() || !comparison_.has_recovery_sets()) return;
+  }
   BATCHSTORE_PROBE("catch_up.replaced_store_erased");
   spdlog::info("deleting the files of the replaced store, because {}",
                is_rebuilt ? "this server is in sync" : "the rebuild needs their space");
@@ -120,7 +128,6 @@ void CatchUp::list_buckets(const TableEntry& table) {
   comparison_.start(table, {&scan_->next_bucket, 1}, DigestKind::kUsedBuckets,
                     [this](std::vector<uint64_t> buckets) {
                       if (buckets.empty()) return retry_later();
-                      has_recovery_sets_ = true;
                       scan_->next_bucket = buckets.back();
                       buckets.pop_back();
                       scan_->listed_buckets = std::move(buckets);
@@ -146,13 +153,9 @@ void CatchUp::compare_stripes(const TableEntry& table) {
   const std::vector<uint64_t> buckets(first, first + count);
   comparison_.start(
       table, buckets, DigestKind::kTags,
-      [this, buckets, id = table.spec.id, bucket_stripes = table.placement.get_bucket_stripes(),
-       stripe_count = table.placement.get_stripe_count()](const std::vector<uint64_t>& differences) {
+      [this, buckets, id = table.spec.id, placement = table.placement](const std::vector<uint64_t>& differences) {
         if (differences.empty()) return retry_later();
-        for (size_t index = 0; index < differences.size(); ++index) {
-          const StripeId stripe = buckets[index / bucket_stripes] * bucket_stripes + index % bucket_stripes;
-          if (differences[index] != 0 && stripe < stripe_count) repairs_.request_repair({id, stripe});
-        }
+        for (const StripeId stripe : list_differing_stripes(placement, buckets, differences)) repairs_.request_repair({id, stripe});
         for (size_t index = 0; index < buckets.size(); ++index) scan_->differing_buckets.pop_front();
         advance_scan();
       });

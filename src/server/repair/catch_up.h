@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "server/repair/digest_comparison.h"
+#include "server/repair/peer_copy_check.h"
 #include "server/repair/repairer.h"
 #include "server/state/replica.h"
 #include "server/write/import_receiver.h"
@@ -16,7 +17,7 @@ namespace batchstore {
 class CatchUp {
  public:
   CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison, RepairQueue& repairs,
-          Repairer& repairer, const ImportReceiver& imports);
+          Repairer& repairer, const ImportReceiver& imports, PeerReader& peer_reader);
 
   // Takes the next step, if there is one.
   void advance_scan();
@@ -59,9 +60,9 @@ class CatchUp {
   RepairQueue& repairs_;
   const ImportReceiver& imports_;
   std::unique_ptr<Timer> timer_;
+  PeerCopyCheck peer_copies_;
   std::optional<Scan> scan_;
   Epoch durable_epoch_ = 0;
-  bool has_recovery_sets_ = false;  // A comparison with peers has succeeded.
   size_t import_sync_count_ = 0;
   size_t unsynced_repair_count_ = 0;  // Batches outside a scan.
 };

@@ -4,6 +4,16 @@
 
 namespace batchstore {
 
+std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets, std::span<const uint64_t> differences) {
+  const uint32_t bucket_stripes = placement.get_bucket_stripes();
+  std::vector<StripeId> stripes;
+  for (size_t index = 0; index < differences.size(); ++index) {
+    const StripeId stripe = buckets[index / bucket_stripes] * bucket_stripes + index % bucket_stripes;
+    if (differences[index] != 0 && stripe < placement.get_stripe_count()) stripes.push_back(stripe);
+  }
+  return stripes;
+}
+
 DigestComparison::DigestComparison(const ServerContext& context, Replica& replica, PeerLinks& links)
     : context_(context),
       replica_(replica),
@@ -43,15 +53,22 @@ void DigestComparison::start(const TableEntry& table, std::span<const uint64_t> 
                   });
 }
 
-std::optional<PositionSet> DigestComparison::find_recovery_set(Pattern pattern) const {
+std::optional<PositionSet> DigestComparison::find_recovery_set(Pattern pattern, PositionSet down) const {
   const Layout& layout = *context_.environment.layout;
   const Position own_position = context_.state.get_position();
-  PositionSet down = avoided_;
   for (size_t position = 0; position < layout.get_parameters().position_count; ++position) {
     if (position == own_position || !context_.session.get_readable().contains(position))
       down.insert(position);
   }
   return layout.find_recovery_set({pattern, own_position}, down);
+}
+
+bool DigestComparison::has_recovery_sets() const {
+  const Layout& layout = *context_.environment.layout;
+  for (Pattern pattern = 0; pattern < layout.get_parameters().pattern_count; ++pattern) {
+    if (!layout.get_symbol_slots(pattern, context_.state.get_position()).empty() && !find_recovery_set(pattern, {})) return false;
+  }
+  return true;
 }
 
 // A bucket that is empty on every server of one recovery set has only zero symbols at this position.
@@ -61,7 +78,7 @@ bool DigestComparison::assign_all_patterns() {
   awaited_[own_position] = {0};
   for (Pattern pattern = 0; pattern < layout.get_parameters().pattern_count; ++pattern) {
     if (layout.get_symbol_slots(pattern, own_position).empty()) continue;
-    const std::optional<PositionSet> peers = find_recovery_set(pattern);
+    const std::optional<PositionSet> peers = find_recovery_set(pattern, avoided_);
     if (!peers) return false;
     for (const Position peer : *peers) awaited_[peer] = {0};
   }
@@ -76,7 +93,7 @@ bool DigestComparison::assign_buckets(const TableEntry& table, std::span<const u
     if (!peers || layout.get_parameters().is_replicated) {
       const Pattern pattern =
           table.placement.get_pattern(buckets[index] * table.placement.get_bucket_stripes());
-      peers = find_recovery_set(pattern);
+      peers = find_recovery_set(pattern, avoided_);
       if (!peers) return false;
     }
     for (const Position peer : *peers) awaited_[peer].push_back(index);

@@ -10,6 +10,9 @@
 
 namespace batchstore {
 
+// `differences` is the result of a comparison of `buckets` with DigestKind::kTags.
+std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets, std::span<const uint64_t> differences);
+
 class DigestComparison {
  public:
   // Receives one element per bucket, or per stripe of each bucket, that is nonzero where this server differs.
@@ -24,13 +27,15 @@ class DigestComparison {
              ResultCallback on_result);
   void cancel();
   bool is_running() const { return on_result_ != nullptr; }
+  // Returns whether the readable peers include a recovery set for each symbol of this server.
+  bool has_recovery_sets() const;
 
   void handle_reply(Position peer, const DigestReply& reply);
 
  private:
   bool assign_buckets(const TableEntry& table, std::span<const uint64_t> buckets);
   bool assign_all_patterns();
-  std::optional<PositionSet> find_recovery_set(Pattern pattern) const;
+  std::optional<PositionSet> find_recovery_set(Pattern pattern, PositionSet down) const;
   void add_values(Position source, std::span<const uint64_t> values);
   void merge_bucket_list(std::span<const uint64_t> buckets);
   void finish();

@@ -3,13 +3,6 @@
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
-namespace {
-
-// The leader admits a batch only if all its reads fit into idle rounds, so large ones leave those unused.
-constexpr size_t kBatchStripeCount = 16;
-constexpr size_t kMaxBatchCount = 16;
-
-}  // namespace
 
 Repairer::Repairer(const ServerContext& context, Replica& replica, RepairQueue& repairs,
                    SnapshotSymbols& snapshots, PeerReader& peer_reader, ServerStatus& status)

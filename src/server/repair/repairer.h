@@ -13,6 +13,10 @@ namespace batchstore {
 
 class Repairer {
  public:
+  // The leader admits a batch only if all its reads fit into idle rounds, so large ones leave those unused.
+  static constexpr size_t kBatchStripeCount = 16;
+  static constexpr size_t kMaxBatchCount = 16;
+
   Repairer(const ServerContext& context, Replica& replica, RepairQueue& repairs, SnapshotSymbols& snapshots,
            PeerReader& peer_reader, ServerStatus& status);
 

@@ -2,12 +2,22 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/snapshot_scenario.h"
 #include "support/simulated_directory.h"
 
 namespace batchstore::simulation {
 namespace {
+
+  // Stops the server, and changes its files.
+  void edit_disk(ServerNode& server,
+                        absl::FunctionRef<void(SimulatedDirectory::Entries&)> edit_entries) {
+    server.crash();
+    auto directory = std::make_shared<SimulatedDirectory>(server.get_disk().take_snapshot()->copy_durably());
+    edit_entries(directory->entries);
+    server.get_disk().restore_snapshot(directory);
+  }
 
 class DamagedStore : public Scenario {
  protected:
@@ -21,15 +31,6 @@ class DamagedStore : public Scenario {
     ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids_)), ErrorCode::kOk);
     ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
     run_for(15s);  // An idle store compacts its log.
-  }
-
-  // Stops the server, and changes its files.
-  static void edit_disk(ServerNode& server,
-                        absl::FunctionRef<void(SimulatedDirectory::Entries&)> edit_entries) {
-    server.crash();
-    auto directory = std::make_shared<SimulatedDirectory>(server.get_disk().take_snapshot()->copy_durably());
-    edit_entries(directory->entries);
-    server.get_disk().restore_snapshot(directory);
   }
 
   void rename_file_on_all_servers(const std::string& old_name, const std::string& new_name) {
@@ -91,14 +92,72 @@ TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {
     server.start();
     wait_until([&] { return server.get_status().pending_repairs > 0; });
     run_for(3s);
-    EXPECT_EQ(disk.list_files("checkpoint").size(), has_space ? 2 : 1);
+    EXPECT_EQ(disk.list_files("checkpoint").size(), 2);
     cluster_->set_frame_hook(nullptr);
+    wait_until([&] { return get_probe_count("catch_up.replaced_store_erased") == (has_space ? 1 : 2); });
+    EXPECT_EQ(server.get_status().symbols_repaired >= ids_.size() / 3, has_space);
     disk.get_behavior() = {};
     ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
     run_for(1s);
     EXPECT_THAT(disk.list_files("checkpoint"), testing::ElementsAre("checkpoint.store1"));
   }
 }
+
+TEST_F(DamagedStore, IsReplacedOnALowDiskWhileWritesContinue) {
+  ServerNode& server = cluster_->servers[0];
+  SimulatedDisk& disk = server.get_disk();
+  edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
+  disk.get_behavior().capacity_bytes = disk.get_allocated_bytes() + (1200U << 10U);
+  server.start();
+  EXPECT_LT(measure_slowest_write(20ms, 10s), 500ms);
+  EXPECT_EQ(get_probe_count("catch_up.peer_copies_checked"), 1);
+  EXPECT_THAT(disk.list_files("checkpoint"), testing::ElementsAre("checkpoint.store1"));
+  EXPECT_TRUE(server.get_status().is_serving);
+  disk.get_behavior() = {};
+}
+
+// The parameter says whether the symbol is a snapshot's.
+class LastCopyInDamagedStore : public SnapshotScenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(LastCopyInDamagedStore, IsKeptAlthoughTheRebuildNeedsItsSpace) {
+  start_cluster({.code = "replica3"});
+  create_source({.row_count = 1, .dimension = 256});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec table = GetParam() ? create_snapshot("first") : source_;
+  if (GetParam()) {
+    ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  }
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);
+  for (ServerNode& server : cluster_->servers) {
+    server.crash();
+    server.start();  // Empties the log, whose replay could repair the damage.
+  }
+  ServerNode& damaged_server = cluster_->servers[0];
+  edit_disk(damaged_server, [](auto& entries) { entries["moved"] = entries.extract("log-0").mapped(); });
+  // The peers' index pages stay intact, so that they answer comparisons.
+  for (ServerNode& peer : cluster_->servers | std::views::drop(1)) {
+    edit_disk(peer, [](auto& entries) {
+      for (const auto& [name, inode] : entries) {
+        std::array<float, 2> elements{};
+        inode->read(128, std::as_writable_bytes(std::span(elements)));
+        if (name.starts_with("symbols-") && elements[0] == 1) inode->corrupt_range(128, Buffer(4));
+      }
+    });
+  }
+  SimulatedDisk& disk = damaged_server.get_disk();
+  disk.get_behavior().capacity_bytes = disk.get_allocated_bytes();
+  std::ranges::for_each(cluster_->servers, &Node::start);
+  run_for(30s);
+  EXPECT_GT(get_probe_count("server.corrupt_symbol_read"), 0);
+  EXPECT_EQ(get_probe_count("catch_up.replaced_store_erased"), 0);
+  edit_disk(damaged_server, [](auto& entries) { entries["log-0"] = entries.extract("moved").mapped(); });
+  disk.get_behavior() = {};
+  damaged_server.start();
+  EXPECT_THAT(read_values(table), testing::Each(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(TableOrSnapshot, LastCopyInDamagedStore, testing::Bool());
 
 TEST_F(Scenario, RejoinCostIsIndependentOfTheDeclaredTableSize) {
   constexpr int64_t kRowCount = int64_t{1} << 36U;
