@@ -14,5 +14,8 @@ restore is durable, because it may hold the table's only current symbols.
 now move to the head of the write queue if they find no space. Meanwhile the write buffer serves the slots, and the log writes nothing, so a crash finds the old
 checkpoint and log. To the protocol this is a running server whose log lacks space. The slots take memory, at most as much as the log.
 
-**Tests.** `StalledDisk.ADropFreesDisksWhoseReservesAreExhausted`, `FullDiskOpenTest.*`, `ExhaustedDisks.RestartedServersServeLookups` and
+Two gaps remained, which an independent tester (a model) found by reading, and store tests reproduced. The open failed if a deferred write of the checkpoint needed space; such a
+write now stays deferred. And each second added a save of the scrub positions to the waiting write queue; now one save is queued at a time.
+
+**Tests.** `DeviceErrorTest.AStoreWithDeferredWritesOpensWithoutDiskSpace`, `StalledDisk.ADropFreesDisksWhoseReservesAreExhausted`, `FullDiskOpenTest.*`, `ExhaustedDisks.RestartedServersServeLookups` and
 `test_server_starts_without_any_disk_space`.

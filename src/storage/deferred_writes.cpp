@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/check.h"
 #include "common/errors.h"
 #include "storage/file_names.h"
 #include "storage/unreadable_blocks.h"
@@ -76,17 +77,22 @@ absl::Status DeferredWrites::write_range(File& file, const FileLocation& locatio
                      block_location.offset,
                      directory_.get_full_name(get_segment_name(start.segment.first, start.segment.second)));
       }
-      edit_block(block_location, [&](Block& block) {
-        const size_t first_index = start.offset % kBlockBytes;
-        std::ranges::copy(part, MutableBytes(block.bytes).subspan(first_index).begin());
-        for (size_t index = 0; index < part.size(); ++index) block.is_deferred.set(first_index + index);
-      });
+      defer_range(start, part);
       BATCHSTORE_RETURN_IF_ERROR(flush_block(file, block_location, write_file).status());
     }
     start = start + part.size();
     data = data.subspan(part.size());
   }
   return absl::OkStatus();
+}
+
+void DeferredWrites::defer_range(const FileLocation& location, Bytes data) {
+  BATCHSTORE_CHECK(count_bytes_in_block(location, data.size()) == data.size());
+  edit_block(locate_block(location), [&](Block& block) {
+    const size_t first_index = location.offset % kBlockBytes;
+    std::ranges::copy(data, MutableBytes(block.bytes).subspan(first_index).begin());
+    for (size_t index = 0; index < data.size(); ++index) block.is_deferred.set(first_index + index);
+  });
 }
 
 absl::Status DeferredWrites::set_block_source(const FileLocation& block_location,

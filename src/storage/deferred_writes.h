@@ -29,6 +29,8 @@ class DeferredWrites {
   // These may block, and only one of them may run at a time.
   // Writes or defers `data`. Fails like read_and_confirm_errors if too many blocks are unreadable.
   absl::Status write_range(File& file, const FileLocation& location, Bytes data, FileWriter write_file);
+  // Defers `data`, which is within one block, without any access to the disk.
+  void defer_range(const FileLocation& location, Bytes data);
   // Takes a block's content from `source`, a deleted file that could not be read there while it was copied.
   absl::Status set_block_source(const FileLocation& block_location, std::shared_ptr<File> source);
   // Returns the blocks round-robin.

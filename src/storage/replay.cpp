@@ -126,8 +126,8 @@ class Replayer {
       if (!write->record.empty()) replay_record_(write->record);
     } else if (const auto* deferred = std::get_if<DeferredWriteEntry>(&entry)) {
       if (symbol_files_ != nullptr)
-        return symbol_files_->write_range({{deferred->instance, deferred->segment}, deferred->offset},
-                                          deferred->content);
+        return symbol_files_->replay_deferred_write(
+            {{deferred->instance, deferred->segment}, deferred->offset}, deferred->content);
     } else if (const auto* required = std::get_if<RequireCheckpointEntry>(&entry)) {
       if (required->generation > checkpoint_generation_ &&
           required->generation != kExtensionMarker.generation) {

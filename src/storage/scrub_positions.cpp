@@ -35,6 +35,8 @@ void ScrubPositions::set_position(TableId table, StripeId stripe) {
 
 void ScrubPositions::save_positions() {
   next_save_time_ = store_.runtime.get_time() + kScrubPositionSaveInterval;
+  // The write queue may wait for space indefinitely.
+  if (std::exchange(is_saving_, true)) return save_timer_->set_deadline(next_save_time_);
   absl::erase_if(positions_,
                  [&](const auto& entry) { return store_.index.find_table(entry.first) == nullptr; });
   Buffer content;
@@ -47,7 +49,7 @@ void ScrubPositions::save_positions() {
         if (file.ok() && (*file)->write(0, content).ok()) (*file)->truncate(content.size()).IgnoreError();
         return absl::OkStatus();
       },
-      [] {});
+      [this] { is_saving_ = false; });
 }
 
 }  // namespace batchstore::storage

@@ -21,6 +21,7 @@ class ScrubPositions {
   const StoreParts store_;
   absl::btree_map<TableId, StripeId> positions_;
   Duration next_save_time_{};
+  bool is_saving_ = false;
   std::unique_ptr<Timer> save_timer_;
 };
 

@@ -84,6 +84,12 @@ absl::Status SymbolFiles::write_logged_batch(const LoggedBatch& batch) {
   return absl::OkStatus();
 }
 
+absl::Status SymbolFiles::replay_deferred_write(const FileLocation& location, Bytes data) {
+  if (absl::Status status = write_range(location, data); !absl::IsResourceExhausted(status)) return status;
+  deferred_writes_.defer_range(location, data);
+  return absl::OkStatus();
+}
+
 absl::Status SymbolFiles::write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs) {
   for (const auto& run : runs) {
     BATCHSTORE_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_write(run->slot_location.segment));

@@ -38,6 +38,8 @@ class SymbolFiles {
   absl::Status write_range(const FileLocation& location, Bytes data) {
     return write_extents({{location, data}});
   }
+  // Writes bytes that a checkpoint lists as deferred. If the disk is full, they stay deferred.
+  absl::Status replay_deferred_write(const FileLocation& location, Bytes data);
   // Fails with ResourceExhausted if the disk is full, and leaves the reserve to other writes.
   absl::Status write_imported_runs(std::span<const std::shared_ptr<SlotRun>> runs);
   // Writes a range back as the page cache has it. Does nothing if it is unreadable.

@@ -5,7 +5,8 @@
 namespace batchstore {
 
 CatchUp::CatchUp(const ServerContext& context, Replica& replica, DigestComparison& comparison,
-                 RepairQueue& repairs, Repairer& repairer, const ImportReceiver& imports, PeerReader& peer_reader)
+                 RepairQueue& repairs, Repairer& repairer, const ImportReceiver& imports,
+                 PeerReader& peer_reader)
     : context_(context),
       replica_(replica),
       comparison_(comparison),
@@ -151,14 +152,16 @@ void CatchUp::compare_stripes(const TableEntry& table) {
   const auto first = scan_->differing_buckets.begin();
   const auto count = static_cast<ptrdiff_t>(std::min(scan_->differing_buckets.size(), kMaxTagBuckets));
   const std::vector<uint64_t> buckets(first, first + count);
-  comparison_.start(
-      table, buckets, DigestKind::kTags,
-      [this, buckets, id = table.spec.id, placement = table.placement](const std::vector<uint64_t>& differences) {
-        if (differences.empty()) return retry_later();
-        for (const StripeId stripe : list_differing_stripes(placement, buckets, differences)) repairs_.request_repair({id, stripe});
-        for (size_t index = 0; index < buckets.size(); ++index) scan_->differing_buckets.pop_front();
-        advance_scan();
-      });
+  comparison_.start(table, buckets, DigestKind::kTags,
+                    [this, buckets, id = table.spec.id,
+                     placement = table.placement](const std::vector<uint64_t>& differences) {
+                      if (differences.empty()) return retry_later();
+                      for (const StripeId stripe : list_differing_stripes(placement, buckets, differences))
+                        repairs_.request_repair({id, stripe});
+                      for (size_t index = 0; index < buckets.size(); ++index)
+                        scan_->differing_buckets.pop_front();
+                      advance_scan();
+                    });
 }
 
 void CatchUp::retry_later() {

@@ -4,7 +4,8 @@
 
 namespace batchstore {
 
-std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets, std::span<const uint64_t> differences) {
+std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets,
+                                             std::span<const uint64_t> differences) {
   const uint32_t bucket_stripes = placement.get_bucket_stripes();
   std::vector<StripeId> stripes;
   for (size_t index = 0; index < differences.size(); ++index) {
@@ -66,7 +67,9 @@ std::optional<PositionSet> DigestComparison::find_recovery_set(Pattern pattern, 
 bool DigestComparison::has_recovery_sets() const {
   const Layout& layout = *context_.environment.layout;
   for (Pattern pattern = 0; pattern < layout.get_parameters().pattern_count; ++pattern) {
-    if (!layout.get_symbol_slots(pattern, context_.state.get_position()).empty() && !find_recovery_set(pattern, {})) return false;
+    if (!layout.get_symbol_slots(pattern, context_.state.get_position()).empty() &&
+        !find_recovery_set(pattern, {}))
+      return false;
   }
   return true;
 }

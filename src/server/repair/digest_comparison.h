@@ -11,7 +11,8 @@
 namespace batchstore {
 
 // `differences` is the result of a comparison of `buckets` with DigestKind::kTags.
-std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets, std::span<const uint64_t> differences);
+std::vector<StripeId> list_differing_stripes(const Placement& placement, std::span<const uint64_t> buckets,
+                                             std::span<const uint64_t> differences);
 
 class DigestComparison {
  public:

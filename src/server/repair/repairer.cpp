@@ -80,6 +80,9 @@ void Repairer::start_decode(BatchIterator batch) {
   }
   if (batch->remaining.empty()) return finish_batch(batch);
   batch->decoded_stripes.assign(batch->remaining.begin(), batch->remaining.end());
+  const auto needs_decode = [&](StripeId stripe) { return repairs_.needs_decode({batch->table, stripe}); };
+  if (prefers_own_disk_ && std::ranges::none_of(batch->remaining, needs_decode))
+    return finish_from_own_disk(batch);
   batch->call = peer_reader_.decode_symbols(
       table->spec, context_.state.get_position(), batch->decoded_stripes,
       context_.get_time() + 2 * context_.get_timing().get_settle_timeout(),
@@ -101,7 +104,9 @@ void Repairer::finish_from_own_disk(BatchIterator batch) {
     ++batch->own_read_count;
     snapshots_.rewrite_symbol({batch->table, stripe}, [this, batch, stripe](bool is_intact) {
       if (is_intact) batch->remaining.erase(stripe);
-      if (--batch->own_read_count == 0) finish_batch(batch);
+      if (--batch->own_read_count != 0) return;
+      prefers_own_disk_ = batch->remaining.empty();
+      finish_batch(batch);
     });
   }
   if (batch->own_read_count == 0) return finish_batch(batch);
@@ -142,6 +147,7 @@ void Repairer::finish_batch(BatchIterator batch) {
     resume_time_ = context_.get_time() + context_.get_timing().heartbeat_interval;
   request_lost_tags(*batch);
   batches_.erase(batch);
+  if (repairs_.get_table_count() == 0) prefers_own_disk_ = false;
   timer_->set_deadline(resume_time_);
   if (on_progress) on_progress();
 }

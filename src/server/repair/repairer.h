@@ -64,6 +64,9 @@ class Repairer {
   std::unique_ptr<Timer> timer_;
   std::list<Batch> batches_;
   Duration resume_time_{};
+  // Set while this server's disk supplies whole batches after a failed decode. Further decodes would probably
+  // time out too.
+  bool prefers_own_disk_ = false;
   CommitIndex newest_read_index_ = 0;
 };
 

@@ -10,14 +10,13 @@
 namespace batchstore::simulation {
 namespace {
 
-  // Stops the server, and changes its files.
-  void edit_disk(ServerNode& server,
-                        absl::FunctionRef<void(SimulatedDirectory::Entries&)> edit_entries) {
-    server.crash();
-    auto directory = std::make_shared<SimulatedDirectory>(server.get_disk().take_snapshot()->copy_durably());
-    edit_entries(directory->entries);
-    server.get_disk().restore_snapshot(directory);
-  }
+// Stops the server, and changes its files.
+void edit_disk(ServerNode& server, absl::FunctionRef<void(SimulatedDirectory::Entries&)> edit_entries) {
+  server.crash();
+  auto directory = std::make_shared<SimulatedDirectory>(server.get_disk().take_snapshot()->copy_durably());
+  edit_entries(directory->entries);
+  server.get_disk().restore_snapshot(directory);
+}
 
 class DamagedStore : public Scenario {
  protected:

@@ -49,6 +49,21 @@ TEST_F(ReadError, RepairsOnAllServersKeepTheSymbolsThatASnapshotShares) {
   EXPECT_THAT(read_values(snapshot), testing::Each(1));
 }
 
+TEST_F(ReadError, AServerWithoutPeersRecoversAtTheSpeedOfItsDisk) {
+  start_cluster({.code = "replica1", .layout_server_count = 1});
+  create_source({.row_count = 3000, .dimension = 4});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  fold_and_restart();
+  const ServerNode& server = cluster_->servers[0];
+  set_read_error_probability(1);
+  start_put({0}, 1);
+  wait_until([&] { return server.get_status().pending_repairs >= 2000; });
+  set_read_error_probability(0);
+  run_for(2 * cluster_->config.timing.get_settle_timeout() + 2s);
+  EXPECT_EQ(server.get_status().pending_repairs, 0);
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+}
+
 TEST_F(ReadError, FoldsOnAllServersKeepTheSymbolsOfAnUnreadableIndexPage) {
   start_cluster({});
   create_source({.row_count = 3000, .dimension = 4});

@@ -92,6 +92,23 @@ TEST_F(DeviceErrorTest, WritesAndReplaysKeepTheOtherSymbolsOfAnUnreadableBlock) 
   }
 }
 
+TEST_F(DeviceErrorTest, AStoreWithDeferredWritesOpensWithoutDiskSpace) {
+  const std::string name = write_packed_symbols(40);
+  disk.make_block_unreadable(name, 0);
+  write_symbol(kPackedShape, 1, 100);
+  ASSERT_TRUE(sync_store());
+  ASSERT_EQ(reopen_store(), absl::OkStatus());  // Moves the write from the log to the checkpoint.
+  write_file(name, 0, Buffer(kBlockBytes));     // A hole, as in the copy of a deleted file.
+  disk.get_behavior().capacity_bytes = 0;
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kPackedShape, 1), 100U);
+  disk.get_behavior() = {};
+  wait_until_idle();
+  disk.lose_power();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(read_symbol(kPackedShape, 1), 100U);
+}
+
 TEST_F(DeviceErrorTest, AMergedWriteKeepsTheDeferredBytesInItsGap) {
   const std::string name = write_packed_symbols(40);
   disk.get_behavior().cache_miss_probability = 0;

@@ -35,6 +35,20 @@ TEST_F(FullDiskOpenTest, ReadsWorkAndSyncsWaitForSpace) {
   EXPECT_EQ(read_symbol(kShape, 8), 8U);
 }
 
+TEST_F(FullDiskOpenTest, SavesOfTheScrubPositionDoNotAccumulate) {
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  for (StripeId stripe = 1; stripe <= 200; ++stripe, events.run_for(kScrubPositionSaveInterval))
+    store->set_scrub_position(kShape.id, stripe);
+  uint64_t operation_count = 0;
+  disk.set_operation_hook([&] { ++operation_count; });
+  disk.get_behavior() = {};
+  wait_until_idle();
+  disk.set_operation_hook(nullptr);
+  EXPECT_LT(operation_count, 200U);
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  EXPECT_EQ(store->find_scrub_position(kShape.id), 200U);
+}
+
 TEST_F(FullDiskOpenTest, APowerLossAtAnyOperationLosesNothing) {
   const DiskSnapshot snapshot = disk.take_snapshot();
   options.checkpoint_log_bytes = 16;  // A checkpoint starts before the open is complete.
