@@ -13,7 +13,8 @@ After 10 s without progress the catch-up continues, so an undecodable snapshot d
 
 Never deleting early would have been simpler, but any damaged store on a disk that is over half full would then need an operator.
 
-**Cost.** On a low disk the rest of a rebuild is decoded twice, and once more for each snapshot. If a symbol cannot be decoded and both stores do not fit, the server stays out of sync
+**Cost.** On a low disk the rest of a rebuild is decoded twice, and once more for each snapshot. A store of 100 MB with one snapshot on a disk of 150 MB took 10.3 s instead of 4.3 s, in one run each,
+and concurrent writes took at most 0.2 s in both. If a symbol cannot be decoded and both stores do not fit, the server stays out of sync
 until space is freed or that table or snapshot is dropped.
 
 **Limit.** Peers that lose a symbol between the check and its repair still lose it. Only a disk that holds both stores avoids that.
