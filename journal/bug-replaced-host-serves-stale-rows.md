@@ -12,12 +12,14 @@ the newest view from the servers, and refuses if the silent members, those on ot
 Only the operator can know that such a host is dead, and states it with `--confirm-stopped`. A host that boots again is harmless, since
 its coordinator starts as a standby; see [the next bug](bug-replaced-coordinator-leads.md).
 
-At first, the check saw only the moment of the edit, and a repetition skipped it. A server that was cut off afterwards could complete the old majority. Now the command restarts the
-coordinators first, and starts the moved servers only when every quorum has a server whose view has the new `address_revision`. `tests/model/addresses.pml` checks that rule, and so does
-`test_moved_servers_start_only_after_the_earlier_quorums_are_fenced`.
+That check sees only one moment. A server that is cut off afterwards can complete the old majority, while the new leader counts the moved server's fence. So the rule is in the leader: the command marks the
+moved servers with `replacement_revision`, and `TermQuorum` deposes the predecessor only if the marked and the unfenced positions together are no quorum. A leader that has opened its term stores its
+address revision in the view, which ends the marks' effect. The command then deletes them, because 0.5.0 refuses the key, and a cold copy from before two replacements would otherwise get no leader.
+`tests/model/addresses.pml` checks the rule.
 
-**Limit.** Only the first check applies if the operator starts the moved servers, or if exactly half of a group is silent, since it then has no leader without them.
+**Failed attempt.** The command started the moved servers only after a leader with the new addresses had fenced the others. That did not hold if the operator or `deploy` started them, or if exactly half
+of a group was silent, which then had no leader without them.
 
-**Cost.** The command needs the node secret, and one more option for a host that holds a quorum.
+**Cost.** The command needs the node secret, and one more option for a host that holds a quorum. It installs the files twice, and 0.5.0 cannot read `cluster.toml` in between. A new address revision costs one more view.
 
-**Test.** `test_a_silent_host_with_a_quorum_is_replaced_only_if_confirmed_stopped`.
+**Tests.** `tests/cluster/test_replaced_nodes.py`, and the scenario `ReplacedServer.DeposesNoLeaderUntilATermHasOpenedWithoutIt`.

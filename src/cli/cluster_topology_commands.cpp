@@ -84,7 +84,6 @@ absl::Status run_change(const ChangeArguments& arguments, EditFunction edit_conf
   ChangeOptions options = arguments.change;
   options.directory = arguments.directory;
   options.departing_host = arguments.host;
-  if (!arguments.is_confirmed_stopped) options.replacement_host = arguments.replacement.name;
   options.role = role;
   BATCHSTORE_RETURN_IF_ERROR(change_topology(options, edit_config));
   if (!options.is_plan_only) fmt::print("ready: {}\n", (options.directory / kClusterFileName).string());

@@ -29,6 +29,8 @@ struct NodeConfig {
   std::string peer_address;              // etcd members only.
   std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
   bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.
+  // Servers only. The address revision that has replaced a process which may resume, or 0.
+  uint32_t replacement_revision = 0;
 };
 
 struct EtcdConfig {

@@ -10,7 +10,7 @@ inline constexpr uint32_t kMaxServerCount = 65536;
 inline constexpr uint32_t kMaxGatewayCount = 1024;
 inline constexpr uint32_t kMaxReadBudget = 10'000'000;
 
-enum class Presence : uint8_t { kOptional, kRequired };
+enum class Presence : uint8_t { kOptional, kRequired, kOmittedIfZero };
 
 struct ValueRange {
   int64_t minimum = 0;
@@ -85,7 +85,10 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
     visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);
-  if (role == NodeRole::kServer) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
+  if (role != NodeRole::kServer) return;
+  visitor.visit_value("removed", node.is_removed, Presence::kOptional);
+  visitor.visit_number("replacement_revision", node.replacement_revision, {0, UINT32_MAX},
+                       Presence::kOmittedIfZero);
 }
 
 }  // namespace batchstore

@@ -38,8 +38,8 @@ class TableWriter {
     write_toml_value(key, array);
   }
 
-  void visit_number(std::string_view key, uint64_t number, ValueRange /*range*/, Presence /*presence*/ = {}) {
-    write_line(fmt::format("{} = {}", key, number));
+  void visit_number(std::string_view key, uint64_t number, ValueRange /*range*/, Presence presence = {}) {
+    if (number != 0 || presence != Presence::kOmittedIfZero) write_line(fmt::format("{} = {}", key, number));
   }
 
   void visit_number(std::string_view key, Duration duration, ValueRange /*range*/) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/replaced_members.h"
+
 namespace batchstore {
 
 GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const ClusterConfig& config,
@@ -12,7 +14,7 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
       view(first_view),
       tables(layout),
       sessions(first_view.members.size()),
-      quorum(first_view, layout->get_parameters().distance),
+      quorum(first_view, layout->get_parameters().distance, find_replaced_positions(config, first_view)),
       commits(config.limits.remembered_changes, first_view.leader_id),
       settled_epoch(first_view.term) {}
 

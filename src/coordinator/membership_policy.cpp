@@ -9,9 +9,12 @@ namespace {
 
 constexpr int kMaxReturnDelayFactor = 16;  // Times the settle timeout.
 
-Member make_joiner(ServerId server, Epoch epoch) {
-  return {
-      .server = server, .state = MemberState::kCatchingUp, .joined_epoch = epoch, .reachable_epoch = epoch};
+Member make_joiner(ServerId server, Epoch epoch, Epoch rebuilt_epoch) {
+  return {.server = server,
+          .state = MemberState::kCatchingUp,
+          .joined_epoch = epoch,
+          .reachable_epoch = epoch,
+          .rebuilt_epoch = rebuilt_epoch};
 }
 
 std::string_view get_server_host(const NodeConfig& server) {
@@ -52,6 +55,7 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
                      view.members[position].state == MemberState::kOut ||
                      view.members[position].state == MemberState::kCatchingUp);
   }
+  if (group_.phase == LeaderPhase::kOpen) view.opened_revision = view.address_revision;
   // An earlier leader that is not deposed relies on the witnesses that it knows.
   if (group_.phase == LeaderPhase::kOpen) choose_witnesses(view);
   return view;
@@ -66,7 +70,7 @@ void MembershipPolicy::demote_old_disks(GroupView& view) const {
     if (member.state == MemberState::kCatchingUp || group_.tables.get_entries().empty() ||
         group_.classes.is_decodable(position, sources - group_.incomplete)) {
       BATCHSTORE_PROBE("membership.old_disk_demoted");
-      member = make_joiner(member.server, view.epoch);
+      member = make_joiner(member.server, view.epoch, /*rebuilt_epoch=*/view.epoch);
     } else {
       BATCHSTORE_PROBE("membership.old_disk_kept");
     }
@@ -225,10 +229,10 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
     const std::optional<ServerId> spare = choose_spare(view, input);
     if (!spare) return;
     BATCHSTORE_PROBE("membership.spare_assigned");
-    member.server = *spare;
+    member = {.server = *spare};
     view.roster_epoch = view.epoch;
   }
-  member = make_joiner(member.server, view.epoch);
+  member = make_joiner(member.server, view.epoch, member.rebuilt_epoch);
   out_time.reset();
 }
 

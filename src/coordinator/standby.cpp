@@ -291,26 +291,28 @@ absl::Status Standby::check_view(const GroupView& view, const ServerEpochs& epoc
 }
 
 // A Fence applies etcd's catalog, drops included, and its required indexes. If the disks are a cold copy that
-// etcd has missed, that would destroy the copy.
+// etcd has missed, that would destroy the copy. The exception is for disks that were mounted late, whose
+// servers have been rebuilt without them.
 absl::Status Standby::check_disks_current(const GroupView& view) const {
   std::vector<std::string> old_names;
   size_t other_count = 0;
   PositionSet current;
-  bool has_old_catalog = false;
+  bool may_be_cold_copy = false;
   for (Position position = 0; position < view.members.size(); ++position) {
     const Member& member = view.members[position];
     if (!has_recent_reply(member.server) || has_diverged(member.server, view)) continue;
     const LeaderProbeReply& reply = context_.links.get_link(member.server).probe_reply;
     if (is_old_copy(member, reply.complete_index)) {
       old_names.push_back(context_.environment.config.servers[member.server].name);
-      has_old_catalog |=
+      may_be_cold_copy |=
+          get_stamp_epoch(reply.complete_index) >= member.rebuilt_epoch ||
           has_table_change_since(context_.catalog.get_catalog(), reply.catalog_version.generation);
     } else {
       ++other_count;
       if (reply.complete_index != 0) current.insert(position);
     }
   }
-  const bool is_repairable = !has_old_catalog && can_decode_every_row(*context_.environment.layout, current);
+  const bool is_repairable = !may_be_cold_copy && can_decode_every_row(*context_.environment.layout, current);
   if (other_count >= context_.get_majority() || is_repairable) return absl::OkStatus();
   return absl::DataLossError(fmt::format(
       "the data of {} is older than etcd's; start them with their current data, or without data if the other "

@@ -20,11 +20,12 @@ size_t compute_witness_count(size_t position_count, size_t distance) {
   return std::min(position_count, 2 * distance - 1);
 }
 
-TermQuorum::TermQuorum(const GroupView& view, size_t distance)
+TermQuorum::TermQuorum(const GroupView& view, size_t distance, const PositionSet& replaced)
     : witness_count_(compute_witness_count(view.members.size(), distance)),
       sequences_(view.members.size()),
       lease_expiry_times_(view.members.size(), Duration::min()),
       predecessor_expiry_times_(view.members.size(), Duration::max()),
+      replaced_(replaced),
       deposition_time_(view.term == 1 ? Duration::min() : Duration::max()) {
   set_views(view, view);
 }
@@ -55,9 +56,11 @@ bool TermQuorum::can_witnesses_confirm(const PositionSet& positions, Duration no
 
 void TermQuorum::record_fence(Position position, Duration lease_expiry_time) {
   fenced_.insert(position);
-  predecessor_expiry_times_[position] = std::min(predecessor_expiry_times_[position], lease_expiry_time);
-  if (fenced_.size() <= sequences_.size() / 2) return;
-  if (!has_witness_majorities(witnesses_ - fenced_)) {
+  if (!replaced_.contains(position))
+    predecessor_expiry_times_[position] = std::min(predecessor_expiry_times_[position], lease_expiry_time);
+  const PositionSet refusing = fenced_ - replaced_;
+  if (fenced_.size() <= sequences_.size() / 2 || 2 * refusing.size() < sequences_.size()) return;
+  if (!has_witness_majorities(witnesses_ - refusing)) {
     deposition_time_ = Duration::min();
   } else if (has_few_witnesses()) {
     deposition_time_ =

@@ -14,7 +14,8 @@ size_t compute_witness_count(size_t position_count, size_t distance);
 class TermQuorum {
  public:
   // `view` is the term's first, which has the predecessor's witnesses and servers.
-  TermQuorum(const GroupView& view, size_t distance);
+  // At the positions in `replaced`, an earlier process that gets no Fence may still confirm earlier terms.
+  TermQuorum(const GroupView& view, size_t distance, const PositionSet& replaced = {});
 
   // A successor may read either of these views from the metadata store. They can be the same.
   void set_views(const GroupView& installed, const GroupView& proposed);
@@ -51,6 +52,7 @@ class TermQuorum {
   std::vector<Duration> lease_expiry_times_;
   std::vector<Duration> predecessor_expiry_times_;
 
+  PositionSet replaced_;
   PositionSet fenced_;
   Duration deposition_time_;
   mutable Duration known_lease_expiry_time_ = Duration::min();

@@ -40,6 +40,7 @@ struct Member {
   Epoch reachable_epoch = 0;       // It has been neither unreachable nor out since this epoch began.
   CommitIndex required_index = 0;  // Its disk has had the bytes of all its commits up to here.
   bool is_lagging = false;         // It is the primary only of rows that have no other holder in sync.
+  Epoch rebuilt_epoch = 0;  // The last epoch that began to rebuild an empty or old disk of this server.
   std::string unknown_fields;
   bool operator==(const Member&) const = default;
 
@@ -81,6 +82,7 @@ struct GroupView {
   uint32_t move_revision = 0;     // The later address revisions have changed only the read budget.
   uint64_t address_hash = 0;      // Of the leader's nodes. If it is 0, the adjacent fields are unset.
   uint32_t read_budget = 0;
+  uint32_t opened_revision = 0;  // The address revision of the last term that deposed its predecessor.
   std::vector<SnapshotCut> snapshot_cuts;
   std::vector<RestoreCut> restore_cuts;  // Per table at most one that is final, and then one that is not.
   std::vector<Branch> branches;

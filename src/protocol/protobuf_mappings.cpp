@@ -8,7 +8,8 @@
 
 namespace batchstore {
 
-BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging)
+BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging,
+                           rebuilt_epoch)
 
 BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 
@@ -16,7 +17,7 @@ BATCHSTORE_DEFINE_PROTOBUF(RestoreCut, snapshot, table, generation, first_epoch,
 
 BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
                            witnesses, snapshot_cuts, restore_cuts, branches, address_revision, move_revision,
-                           address_hash, read_budget)
+                           address_hash, read_budget, opened_revision)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)

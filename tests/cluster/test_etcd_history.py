@@ -7,12 +7,13 @@ import shutil
 import signal
 import ssl
 import threading
+import time
 from pathlib import Path
 
 import batchstore
 import pytest
 import tomllib
-from support.cold_copy import copy_directory
+from support.cold_copy import copy_directory, restore_directories, take_cold_copy
 from support.local_cluster import wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
 
@@ -89,6 +90,25 @@ def test_a_cold_copy_survives_an_unrestored_etcd_member_that_starts_first(cluste
         directories["etcd-2"].rename(tmp_path / "discarded")
         cluster.run_command("start-node", *directories)
         assert client.open_table("items").get(0) == 7
+
+
+def test_a_cold_copy_survives_an_unrestored_etcd_and_one_unrestored_replica(start_cluster):
+    cluster = start_cluster(3)
+    with batchstore.connect(cluster.cluster_file, cache_bytes=0, timeout=120) as client:
+        table = client.create_table("items", 1, 1)
+        table.put(0, [1])
+        take_cold_copy(cluster)
+        table.put(0, [2])
+        time.sleep(5)  # No command shows when the leader has stored its stable index.
+        restore_directories(cluster, skipped_names={"etcd-0", "server-2"})
+        error = cluster.run_command("up", "--timeout", 30, check=False).stderr
+        cluster.run_command("down")
+        for name in ("etcd-0", "server-2"):
+            copy_directory(cluster.directory / "copy" / name, cluster.directory / "nodes" / name)
+        cluster.run_command("up")
+        assert table.get(0) == 1
+    assert "server-0 server-1 is older than etcd's" in error
+    shutil.rmtree(cluster.directory / "copy")
 
 
 def test_an_unrestored_member_that_was_silent_during_the_start_is_stopped(cluster, directories, tmp_path):

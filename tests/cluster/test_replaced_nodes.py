@@ -4,6 +4,8 @@ import signal
 
 import batchstore
 import numpy as np
+import pytest
+from support.local_cluster import wait_until
 from support.planned_cluster import plan_cluster
 
 IDS = range(1000)
@@ -67,6 +69,38 @@ def test_moved_servers_start_only_after_the_earlier_quorums_are_fenced(tmp_path,
         cluster.signal_node("server-1", signal.SIGCONT)
         cluster.run_command(*replace)
         cluster.wait_until_healthy()
+    finally:
+        cluster.destroy()
+
+
+@pytest.mark.parametrize("is_confirmed_stopped", [False, True])
+def test_a_moved_server_that_starts_early_deposes_no_leader(tmp_path, hosts, is_confirmed_stopped):
+    cluster = plan_cluster(
+        tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]) + "".join(f"{host} 0\n" for host in hosts[3:5])
+    )
+    host = hosts[2]
+    replace = ("replace-host", host, hosts[5], "--ssh", "false", "--timeout", 60)
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        table = create_filled_table(cluster)
+        names = [node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{host}:")]
+        cluster.run_command("stop-node", *names)
+        cluster.run_command(*replace, "--plan-only")
+        cluster.run_command("stop-node", *COORDINATORS)
+        cluster.signal_node("server-1", signal.SIGSTOP)
+        cluster.run_command("start-node", *names, *COORDINATORS)
+        wait_until(lambda: cluster.list_nodes(state="leader"), "a coordinator has stored its view")
+        with batchstore.connect(cluster.cluster_file, timeout=5) as client, pytest.raises(batchstore.Error):
+            client.open_table("items").get(IDS)
+
+        if is_confirmed_stopped:
+            cluster.run_command(*replace, "--confirm-stopped")
+        else:
+            cluster.signal_node("server-1", signal.SIGCONT)
+            cluster.run_command(*replace)
+        assert "replacement_revision" not in cluster.cluster_file.read_text()
+        np.testing.assert_array_equal(table.get(IDS), ROWS)
     finally:
         cluster.destroy()
 

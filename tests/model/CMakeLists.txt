@@ -103,7 +103,7 @@ add_model_instance(gateway hedges MACROS HEDGES=1 RULES HEDGE_READABLE HEDGE_PIN
 
 add_model_instance(histories cold_copy MACROS DISCARDED_IDS
   RULES BEGIN_BRANCH REFUSE_FENCE IGNORE_DIVERGED UNKNOWN_DIVERGES REFUSE_OLD_COPIES)
-add_model_instance(addresses replaced_host RULES CLAIM_REVISION FENCE_BEFORE_START)
+add_model_instance(addresses replaced_host RULES CLAIM_REVISION IGNORE_REPLACED)
 
 add_model_instance(replication four_holders_and_old_disk LARGE MACROS VIEWS=TAKEOVER OLD_LEADER OLD_DISK)
 add_model_instance(replication old_disk_of_primary LARGE

@@ -8,7 +8,7 @@
 #include "common.pml"
 
 #define CLAIM_REVISION 1     /* A standby claims no view that has a higher address revision than its own. */
-#define FENCE_BEFORE_START 2 /* Moved servers start only when each majority has a server with the new revision. */
+#define IGNORE_REPLACED 2    /* The fence of a moved server deposes no leader until a term has opened without it. */
 
 #define MOVED_COUNT 1
 #define TERM_LIMIT 4
@@ -16,8 +16,7 @@
 /* Processes 0 to 2 are the original servers, and the others are the successors of the moved ones. */
 #define PROCESS(revision, position) (revision == 1 && position < MOVED_COUNT -> position + 3 : position)
 byte server_terms[3 + MOVED_COUNT];
-byte updated_positions; /* Their original servers have logged a view with revision 1. */
-bool are_successors_running;
+byte opened_revision; /* In the stored view. */
 byte stored_term;
 byte stored_revision;
 byte newest_open_term;
@@ -26,22 +25,22 @@ bool is_revision_monotonic = true;
 bool is_lookup_fresh = true;
 
 #define REVISION _pid
-#define IS_RUNNING(position) (PROCESS(REVISION, position) < 3 || are_successors_running)
+#define HAS_DEPOSED (COUNT_BITS(fenced_positions) >= 2)
 #define CONFIRMS(position) (server_terms[PROCESS(REVISION, position)] == term)
 
 inline send_fence(position) {
   d_step {
-    IS_RUNNING(position) && server_terms[PROCESS(REVISION, position)] < term ->
+    server_terms[PROCESS(REVISION, position)] < term ->
     server_terms[PROCESS(REVISION, position)] = term;
-    INSERT(fenced_positions, position);
-    IF(REVISION == 1 && position >= MOVED_COUNT) INSERT(updated_positions, position) END;
-    IF(COUNT_BITS(fenced_positions) >= 2) RAISE_TO(newest_open_term, term) END
+    IF(position >= replaced_count) INSERT(fenced_positions, position) END;
+    IF(HAS_DEPOSED) RAISE_TO(newest_open_term, term) END
   }
 }
 
 active [2] proctype coordinator() {
   byte term;
   byte fenced_positions;
+  byte replaced_count;
   do
   :: d_step {
       stored_term < TERM_LIMIT && REQUIRE(CLAIM_REVISION, REVISION >= stored_revision) ->
@@ -50,19 +49,17 @@ active [2] proctype coordinator() {
       stored_revision = REVISION;
       stored_term++;
       term = stored_term;
+      replaced_count = (HAS_RULE(IGNORE_REPLACED) && REVISION > opened_revision -> MOVED_COUNT : 0);
       fenced_positions = 0
     }
+  :: d_step { HAS_DEPOSED && term == stored_term -> opened_revision = REVISION }
   :: send_fence(0)
   :: send_fence(1)
   :: send_fence(2)
   :: d_step {
-      COUNT_BITS(fenced_positions) >= 2 && CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) >= 2 ->
+      HAS_DEPOSED && CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) >= 2 ->
       is_lookup_fresh = term == newest_open_term;
       assert(is_lookup_fresh)
     }
   od
-}
-
-active proctype operator() {
-  d_step { REQUIRE(FENCE_BEFORE_START, COUNT_BITS(updated_positions) >= 2) -> are_successors_running = true }
 }

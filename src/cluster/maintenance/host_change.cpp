@@ -9,6 +9,7 @@
 #include "common/errors.h"
 #include "config/config_validation.h"
 #include "config/text_file.h"
+#include "protocol/replaced_members.h"
 
 namespace batchstore {
 namespace {
@@ -124,15 +125,10 @@ absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatu
                                   remaining_count, config.etcd.members.size());
 }
 
-}  // namespace
-
-// The moved servers keep their ids, so their votes count twice if the silent host is only suspended or cut
-// off. Every quorum of an earlier leader must therefore include a server that its successor can fence.
-absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::string& host,
-                                         uint32_t address_revision) {
-  const ClusterConfig& config = session.get_config();
+// No leader with `config` opens its term while the silent and the replaced members form a quorum.
+absl::Status check_earlier_leader_deposable(ClusterSession& session, const ClusterConfig& config) {
   const std::vector<NodeReply> replies =
-      session.get_client().query_metadata(list_nodes(config, NodeRole::kServer));
+      session.get_client().query_metadata(list_nodes(session.get_config(), NodeRole::kServer));
   std::vector<GroupView> views(config.group_count);
   for (ServerId server = 0; server < replies.size(); ++server) {
     const auto* reply = replies[server].ok() ? std::get_if<MetadataReply>(&*replies[server]) : nullptr;
@@ -147,32 +143,37 @@ absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::str
         view.members.push_back({.server = server});
     }
     PositionSet silent;
-    PositionSet unfenced;
-    bool has_moved_member = false;
     for (Position position = 0; position < view.members.size(); ++position) {
       const ServerId server = view.members[position].server;
       if (server >= replies.size())
         return make_failed_precondition("cluster.toml is outdated: it lacks a member of group {}", group);
-      const auto* reply = replies[server].ok() ? std::get_if<MetadataReply>(&*replies[server]) : nullptr;
-      if (reply == nullptr) silent.insert(position);
-      if (reply == nullptr || reply->view.address_revision < address_revision) unfenced.insert(position);
-      has_moved_member |= is_on_host(config.servers[server], host);
+      if (!replies[server].ok()) silent.insert(position);
     }
-    // If exactly half of the members reply, no leader can fence them without the moved ones.
-    if (2 * silent.size() == view.members.size()) unfenced = silent;
+    const PositionSet replaced = find_replaced_positions(config, view);
+    const PositionSet unfenced = silent | replaced;
     const bool is_quorum = unfenced.size() > view.members.size() / 2 ||
                            (unfenced & view.witnesses).size() > view.witnesses.size() / 2;
-    if (!has_moved_member || !is_quorum) continue;
+    if (replaced.empty() || !is_quorum) continue;
     return make_failed_precondition(
-        "{} of the {} members of group {} {}, enough to serve stale rows under an earlier leader "
-        "if the replaced host resumes; start the others, or make sure that the host's processes have ended "
-        "and pass "
-        "--confirm-stopped",
-        unfenced.size(), view.members.size(), group,
-        unfenced == silent ? "do not reply" : "have no leader with the new addresses");
+        "{} of the {} members of group {} do not reply or are being replaced, enough to serve stale rows "
+        "under an earlier leader if the replaced host resumes; start the others, or make sure that the "
+        "host's processes have ended and pass --confirm-stopped",
+        unfenced.size(), view.members.size(), group);
   }
   return absl::OkStatus();
 }
+
+// Returns whether it has changed any server of `host`.
+bool set_replacement_revision(const std::string& host, uint32_t revision, ClusterConfig& config) {
+  bool has_changed = false;
+  for (NodeConfig& server : config.servers) {
+    if (is_on_host(server, host))
+      has_changed |= std::exchange(server.replacement_revision, revision) != revision;
+  }
+  return has_changed;
+}
+
+}  // namespace
 
 absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const ClusterStatus& status,
                                           const std::string& host, const Host& replacement,
@@ -181,8 +182,14 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
   if (!is_valid_host(replacement.name))
     return make_invalid_argument("'{}' is not a host name or an IP address", replacement.name);
   BATCHSTORE_ASSIGN_OR_RETURN(const bool is_recorded, was_host_removed(session, host));
-  if (!has_host(config, host) && has_host(config, replacement.name) && is_recorded)
-    return TopologyEdit{config};
+  if (!has_host(config, host) && has_host(config, replacement.name) && is_recorded) {
+    TopologyEdit edit{config};
+    // The new revision makes the coordinators restart.
+    if (is_confirmed_stopped && set_replacement_revision(replacement.name, 0, edit.config))
+      ++edit.config.address_revision;
+    BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
+    return edit;
+  }
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<Node> nodes, find_host_nodes(config, host));
   if (has_host(config, replacement.name))
     return make_invalid_argument("{} already has nodes of this cluster", replacement.name);
@@ -192,9 +199,11 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
         "{} is running on {}; stop the host's nodes first, or use `cluster remove-host`", node.get_name(),
         host);
   }
-  if (!is_confirmed_stopped) BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_fenced(session, host));
   TopologyEdit edit{config, std::move(nodes)};
   ++edit.config.address_revision;
+  // The confirmation does not cover the host of an earlier replacement that is unfinished.
+  if (!is_confirmed_stopped) set_replacement_revision(host, edit.config.address_revision, edit.config);
+  BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
   rename_host(host, replacement, edit.config);
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(edit.config));
   BATCHSTORE_RETURN_IF_ERROR(record_removed_host(session, host));

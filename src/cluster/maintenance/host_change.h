@@ -6,15 +6,10 @@
 
 namespace batchstore {
 
-// Fails if a group with a member on `host` has a quorum of members that are silent, or whose view has a lower
-// revision than `address_revision`. Needs a session with Role::kNode.
-absl::Status check_earlier_leader_fenced(ClusterSession& session, const std::string& host,
-                                         uint32_t address_revision = 0);
-
 // Gives the nodes of `host`, which must be down, the address of `replacement`. An empty rack keeps theirs.
 // Changes nothing if `replacement` has taken them already.
 // Needs a session with Role::kNode. Unless `is_confirmed_stopped`, it assumes that the silent nodes may
-// resume.
+// resume, and sets the servers' replacement_revision.
 absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const ClusterStatus& status,
                                           const std::string& host, const Host& replacement,
                                           bool is_confirmed_stopped);

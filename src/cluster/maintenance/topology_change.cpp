@@ -3,7 +3,6 @@
 #include "cluster/maintenance/topology_change.h"
 
 #include "cluster/maintenance/etcd_readiness.h"
-#include "cluster/maintenance/host_change.h"
 #include "cluster/maintenance/maintenance.h"
 #include "cluster/maintenance/outdated_nodes.h"
 #include "cluster/plan/cluster_creation.h"
@@ -15,6 +14,7 @@
 #include "config/config_file.h"
 #include "config/text_file.h"
 #include "io/socket.h"
+#include "protocol/replaced_members.h"
 
 namespace batchstore {
 namespace {
@@ -60,7 +60,6 @@ class TopologyChange {
     BATCHSTORE_RETURN_IF_ERROR(install_files(list_deployed_nodes(session_->get_config())));
     if (options_.repairs_cluster) BATCHSTORE_RETURN_IF_ERROR(repair_etcd());
     BATCHSTORE_RETURN_IF_ERROR(restart_conflicting_nodes(*session_, hosts_, options_.timeout));
-    BATCHSTORE_RETURN_IF_ERROR(fence_replaced_host());
     // A leader evicts the servers that do not reply, so the coordinators start last.
     for (const NodeRole role : {NodeRole::kServer, NodeRole::kGateway, NodeRole::kCoordinator})
       start_stopped_nodes(role);
@@ -69,9 +68,10 @@ class TopologyChange {
       BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
       return session_->get_client().activate_groups(*status.groups.front().leader);
     }));
-    return session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+    BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
       return check_cluster_ready(status, started_gateways_);
-    });
+    }));
+    return clear_replacement_revisions();
   }
 
  private:
@@ -285,29 +285,26 @@ class TopologyChange {
     return restart_etcd_members(members);
   }
 
-  // A moved server votes under the id of its predecessor, which may resume. So it starts only after a leader
-  // with the new addresses has fenced each quorum that the predecessor could be part of.
-  absl::Status fence_replaced_host() {
-    const ClusterConfig& config = session_->get_config();
-    const auto check_fenced = [&] {
-      return check_earlier_leader_fenced(*session_, options_.replacement_host, config.address_revision);
-    };
-    if (options_.replacement_host.empty() || check_fenced().ok()) return absl::OkStatus();
-    BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_fenced(*session_, options_.replacement_host));
-    const ClusterStatus status = session_->query_status();
-    std::vector<Node> standbys = list_outdated_coordinators(config, status);
-    std::erase_if(standbys,
-                  [&](const Node& node) { return status.get_node(node).state == NodeState::kLeader; });
-    BATCHSTORE_RETURN_IF_ERROR(
-        restart_nodes_concurrently(*session_, hosts_, {.nodes = standbys, .timeout = options_.timeout}));
-    start_stopped_nodes(NodeRole::kCoordinator);
-    const std::vector<Node> leaders = list_outdated_coordinators(config, session_->query_status());
-    BATCHSTORE_RETURN_IF_ERROR(
-        restart_nodes_concurrently(*session_, hosts_, {.nodes = leaders, .timeout = options_.timeout}));
-    return wait_until(options_.timeout, [&] {
-      const absl::Status result = check_fenced();
-      return result.ok() ? result : absl::UnavailableError(result.message());
-    });
+  // Version 0.5.0 refuses the key, and a cold copy from before several replacements would get no leader.
+  absl::Status clear_replacement_revisions() {
+    if (std::ranges::none_of(session_->get_config().servers, &NodeConfig::replacement_revision))
+      return absl::OkStatus();
+    BATCHSTORE_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory_));
+    BATCHSTORE_ASSIGN_OR_RETURN(session_, ClusterSession::open(directory_ / kClusterFileName, options_.role));
+    ClusterConfig config = session_->get_config();
+    BATCHSTORE_RETURN_IF_ERROR(session_->wait_for_status(options_.timeout, [&](const ClusterStatus& status) {
+      BATCHSTORE_RETURN_IF_ERROR(check_cluster_ready(status, {}));
+      for (const GroupStatus& group : status.groups) {
+        if (!find_replaced_positions(config, group.leader_status.view).empty())
+          return absl::UnavailableError(group.leader->get_name() +
+                                        " has not recorded the replacement in etcd");
+      }
+      return absl::OkStatus();
+    }));
+    for (NodeConfig& server : config.servers) server.replacement_revision = 0;
+    BATCHSTORE_RETURN_IF_ERROR(write_files(config));
+    installed_hosts_.clear();
+    return install_files(list_deployed_nodes(config));
   }
 
   absl::Status restart_etcd_members(const std::vector<Node>& members) {

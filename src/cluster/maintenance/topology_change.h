@@ -14,7 +14,6 @@ struct ChangeOptions {
   // Also starts the members and etcd members that are down, and does not require a leader.
   bool repairs_cluster = false;
   std::string departing_host;        // It is skipped if it belongs to another cluster by now.
-  std::string replacement_host;      // Set if it takes over servers whose processes may resume.
   Role role = Role::kAdministrator;  // Of the session that the edit receives.
 };
 

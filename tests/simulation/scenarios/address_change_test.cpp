@@ -104,5 +104,34 @@ TEST_F(AddressChange, AnIdleClientLearnsTheCoordinatorsAddressesFromAServer) {
   new_config_.address_revision = 2;  // The final checks use the original addresses.
 }
 
+// The earlier process of server 0 could confirm the earlier leader together with the servers that are paused.
+class ReplacedServer : public Scenario, public ::testing::WithParamInterface<const char*> {};
+
+TEST_P(ReplacedServer, DeposesNoLeaderUntilATermHasOpenedWithoutIt) {
+  start_cluster({.code = GetParam()});
+  write_row(WriteKind::kPut, kRow);
+  run_for(5s);
+  ClusterConfig config = cluster_->config;
+  config.address_revision = config.servers[0].replacement_revision = 1;
+  const auto take_over_with_bare_majority = [&] {
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    for (size_t id = config.servers.size() / 2 + 1; id < config.servers.size(); ++id)
+      cluster_->servers[id].pause();
+    for (CoordinatorNode& coordinator : cluster_->coordinators) coordinator.restart_with_config(config);
+    run_for(10s);
+    const bool is_open = cluster_->get_view(0).opened_revision == config.address_revision;
+    for (size_t id = config.servers.size() / 2 + 1; id < config.servers.size(); ++id)
+      cluster_->servers[id].resume();
+    run_for(10s);
+    return is_open;
+  };
+  EXPECT_FALSE(take_over_with_bare_majority());
+  EXPECT_EQ(read_row(kRow).put, 1);
+  config.address_revision = 2;
+  EXPECT_TRUE(take_over_with_bare_majority());
+}
+
+INSTANTIATE_TEST_SUITE_P(Codes, ReplacedServer, ::testing::Values("replica3", "simplex7"));
+
 }  // namespace
 }  // namespace batchstore::simulation

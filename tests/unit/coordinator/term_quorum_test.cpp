@@ -38,6 +38,23 @@ TEST_F(TermQuorumTest, WitnessesConfirmOnlyUnderALease) {
   EXPECT_FALSE(confirm_with(make_range(0, 3), 400ms));
 }
 
+TEST_F(TermQuorumTest, HalfOfThePositionsDeposeAPredecessorTogetherWithAReplacedServer) {
+  view_.members.resize(8);
+  quorum_ = TermQuorum(view_, /*distance=*/2, /*replaced=*/make_range(6, 8));
+  record_fences(make_range(0, 3) | make_range(6, 8));
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(1h));
+  record_fences(make_range(3, 4));
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(0ms));
+}
+
+TEST_F(TermQuorumTest, AReplacedWitnessDeposesNoPredecessor) {
+  quorum_ = TermQuorum(view_, /*distance=*/2, /*replaced=*/make_range(1, 2));
+  record_fences(make_range(1, 9));
+  EXPECT_FALSE(quorum_.has_deposed_predecessor(1h));
+  record_fences(make_range(0, 1));
+  EXPECT_TRUE(quorum_.has_deposed_predecessor(0ms));
+}
+
 TEST_F(TermQuorumTest, AMajorityConfirmsWithoutWitnessesOrLease) {
   EXPECT_FALSE(confirm_with(make_range(5, 9)));
   EXPECT_TRUE(confirm_with(make_range(4, 9)));
