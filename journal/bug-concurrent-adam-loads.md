@@ -9,3 +9,7 @@
   a killed holder blocked the job after torchrun's restart.
 - **Cost:** None. Servers of 0.5.0 ignore the mask, and keep the race.
 - **Test:** `tests/python/pytorch/test_concurrent_state_loads.py`.
+- **Simulator:** In every fourth seed, up to three clients put random subsets of m, v and t, and read them, under all faults. Each part that is read must come from its last put up to that version.
+  The planted bug `overwrite_kept_state_parts` fails that check.
+- **Spin:** The models are unchanged. The mask only selects the bytes that the primary computes for a new version. The replication model represents a version without its bytes, and no model
+  has optimizer states, so the mask changes no modelled message, state or rule.

@@ -64,7 +64,8 @@ bool run_phase(SimulatedCluster& cluster, Workload& workload, ClusterExpansion& 
   spdlog::info("checking rows and symbols");
   ClientNode& client = cluster.clients[random.draw_index(cluster.clients.size())];
   if (!cluster.wait_until_in_sync(kRecoveryTimeout) || !workload.check_snapshots(client) ||
-      !check_all_rows(cluster, client) || !workload.check_writes_succeed()) {
+      !check_all_rows(cluster, client) || !workload.check_optimizer_state(client) ||
+      !workload.check_writes_succeed()) {
     return false;
   }
   faults.restart_corrupted_servers();
@@ -132,7 +133,7 @@ SimulationResult run_simulation(uint64_t seed, const SimulationOptions& options)
   spdlog::info("seed {}: {}", seed, describe_options(cluster_options));
   draw_environment(cluster);
   Random& random = cluster.world.events.get_random();
-  Workload workload(cluster);
+  Workload workload(cluster, /*uses_optimizer_state=*/seed % 4 == 3);
   ClusterExpansion expansion(cluster);
   DiskArchive archive;
   using enum FaultMode;

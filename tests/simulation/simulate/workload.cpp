@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "config/cluster_layout.h"
 #include "placement/placement.h"
 #include "simulation/cluster/final_checks.h"
@@ -41,7 +43,7 @@ bool is_permitted_write_result(const Status& status, const RecordedTable& table,
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster)
+Workload::Workload(SimulatedCluster& cluster, bool uses_optimizer_state)
     : cluster_(cluster), random_(cluster.world.events.get_random()) {
   // A write costs one log record per holder, so large codes get fewer writes.
   const double fan_out = cluster.layout->get_parameters().write_fan_out;
@@ -70,6 +72,11 @@ Workload::Workload(SimulatedCluster& cluster)
   }
   if (random_.draw_boolean(0.4)) {
     workers_.push_back({.client = &cluster.clients[1], .max_think_time = 1s, .manages_snapshots = true});
+  }
+  if (!uses_optimizer_state) return;
+  state_.emplace(cluster);
+  for (ClientNode& client : cluster.clients | std::views::take(3)) {
+    workers_.push_back({.client = &client, .max_think_time = max_think_time, .uses_optimizer_state = true});
   }
 }
 
@@ -109,6 +116,11 @@ void Workload::schedule_call(Worker& worker) {
     Target& target = targets_[random_.draw_index(targets_.size())];
     const bool is_dropped = std::ranges::count(dropped_tables_, target.table->spec.id) != 0;
     if (worker.manages_tables) return start_table_change(worker, timeout);
+    if (worker.uses_optimizer_state) {
+      worker.call = state_->start_call(*worker.client, timeout,
+                                       [this, &worker](const Status&) { schedule_call(worker); });
+      return;
+    }
     if (worker.manages_snapshots) {
       std::vector<RecordedTable*> tables = {target.table};
       for (Target& other : targets_) {

@@ -1,8 +1,9 @@
 // Closed-loop workers that read and write hot rows and hot stripes, one that creates, imports and drops
-// tables, and one that uses snapshots.
+// tables, one that uses snapshots, and some that use an optimizer state.
 #pragma once
 
 #include "simulation/simulate/snapshot_workload.h"
+#include "simulation/simulate/state_workload.h"
 
 namespace batchstore::simulation {
 
@@ -16,7 +17,7 @@ struct WorkloadOptions {
 
 class Workload {
  public:
-  explicit Workload(SimulatedCluster& cluster);
+  Workload(SimulatedCluster& cluster, bool uses_optimizer_state);
 
   // Creates or imports a table on a cluster without faults. Returns false after a violation.
   bool add_initial_table(bool is_imported);
@@ -26,6 +27,7 @@ class Workload {
   bool stop_workers();
   // Writes once to hot rows of each table. Each write must succeed.
   bool check_writes_succeed();
+  bool check_optimizer_state(ClientNode& client) { return !state_ || state_->check_rows(client); }
   bool check_snapshots(ClientNode& client) { return snapshots_.check_snapshots(client); }
   bool check_snapshot_symbols(ClientNode& client) { return snapshots_.check_symbols(client); }
 
@@ -44,6 +46,7 @@ class Workload {
     CallId call = 0;
     bool reads_hot_rows = false;  // Often enough that they get hot copies.
     bool manages_snapshots = false;
+    bool uses_optimizer_state = false;
     const RecordedTable* table = nullptr;  // Of the read or write in progress.
   };
   struct Target {
@@ -74,6 +77,7 @@ class Workload {
   SnapshotWorkload snapshots_{cluster_, [this](const RecordedTable& table) {
                                 return std::ranges::count(workers_, &table, &Worker::table) != 0;
                               }};
+  std::optional<StateWorkload> state_;
   std::vector<TableId> dropped_tables_;
   uint32_t table_name_count_ = 0;
 };

@@ -19,7 +19,7 @@ bool Workload::add_initial_table(bool is_imported) {
       },
       2 * kRecoveryTimeout);
   if (!status.ok()) cluster_.monitor.report_violation("a new table failed without faults: " + status.message);
-  return status.ok();
+  return status.ok() && (!state_ || state_->create_tables(cluster_.clients.front()));
 }
 
 void Workload::start_new_table(ClientNode& client, bool is_imported, Duration timeout,
@@ -114,6 +114,7 @@ void Workload::reconcile_catalog() {
   // A creation or import that reported a failure may have succeeded. If its table is visible, it must be
   // whole.
   for (const TableSpec& spec : stored) {
+    if (state_ && state_->owns_table(spec.id)) continue;
     if (is_published(spec.state) && !spec.is_snapshot()) add_target_once(spec);
   }
 }
