@@ -10,6 +10,7 @@
  * - FIRST_VIEW_CONDITION: An expression that must hold before the first of them.
  * - OLD_LEADER: The predecessor keeps running after a takeover.
  * - OLD_DISK: RESTARTING_HOLDER restarts once, with an empty disk or a copy from any earlier time.
+ * - UNMOUNTED_DISK: With OLD_DISK, its real disk may return until it has joined, so only that one counts as a copy.
  * - VIEWS_IN_DOUBT: The leader learns late that its write to etcd succeeded.
  * - PARTIAL_HEARTBEATS: A heartbeat can carry a prefix of the commit log.
  * - DECODES: A holder can decode a missing delta instead of fetching it.
@@ -54,6 +55,7 @@
 #define PROMOTE_WITH_PENDING 34 /* It also has the delta that is being rolled forward. */
 #define REFUSE_UNSYNCED 35      /* A holder acknowledges no PREPARE whose delta its report has omitted. */
 #define REPORT_SYNCED 36        /* It omits no delta that it also has from a synced PREPARE. */
+#define COMMIT_CHECKED 37       /* A commit counts no holder whose session has not passed the disk check. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -137,6 +137,9 @@ inline copy_disk(source, destination) {
 /* The backup is empty, an old copy or the current disk, depending on when it was made. */
 inline restart_from_backup() {
   restart_epoch = stored_epoch;
+#ifdef UNMOUNTED_DISK
+  unmounted_deltas = DISK.symbol | DISK.stored;
+#endif
   copy_disk(BACKUP, h);
   copy_disk(EMPTY_DISK, BACKUP);
   for (e : 0 .. MAX_PREPARES - 1) {

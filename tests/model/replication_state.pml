@@ -151,6 +151,7 @@ byte delta_count;
 byte prepare_count;
 byte takeover_count;
 byte restart_epoch;     /* stored_epoch at the restart, or 0. */
+byte unmounted_deltas;  /* Those on the real disk at the restart. */
 byte committed_version; /* All deltas that any leader has committed. */
 byte folded_deltas;     /* All deltas that any holder has folded. */
 
@@ -203,6 +204,11 @@ inline check_properties() {
         INSERT(members, i)
       END
     }
+#ifdef UNMOUNTED_DISK
+    IF(restart_epoch != 0 && !sessions[RESTARTING_HOLDER].is_joined && !CONTAINS(unmounted_deltas, d))
+      ERASE(members, RESTARTING_HOLDER)
+    END;
+#endif
     is_commit_durable =
         !CONTAINS(committed_version, d) || COUNT_BITS(members & GET_COPIES(views[stored_epoch])) > FAULT_LIMIT;
     assert(is_commit_durable);

@@ -1,0 +1,16 @@
+# Empty disks acknowledged writes, which were then lost
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A `simplex7` cluster started while the data directories of four servers were not mounted, and acknowledged writes for about 2 s. After a
+restart with the real disks, the rows had their old values, or two values in one lookup. A rollback to 0.5.0 that opened replacement stores had the same effect.
+
+**Cause.** A member whose old disk cannot be rebuilt stays in sync until the failure detector marks it unreachable. Meanwhile it accepted PREPAREs, and the
+leader counted it in their quorums. The real disks later passed the disk check, since those commits had never become stable.
+
+**Fix.** A commit counts only holders whose last session has passed the disk check. The leader defers a commit that needs others. Marking an old disk
+unreachable at once would only have shortened the window, since a PREPARE can be acknowledged before the report arrives.
+
+**Cost.** A write waits for the reports of the holders that it names. If a new leader cannot reach such a holder although the primary can, the write waits for its eviction.
+
+**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, and the model instance `unmounted_disk`.
