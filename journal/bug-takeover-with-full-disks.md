@@ -23,5 +23,10 @@ of space in that interval and the leader fails, its row stays closed until space
 `has_single_history` with two writes, a moved primary and two takeovers. The roll-forward's higher epoch is what outranks a later delta on a silent holder, so
 the decision must be durable somewhere. Storing it in the view was not tried.
 
+**A second attempt, only in the model.** The leader skips the roll-forward if every holder has reported that delta and no other. With two holders, two writes, a moved primary and two
+takeovers, Spin found no violation in 14 million states, but one of `has_single_history` once either holder's log is full. Such a holder omits its unsynced deltas from its
+report. If the rule also requires that no holder has an unsynced delta of the row, both instances pass, with 37 and 38 million states. That rule is not implemented. It needs a new field in
+the report, does not help if a holder is silent, and was not checked with old disks, rejoins, skipped holders or deltas that depend on another table's.
+
 **Tests.** `ExhaustedDisks.LookupsContinueAfterATakeover`, with 2, 4 and 7 full disks. `StalledDisk.ARowWithADurableUndecidedDeltaIsReadableWithoutLogSpace` expects the
 remaining failure.
