@@ -18,7 +18,10 @@ GroupClient::GroupClient(ClientContext& context, GroupId group, ServerPool& serv
 
 bool GroupClient::handle_frame(ServerId server, Bytes frame) {
   // Answers the writer's probe of a silent primary.
-  if (get_message_type(frame) == MessageType::kServerStatus) return true;
+  if (get_message_type(frame) == MessageType::kServerStatus) {
+    writer_.handle_probe_reply(server);
+    return true;
+  }
   return dispatch_message<WriteReply>(frame,
                                       [&](const WriteReply& reply) { writer_.handle_reply(server, reply); });
 }

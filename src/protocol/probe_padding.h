@@ -5,10 +5,11 @@
 
 namespace batchstore {
 
-// Returns a message larger than a jumbo frame. It has no effect, since its epoch is 0.
+inline constexpr size_t kProbePaddingBytes = 10'000;  // More than a jumbo frame.
+
+// Returns a message of that size. It has no effect, since its epoch is 0.
 inline CatalogNotice make_probe_padding() {
-  constexpr size_t kPaddingBytes = 10'000;
-  return {.catalog = {.tables = {{.name = std::string(kPaddingBytes, ' ')}}}};
+  return {.catalog = {.tables = {{.name = std::string(kProbePaddingBytes, ' ')}}}};
 }
 
 }  // namespace batchstore

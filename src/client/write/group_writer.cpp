@@ -195,6 +195,10 @@ void GroupWriter::process_due_writes() {
       set_due_time(write, write.due_time);
     } else if (write.server && write.loss_time <= now) {
       repeat_attempt(request_id, write, now);
+    } else if (write.server && write.loss_time == Duration::max() &&
+               relays_.is_stream_silent(*write.server, now) &&
+               relays_.choose_server(write.primary, write.retry_count, now) != write.server) {
+      schedule_retry(write, ReplyCode::kUnavailable);
     } else if (write.server) {
       has_late_reply = true;
       if (write.loss_time == Duration::max()) {
@@ -228,7 +232,7 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   }
   const std::optional<ServerId> primary = find_primary_server(write);
   if (!primary) return schedule_retry(write, ReplyCode::kUnavailable);
-  const ServerId server = relays_.choose_server(*primary, write.retry_count);
+  const ServerId server = relays_.choose_server(*primary, write.retry_count, now);
   PeerLink& link = servers_.get_server_link(server);
   const bool has_link_failed = !link.get_last_error().ok();
   if (has_link_failed) exclude_write(write);
@@ -326,6 +330,7 @@ void GroupWriter::probe_silent_server(ServerId server, Duration oldest_send_time
   if ((std::exchange(contact_epochs_[server], epoch) == epoch && !is_due) || !link.open()) return;
   probe_time = now;
   link.send(StatusRequest{});
+  relays_.expect_stream_reply(server, now);
 }
 
 void GroupWriter::complete_write(Writes::iterator entry, Status status, Version version) {
@@ -347,6 +352,7 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
   const auto entry = writes_.find(result.request_id);
   if (entry == writes_.end()) return;
   Write& write = entry->second;
+  if (write.server == server && write.loss_time == Duration::max()) relays_.record_stream_reply(server);
   if (result.code == ReplyCode::kOk) {
     if (write.source->get_id_count() == 1) {
       peak_latency_ = std::clamp(now - write.send_time, peak_latency_ - peak_latency_ / 8, kMaxPeakLatency);
@@ -386,7 +392,9 @@ void GroupWriter::on_server_failure(ServerId server) {
   if (context_.config.servers[server].group == leader_.get_group())
     relays_.record_failure(server, context_.runtime.get_time());
   for (auto& [request_id, write] : writes_) {
-    if (write.server == server) schedule_retry(write, ReplyCode::kUnavailable);
+    if (write.server != server) continue;
+    if (write.loss_time == Duration::max()) relays_.expect_stream_reply(server, context_.runtime.get_time());
+    schedule_retry(write, ReplyCode::kUnavailable);
   }
 }
 

@@ -21,6 +21,7 @@ class GroupWriter {
   std::optional<Status> describe_delay(const WriteSource& source) const;
 
   void handle_reply(ServerId server, const WriteReply& reply);
+  void handle_probe_reply(ServerId server) { relays_.record_stream_reply(server); }
   void on_server_failure(ServerId server);
   void on_view_change();
 

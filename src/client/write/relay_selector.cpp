@@ -1,12 +1,24 @@
 #include "client/write/relay_selector.h"
 
+#include "protocol/probe_padding.h"
 #include "protocol/status_messages.h"
+#include "protocol/write_messages.h"
 
 namespace batchstore::client {
 namespace {
 
 // A leader replaces a primary that has failed sooner.
 constexpr Duration kMinOutageDuration = std::chrono::seconds(1);
+constexpr Duration kStreamSilenceTimeout = std::chrono::seconds(3);
+
+// An empty write precedes the request, so that a link which loses only large packets brings no reply.
+void send_probe(PeerLink& link, ServerId primary) {
+  Buffer extension = wire::encode(primary);
+  extension.resize(kProbePaddingBytes);
+  link.send(RelayedWriteRequest{.extension = extension});
+  link.send(StatusRequest{});
+  link.report_silence();
+}
 
 }  // namespace
 
@@ -18,25 +30,29 @@ void RelaySelector::record_failure(ServerId server, Duration now) {
     outage.first_failure_time =
         absl::IsDeadlineExceeded(link.get_last_error()) ? now - kMinOutageDuration : now;
   outage.last_failure_time = now;
-  outage.is_probed = false;
 }
 
-ServerId RelaySelector::choose_server(ServerId primary, uint32_t retry_count) {
+bool RelaySelector::is_stream_silent(ServerId server, Duration now) const {
+  const auto entry = stream_wait_times_.find(server);
+  return entry != stream_wait_times_.end() && now - entry->second >= kStreamSilenceTimeout;
+}
+
+ServerId RelaySelector::choose_server(ServerId primary, uint32_t retry_count, Duration now) {
   PeerLink& link = servers_.get_server_link(primary);
-  if (link.get_failure_count() == 0) return primary;
+  const bool is_silent = is_stream_silent(primary, now);
+  if (!is_silent && link.get_failure_count() == 0) return primary;
   Outage& outage = outages_[primary];
-  if (outage.last_failure_time - outage.first_failure_time < kMinOutageDuration) return primary;
+  if (!is_silent && outage.last_failure_time - outage.first_failure_time < kMinOutageDuration) return primary;
   std::vector<ServerId> relays;
   for (const Member& member : leader_.get_view().members) {
     if (member.state == MemberState::kInSync && !member.is_lagging &&
-        servers_.get_server_link(member.server).get_failure_count() == 0)
+        servers_.get_server_link(member.server).get_failure_count() == 0 &&
+        !is_stream_silent(member.server, now))
       relays.push_back(member.server);
   }
   if (relays.empty()) return primary;
-  if (link.open() && !std::exchange(outage.is_probed, true)) {
-    link.send(StatusRequest{});
-    link.report_silence();
-  }
+  if (link.open() && std::exchange(outage.probed_connection, link.get_connection()) != link.get_connection())
+    send_probe(link, primary);
   return relays[(primary + retry_count) % relays.size()];
 }
 

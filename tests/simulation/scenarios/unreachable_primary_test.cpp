@@ -45,6 +45,40 @@ TEST_F(UnreachablePrimary, GetsItsWritesThroughAnotherServer) {
   EXPECT_EQ(intercepted_count_, 1);
 }
 
+// The parameter is the size from which the client's frames to the primary are lost, except for its reads.
+class BlockedWriteStream : public CatalogScenario, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(MinLostBytes, BlockedWriteStream, testing::Values(0, 1400));
+
+TEST_P(BlockedWriteStream, IsBypassedWhileReadsGetReplies) {
+  start_cluster({});
+  cluster_->world.links.get_options().datagram_capacity = 1400;
+  const std::vector<int64_t> ids = make_id_range(0, 64);
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
+  const std::string primary = cluster_->servers[get_plain_server(kRow)].get_name();
+  cluster_->set_frame_hook([&, min_size = GetParam()](const FrameInfo& info) {
+    const bool is_lost = info.source == "client0" && info.destination == primary &&
+                         info.frame.size() >= min_size &&
+                         get_message_type(info.frame) != MessageType::kReadRequest;
+    return is_lost ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto put_while_reading = [&](Duration timeout) {
+    const PendingCall put = start_write(WriteKind::kPut, ids, 0, timeout);
+    for (; !put->has_value(); run_for(50ms)) read_row(kRow);
+    return (*put)->code;
+  };
+  ASSERT_EQ(put_while_reading(5s), ErrorCode::kOk);
+  for (int count = 0; count < 30; ++count, run_for(500ms))
+    ASSERT_EQ(put_while_reading(200ms), ErrorCode::kOk);
+
+  cluster_->set_frame_hook(nullptr);
+  cluster_->world.links.retry_held_frames();
+  run_for(1s);
+  ASSERT_EQ(put_while_reading(200ms), ErrorCode::kOk);
+  intercept_frames(MessageType::kWriteRequest, FrameAction::kDeliver);
+  write_row(WriteKind::kAdd, kRow);
+  EXPECT_EQ(intercepted_count_, 1);
+}
+
 TEST_F(UnreachablePrimary, AppliesAnAddOnceIfItsRelayCrashes) {
   start_cluster({});
   write_row(WriteKind::kPut, kRow);
