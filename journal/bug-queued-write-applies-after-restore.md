@@ -17,6 +17,9 @@ partition also cancelled the writes that were called after a restore.
 
 Another tester found that an `enqueue_writes` which blocked on a full queue counted as called when its wait ended. `CallTimeScope` now dates it from its start.
 
+The first write of a forked or unpickled Python handle was dated only after its table had been opened, which another tester showed with a link cut.
+Each request now carries the time of its call.
+
 A new leader first counted the age from its own start, and simulator seed 9200828 had a write cancelled by a takeover that followed a restore.
 It now counts from when a server first showed it, as a standby, the catalog that this server still has.
 

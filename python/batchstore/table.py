@@ -1,5 +1,6 @@
 """Reads and writes of rows."""
 
+import time
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -62,6 +63,8 @@ class NativeRequest(NamedTuple):
     step: _native.OptimizerStep | None
     optimizer_state: _native.Table | None = None
     kept_state_parts: int = 0
+    call_time_ns: int = 0
+    """Of time.monotonic_ns. A restore that is called later ends the write."""
 
 
 class Table:
@@ -290,11 +293,18 @@ class Table:
         values: ArrayLike,
         step: OptimizerStep | None = None,
     ) -> NativeRequest:
+        call_time_ns = time.monotonic_ns()  # After a fork or unpickling, opening the table can take seconds.
         dtype = "float32" if step and self.dtype != "float64" else self.dtype
         buffer = convert_rows(parameter, values, ids, self.dim, dtype)
         versions = np.zeros(ids.shape, np.uint64)
         return NativeRequest(
-            self._get_native_table(), ids, buffer, versions, kind, convert_step(step) if step else None
+            self._get_native_table(),
+            ids,
+            buffer,
+            versions,
+            kind,
+            convert_step(step) if step else None,
+            call_time_ns=call_time_ns,
         )
 
     def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:

@@ -19,6 +19,17 @@ constexpr size_t kKindField = 4;
 constexpr size_t kStepField = 5;
 constexpr size_t kOptimizerStateField = 6;
 constexpr size_t kKeptStatePartsField = 7;
+constexpr size_t kCallTimeField = 8;
+
+// Python's time.monotonic_ns reads the same clock.
+std::chrono::steady_clock::time_point get_call_time(nb::handle request) {
+  return std::chrono::steady_clock::time_point(Duration(nb::cast<int64_t>(request[kCallTimeField])));
+}
+
+// The first request was prepared first.
+std::chrono::steady_clock::time_point get_first_call_time(const nb::list& requests) {
+  return requests.empty() ? std::chrono::steady_clock::now() : get_call_time(requests[0]);
+}
 
 // Afterwards, Client::enqueue_writes need not read the catalog.
 void check_id_range_interruptibly(const TableWrite& write, Duration timeout) {
@@ -91,8 +102,11 @@ BufferedOperation::Pointer BufferedOperation::start_lookups(const Client& client
 
 void BufferedOperation::run_writes(const Client& client, const nb::list& requests, Timeout timeout) {
   auto result = std::make_unique<BufferedOperation>(client);
-  result->operation_ =
-      client.write_many_async(result->retain_writes(requests), result->make_options(timeout));
+  {  // Ends before the wait, in which a signal handler may start a later write.
+    const client::CallTimeScope call_time_scope(get_first_call_time(requests));
+    result->operation_ =
+        client.write_many_async(result->retain_writes(requests), result->make_options(timeout));
+  }
   result->wait(std::nullopt);
 }
 
@@ -103,14 +117,17 @@ void BufferedOperation::run_compare_and_set(const Client& client, const nb::tupl
   BATCHSTORE_CHECK(write.ids.size() == 1);
   CallOptions options = result->make_options(timeout);
   options.versions = write.versions;
-  result->operation_ = write.table.compare_and_set_async(write.ids.front(), expected_version, write.values,
-                                                         std::move(options));
+  {
+    const client::CallTimeScope call_time_scope(get_call_time(request));
+    result->operation_ = write.table.compare_and_set_async(write.ids.front(), expected_version, write.values,
+                                                           std::move(options));
+  }
   result->wait(std::nullopt);
 }
 
 BufferedOperation::Pointer BufferedOperation::enqueue_writes(const Client& client, const nb::list& requests,
                                                              Timeout timeout) {
-  const client::CallTimeScope call_time_scope;
+  const client::CallTimeScope call_time_scope(get_first_call_time(requests));
   auto result = std::make_unique<BufferedOperation>(client);
   std::vector<TableWrite> writes = result->retain_writes(requests);
   for (TableWrite& write : writes) {

@@ -1,6 +1,7 @@
 """Queued writes that overlap snapshots and restores."""
 
 import contextlib
+import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -70,6 +71,33 @@ def test_restore_ends_a_write_that_waits_for_space_in_the_queue():
         with contextlib.suppress(batchstore.CancelledError):
             trainer.flush()
         assert table.get(0)[0] == 0
+
+
+@pytest.mark.parametrize("method", ["put", "compare_and_set", "write_many", "enqueue_writes"])
+def test_restore_ends_a_write_that_waits_for_its_table_to_open(create_table, monkeypatch, method):
+    table = create_table()
+    snapshot = table.create_snapshot(f"{table.name}-1")
+    unpickled = pickle.loads(pickle.dumps(table))
+    open_native_table = unpickled._open_native_table
+
+    def open_after_restore():
+        table.restore_snapshot(snapshot.name)
+        return open_native_table()
+
+    monkeypatch.setattr(unpickled, "_open_native_table", open_after_restore)
+    client = unpickled.client
+    writes = {
+        "put": lambda: unpickled.put([0], ONES),
+        "compare_and_set": lambda: unpickled.compare_and_set(0, 0, ONES[0]),
+        "write_many": lambda: client.write_many([Add(unpickled, [0], ONES)]),
+        "enqueue_writes": lambda: (client.enqueue_writes([Add(unpickled, [0], ONES)]), client.flush()),
+    }
+    with client:
+        with pytest.raises(batchstore.CancelledError, match="restore"):
+            writes[method]()
+        assert table.get(0)[0] == 0
+        writes[method]()
+        assert table.get(0)[0] == 1
 
 
 def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():

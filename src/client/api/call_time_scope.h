@@ -11,8 +11,10 @@ namespace batchstore::client {
 // Applies to the calls of ClientThread::submit_operation on this thread. The outermost scope decides.
 class CallTimeScope {
  public:
-  CallTimeScope() : outer_start_time_(get_start_time()) {
-    get_start_time() = outer_start_time_.value_or(Clock::now());
+  using Clock = std::chrono::steady_clock;
+
+  explicit CallTimeScope(Clock::time_point start_time = Clock::now()) : outer_start_time_(get_start_time()) {
+    get_start_time() = outer_start_time_.value_or(start_time);
   }
   CallTimeScope(const CallTimeScope&) = delete;
   CallTimeScope& operator=(const CallTimeScope&) = delete;
@@ -25,8 +27,6 @@ class CallTimeScope {
   }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   static std::optional<Clock::time_point>& get_start_time() {
     thread_local std::optional<Clock::time_point> start_time;
     return start_time;
