@@ -9,6 +9,8 @@ that all its configured addresses match the list.
 
 **Fix.** A member discards its data for that reason only if all other members are listed at their configured addresses. Otherwise it starts with its data, and updates the peer address of its own id.
 
+If all members have moved, none reaches another, and an update needs a quorum. Another independent tester (a model) found that. `deploy` then advises a rebuild from the servers, which keeps every table.
+
 **Cost.** After a change of `address_revision`, each start of a member reads the member list once more, and can add a second marker.
 
-**Test.** `test_a_cold_copy_from_before_two_moves_starts`.
+**Tests.** `test_a_cold_copy_from_before_two_moves_starts` and `test_deploy_advises_a_rebuild_if_all_members_have_moved_since_their_data`.

@@ -19,3 +19,9 @@ Until that `deploy`, the standby [adopts the later budget](bug-read-budget-rever
 
 **A false alarm.** An independent tester (a model) saw "etcd is down" because one standby had outdated certificates: `status` took the union of the coordinators' failed endpoints.
 Now every coordinator must fail on all of them (`ClusterStatusTest.EtcdIsDownOnlyIfNoCoordinatorReachesIt`).
+
+**A wrong budget.** An independent tester (a model) saw `read_budget` 0 during an upgrade, because a server of 0.5.0 omits that field. `status` now ignores such servers
+(`ClusterStatusTest.TheReadBudgetIgnoresServersThatReportNone`).
+
+**Open: unreadable rows.** An independent tester (a model) corrupted one row on all its holders, and `status` exited with 0. Servers report only how many repairs are pending, which is the same if each lacks
+another, repairable symbol. A fix needs them to report the stripes whose decode lacks symbols, and was not attempted. `test_status_fails_while_a_row_is_corrupt_on_all_holders` is expected to fail.

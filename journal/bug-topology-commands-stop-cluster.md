@@ -16,6 +16,7 @@
 | After etcd was rebuilt without a dead host, `replace-host` started that host's member as a separate cluster. | Without a quorum, the member took an unused entry of its name for its own. | The entry must have its peer address too. |
 | `remove-host` moved the only running coordinator to a dead host. | The placement ignored the hosts' state. | It skips hosts without a running node, and the command refuses if ssh fails on a chosen one. |
 | A refused `remove-host` had already drained the host. | The drain preceded the ssh checks. | It follows all checks. |
+| A `remove-host` that was interrupted after it had stopped the only coordinator could not be repeated. | The drain needs a leader, and `cluster.toml` was still unchanged. | The command first starts the coordinators of a group that it must drain and that has no leader. Storing the file first would leave the host's nodes enabled after an interruption. |
 
 **Cost.** After a move, an etcd member asks its peers before it starts, which can take about a second.
 

@@ -58,6 +58,7 @@ void add_departure_options(CLI::App& command, ChangeArguments& arguments) {
 
 void add_remove_options(CLI::App& command, ChangeArguments& arguments) {
   add_departure_options(command, arguments);
+  arguments.change.drains_departing_host = true;
   command.add_flag("--allow-data-loss", arguments.allows_data_loss,
                    "Accept a layout in which losing one host loses rows");
 }

@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -14,8 +15,9 @@ import batchstore
 import pytest
 import tomllib
 from support.cold_copy import copy_directory, restore_directories, take_cold_copy
-from support.local_cluster import wait_until
+from support.local_cluster import Cluster, wait_until
 from support.planned_cluster import choose_loopback_hosts, plan_cluster
+from support.workload import assert_table_equals, import_random_table
 
 MEMBERS = ("etcd-0", "etcd-1", "etcd-2")
 
@@ -203,3 +205,28 @@ def test_a_cold_copy_from_before_two_moves_starts(cluster, directories, tmp_path
     cluster.run_command("stop-node", "etcd-2")  # The moved members must now reach each other.
     for name in MEMBERS[:2]:
         cluster.wait_for_state(name, "up")
+
+
+def test_deploy_advises_a_rebuild_if_all_members_have_moved_since_their_data(tmp_path, hosts, ssh_option):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]), "--deploy", *ssh_option)
+    rows = import_random_table(cluster.cluster_file)
+    members = cluster.list_nodes(role="etcd")
+
+    def control_members(command):
+        for member in members:
+            host = member["address"].split(":")[0]
+            Cluster(tmp_path / "hosts" / host / "etc/batchstore").run_command(command, member["name"])
+
+    for host in hosts[:3]:
+        Cluster(tmp_path / "hosts" / host / "etc/batchstore").run_command("down")
+    text = cluster.cluster_file.read_text().replace("address_revision = 0", "address_revision = 3")
+    cluster.cluster_file.write_text(re.sub(r'(peer_address = ".*):\d+"', r'\1:7500"', text))
+    assert "run `cluster rebuild-metadata`" in cluster.get_error("deploy", "--timeout", 3, *ssh_option)
+
+    control_members("stop-node")
+    for member in members:
+        shutil.rmtree(member["data_dir"])
+    control_members("start-node")
+    cluster.run_command("rebuild-metadata")
+    cluster.run_command("deploy", *ssh_option)
+    assert_table_equals(cluster.cluster_file, rows)

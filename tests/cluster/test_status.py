@@ -6,6 +6,8 @@ import shutil
 import signal
 from pathlib import Path
 
+import batchstore
+import pytest
 from support.local_cluster import run_batchstore, wait_until
 from support.workload import assert_no_failed_lookup, assert_table_equals, import_random_table
 
@@ -96,3 +98,18 @@ def test_up_fails_but_keeps_a_cluster_that_only_serves_reads(start_cluster):
     assert "keeps running and serves reads" in cluster.get_error("up", "--timeout", 8)
     assert "read-only" in cluster.run_command("status", check=False).stdout
     assert_table_equals(cluster.cluster_file, rows)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="servers report how many symbols they lack, but not which"
+)
+def test_status_fails_while_a_row_is_corrupt_on_all_holders(start_cluster):
+    cluster = start_cluster(3)
+    rows = import_random_table(cluster.cluster_file)
+    cluster.run_command("down")
+    for path in cluster.directory.glob("nodes/server-*/data/symbols-*"):
+        path.write_bytes(path.read_bytes().replace(rows[7].tobytes(), bytes(rows[7].nbytes)))
+    cluster.run_command("up", "--timeout", 10)
+    with batchstore.connect(cluster.cluster_file, timeout=3) as client, pytest.raises(batchstore.Error):
+        client.open_table("items").get([7])
+    assert not cluster.get_status()["serving"]

@@ -145,3 +145,15 @@ def test_no_command_stops_a_leader_while_an_external_etcd_is_down(tmp_path, host
         assert "etcd is down" in cluster.get_error(*command, "--timeout", 5, *ssh_option)
     assert cluster.cluster_file.read_text() == text
     assert cluster.list_nodes(state="leader")
+
+
+def test_remove_host_is_repeated_after_it_has_stopped_the_only_coordinator(tmp_path, hosts, ssh_option):
+    host_list = "".join(f"{host} 1\n" for host in hosts[:5])
+    cluster = plan_cluster(
+        tmp_path, host_list, "--code=simplex3", "--coordinators", 1, "--deploy", *ssh_option
+    )
+    cluster.run_command("replace", "server-0")
+    open_host(tmp_path, hosts[0]).run_command("stop-node", "coordinator-0")
+    cluster.run_command("remove-host", hosts[0], "--timeout", 60, *ssh_option)
+    assert cluster.get_status()["serving"]
+    assert {node["pid"] for node in open_host(tmp_path, hosts[0]).list_nodes()} == {None}

@@ -34,7 +34,7 @@ class TopologyChange {
     runs_here_ = std::ranges::any_of(
         list_nodes(config), [&](const Node& node) { return session_->get_supervisor().has_started(node); });
     BATCHSTORE_RETURN_IF_ERROR(check_existing_hosts());
-    const ClusterStatus status = session_->query_status();
+    ClusterStatus status = session_->query_status();
     BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
     BATCHSTORE_RETURN_IF_ERROR(check_wire_versions(status));
     if (!options_.is_plan_only) {
@@ -43,6 +43,8 @@ class TopologyChange {
     }
     if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
       return make_failed_precondition("group 0 has no leader; start the cluster first");
+    if (!options_.is_plan_only && options_.drains_departing_host)
+      BATCHSTORE_RETURN_IF_ERROR(start_missing_leaders(status));
     BATCHSTORE_ASSIGN_OR_RETURN(const TopologyEdit edit, edit_config(*session_, status));
     BATCHSTORE_RETURN_IF_ERROR(check_new_hosts(edit.config));
     BATCHSTORE_RETURN_IF_ERROR(check_new_addresses_free(edit.config));
@@ -94,6 +96,36 @@ class TopologyChange {
                                       node.node.get_name(), std::string(node.reply.status().message()));
     }
     return absl::OkStatus();
+  }
+
+  // An interrupted run may have stopped a group's only coordinator before it stored the edit. Updates
+  // `status`.
+  absl::Status start_missing_leaders(ClusterStatus& status) {
+    const ClusterConfig& config = session_->get_config();
+    std::vector<Node> coordinators = select_startable_nodes(list_nodes(config, NodeRole::kCoordinator));
+    std::erase_if(coordinators, [&](const Node& node) {
+      const auto is_departing = [&](const NodeConfig& server) {
+        return server.group == node.config->group && !server.is_removed &&
+               is_on_host(server, options_.departing_host);
+      };
+      return status.groups[node.config->group].leader || status.get_node(node).is_running() ||
+             std::ranges::none_of(config.servers, is_departing);
+    });
+    if (coordinators.empty()) return absl::OkStatus();
+    if (runs_here_) {  // The caller has the directory's lock.
+      for (const StartFailure& failure :
+           session_->get_supervisor().start_nodes(session_->get_client(), coordinators, options_.timeout))
+        warn_on_error(failure.cause);
+    } else {
+      start_nodes(coordinators);
+    }
+    return wait_until(options_.timeout, [&] {
+      status = session_->query_status();
+      for (const Node& node : coordinators) {
+        if (!status.groups[node.config->group].leader) return check_group_serving(status, node.config->group);
+      }
+      return check_file_current(config, status);
+    });
   }
 
   // An etcd member that keeps its certificate would lose its peers, and a coordinator its servers.

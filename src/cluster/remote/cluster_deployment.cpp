@@ -88,7 +88,13 @@ absl::Status start_deployed_nodes(ClusterSession& session, RemoteHosts& hosts, D
   BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", other_nodes));
   BATCHSTORE_RETURN_IF_ERROR(
       session.wait_for_status(timeout, [&, &started = other_nodes](const ClusterStatus& status) {
-        return check_nodes_running(status, hosts.select_reachable_nodes(started));
+        absl::Status result = check_nodes_running(status, hosts.select_reachable_nodes(started));
+        if (result.ok() || session.get_config().address_revision == 0 || !is_etcd_down(status)) return result;
+        // The members then know only each other's earlier addresses, and need a quorum to change those.
+        return absl::UnavailableError(fmt::format(
+            "{}; if etcd's data is a cold copy from before all its members moved, stop them, move their data "
+            "directories aside, start them, run `cluster rebuild-metadata`, and deploy again",
+            std::string(result.message())));
       }));
   fmt::print(stderr, "starting the coordinators\n");
   BATCHSTORE_RETURN_IF_ERROR(hosts.control_units("enable --quiet --now", coordinators));

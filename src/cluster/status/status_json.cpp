@@ -76,7 +76,9 @@ Json convert_group(GroupId id, const GroupStatus& group) {
 uint32_t find_read_budget(const ClusterConfig& config, const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     const ServerStatus* server = node.get_server_status();
-    if (server != nullptr && node.state == NodeState::kInSync && server->read_budget != config.read_budget)
+    // Version 0.5.0 sets neither server_count nor read_budget.
+    if (server == nullptr || server->server_count == 0) continue;
+    if (node.state == NodeState::kInSync && server->read_budget != config.read_budget)
       return server->read_budget;
   }
   return config.read_budget;

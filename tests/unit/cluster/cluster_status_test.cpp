@@ -53,6 +53,17 @@ TEST_F(ClusterStatusTest, AServerIsInSyncOnlyIfItAndTheLeaderAgree) {
   EXPECT_EQ(status.groups[0].current_batch_size, 3);
 }
 
+TEST_F(ClusterStatusTest, TheReadBudgetIgnoresServersThatReportNone) {
+  config.read_budget = 5000;
+  const auto get_read_budget = [&] {
+    const LayoutParameters parameters = make_cluster_layout(config).value()->get_parameters();
+    return convert_status_to_json(config, parameters, derive_status())["read_budget"].get<uint32_t>();
+  };
+  EXPECT_EQ(get_read_budget(), 5000);
+  servers[1].server_count = 16;
+  EXPECT_EQ(get_read_budget(), 0);
+}
+
 TEST_F(ClusterStatusTest, EtcdIsDownOnlyIfNoCoordinatorReachesIt) {
   leader.etcd = standby.etcd = {.endpoint_count = 1};
   standby.etcd.failed_endpoints = {"https://etcd"};
