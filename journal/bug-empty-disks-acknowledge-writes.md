@@ -11,6 +11,10 @@ leader counted it in their quorums. The real disks later passed the disk check, 
 **Fix.** A commit counts only holders whose last session has passed the disk check. The leader defers a commit that needs others. Marking an old disk
 unreachable at once would only have shortened the window, since a PREPARE can be acknowledged before the report arrives.
 
-**Cost.** A write waits for the reports of the holders that it names. If a new leader cannot reach such a holder although the primary can, the write waits for its eviction.
+That cannot stop a leader of 0.5.0, so the rollback still lost a row: more than f servers returned to their original stores, and covered it before the holders
+that had its write reported. A server now tells the leader if the replacement that it has left has deltas. It then covers no row that has a silent holder, and that holder is not
+evicted. With its single old disk, the model's rule `COVER_RESTARTED` is the same rule. Making 0.5.0 refuse such stores instead would have ended the rolling rollback.
 
-**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, and the model instance `unmounted_disk`.
+**Cost.** If a silent holder of such a row is lost for good, the operator must delete the replacements. A write waits for the reports of the holders that it names. If a new leader cannot reach such a holder although the primary can, the write waits for its eviction.
+
+**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `DamagedStore.AWriteThatReplacementsAcknowledged*`, and the model instance `unmounted_disk`.

@@ -257,7 +257,7 @@ PositionSet GroupState::get_outdated_positions(const GroupView& candidate) const
   PositionSet outdated =
       candidate.get_positions(MemberState::kOut) | candidate.get_positions(MemberState::kCatchingUp);
   for (Position position = 0; position < sessions.size(); ++position) {
-    if (recovery.get_disk_check(position) == DiskCheck::kOld) outdated.insert(position);
+    if (recovery.is_outdated(position)) outdated.insert(position);
   }
   return outdated;
 }

@@ -71,6 +71,7 @@ RowRecovery::Reporters RowRecovery::classify_reporters(const GroupView& view) co
     } else if (member.check != DiskCheck::kOld) {
       reporters.current.insert(position);
       if (member.report.is_restarted) reporters.restarted.insert(position);
+      if (member.report.has_reverted_store) reporters.reverted.insert(position);
     }
   }
   return reporters;
@@ -79,10 +80,16 @@ RowRecovery::Reporters RowRecovery::classify_reporters(const GroupView& view) co
 // By I1, at most w holders lack a commit, besides old copies. With none silent, more than f have it.
 bool RowRecovery::is_covered(const PositionSet& holders, const Reporters& reporters,
                              uint32_t skip_limit) const {
-  const size_t old_copy_limit =
-      holders.intersects(reporters.silent) ? classes_.get_parameters().fault_limit : 0;
-  return (holders & reporters.current).size() >
-         skip_limit + std::min(old_copy_limit, (holders & reporters.restarted).size());
+  if (!holders.intersects(reporters.silent)) return (holders & reporters.current).size() > skip_limit;
+  const PositionSet counted = (holders & reporters.current) - reporters.reverted;
+  return counted.size() > skip_limit + std::min<size_t>(classes_.get_parameters().fault_limit,
+                                                        (counted & reporters.restarted).size());
+}
+
+bool RowRecovery::is_outdated(Position position) const {
+  const MemberReport& member = members_[position];
+  return member.check == DiskCheck::kOld ||
+         (member.check == DiskCheck::kUndecided && member.report.has_reverted_store);
 }
 
 std::vector<CommitEntry> RowRecovery::apply_reports(const GroupView& view, const TableDirectory& tables) {
@@ -134,7 +141,8 @@ bool RowRecovery::is_lost(const RollForward& roll_forward, const PositionSet& ho
   const PositionSet owners = roll_forward.synced_holders & reporters.current;
   if (!owners.empty() && (holders & full_disks_).size() <= skip_limit) return false;
   // The other holders must cover the row as if the owners had failed.
-  reporters = {reporters.current - owners, reporters.restarted - owners, reporters.silent | owners};
+  reporters = {reporters.current - owners, reporters.restarted - owners, reporters.silent | owners,
+               reporters.reverted};
   return is_covered(holders, reporters, skip_limit);
 }
 

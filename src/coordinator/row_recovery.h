@@ -42,6 +42,8 @@ class RowRecovery {
   void finish_roll_forward(const RowKey& row) { roll_forwards_.erase(row); }
 
   DiskCheck get_disk_check(Position position) const { return members_[position].check; }
+  // Returns whether the disk is old, or may lack commits that only silent holders have.
+  bool is_outdated(Position position) const;
   CommitIndex get_required_index(Position position) const { return members_[position].required_index; }
   // Returns the highest stable index in the reports. Each later commit of a covered row has been inherited.
   CommitIndex get_reported_index() const { return reported_index_; }
@@ -69,6 +71,7 @@ class RowRecovery {
     PositionSet current;
     PositionSet restarted;  // A subset of `current`.
     PositionSet silent;
+    PositionSet reverted;  // See FenceReply::has_reverted_store.
   };
 
   void mark_old_disks(const GroupView& view);

@@ -94,6 +94,8 @@ struct FenceReply {
   std::vector<DeltaReport> deltas;            // All that are not stable.
   CommitIndex stable_index = 0;
   Duration remaining_lease{};  // Of the last lease that the server may have granted.
+  bool has_reverted_store =
+      false;  // Like is_restarted, but known: a store that it no longer uses has deltas.
 };
 BATCHSTORE_DECLARE_PROTOBUF(FenceReply);
 

@@ -88,6 +88,14 @@ absl::Status replay_into_observer(RecoveredStore& store, StoreObserver& observer
   return absl::OkStatus();
 }
 
+// Returns whether the readable records of the store in `directory` leave `observer` with pending bytes.
+bool has_pending_records(const StoreDirectory& directory, StoreObserver& observer) {
+  if (!directory.has_content().value_or(false)) return false;
+  observer.begin_replay();
+  replay_records(directory, [&](Bytes record) { observer.replay_record(record); }).IgnoreError();
+  return observer.get_pending_bytes() != 0;
+}
+
 }  // namespace
 
 absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SpaceReserve& reserve,
@@ -96,6 +104,8 @@ absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SpaceReserve& re
   // The crashed process may have renamed a checkpoint without syncing the directory.
   BATCHSTORE_RETURN_IF_ERROR(files.sync_directory());
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers, StoreDirectory::list_store_numbers(files));
+  const bool has_pending_replacement =
+      numbers.size() > 1 && has_pending_records({files, reserve, numbers.back()}, observer);
   uint32_t new_number = 0;
   // The oldest intact store wins, because a complete replacement would have erased it.
   for (const uint32_t number : numbers) {
@@ -104,6 +114,7 @@ absl::StatusOr<RecoveredStore> recover_store(FileSystem& files, SpaceReserve& re
     if (status.ok()) {
       BATCHSTORE_RETURN_IF_ERROR(start_new_log(store, observer, kNextCheckpointName, new_salt));
       store.has_other_stores = numbers.size() > 1;
+      store.has_pending_replacement = has_pending_replacement && number != numbers.back();
       return store;
     }
     if (absl::IsNotFound(status)) continue;

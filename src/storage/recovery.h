@@ -18,6 +18,7 @@ struct RecoveredStore {
   std::shared_ptr<CheckpointSize> checkpoint_size = std::make_shared<CheckpointSize>();  // A step sets it.
   std::vector<std::string> orphan_files;  // Symbol files of no table.
   bool has_other_stores = false;
+  bool has_pending_replacement = false;
 };
 
 // Implements SymbolStore::open. Writes the state that it replayed to a new checkpoint, so that the result is

@@ -42,7 +42,8 @@ class FileSymbolStore final : public SymbolStore {
         writer_(index_, log_, buffer_, pages_, cache_, checkpointer_),
         scrub_positions_(files, parts_),
         merges_added_buckets_(options.merges_added_buckets),
-        has_other_stores_(recovered.has_other_stores) {
+        has_other_stores_(recovered.has_other_stores),
+        had_pending_replacement_(recovered.has_pending_replacement) {
     if (!recovered.remaining_steps.empty()) finish_open_later(recovered);
     for (std::string& name : recovered.orphan_files) remove_files_later(std::move(name));
   }
@@ -52,6 +53,7 @@ class FileSymbolStore final : public SymbolStore {
   absl::Status measure_space() { return space_.initialize(); }
 
   bool has_other_stores() const override { return has_other_stores_; }
+  bool had_pending_replacement() const override { return had_pending_replacement_; }
 
   void erase_other_stores() override {
     has_other_stores_ = false;
@@ -359,6 +361,7 @@ class FileSymbolStore final : public SymbolStore {
   bool is_checking_files_ = false;
   bool merges_added_buckets_;
   bool has_other_stores_;
+  const bool had_pending_replacement_;
   bool has_failed_ = false;
 };
 

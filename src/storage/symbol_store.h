@@ -139,6 +139,8 @@ class SymbolStore {
   virtual bool has_other_stores() const = 0;
   // Deletes those, once all changes so far are durable.
   virtual void erase_other_stores() = 0;
+  // Returns whether open found an unfinished replacement of this store that had pending bytes.
+  virtual bool had_pending_replacement() const = 0;
 
   // Takes constant time and space. If the table exists, it only updates is_dense.
   virtual void create_table(const TableShape& shape) = 0;

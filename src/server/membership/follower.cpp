@@ -191,12 +191,14 @@ void Follower::handle_catalog_notice(const CatalogNotice& notice) {
 
 FenceReply Follower::make_report(bool includes_deltas) const {
   const ReplicaState& state = context_.state;
-  FenceReply report{.epoch = context_.get_epoch(),
-                    .complete_index = state.get_complete_index(),
-                    .caught_up_epoch = state.get_caught_up_epoch(),
-                    .is_restarted = session_.is_restarted(),
-                    .stable_index = state.get_stable_index(),
-                    .remaining_lease = std::max(lease_expiry_time_ - context_.get_time(), Duration{})};
+  FenceReply report{
+      .epoch = context_.get_epoch(),
+      .complete_index = state.get_complete_index(),
+      .caught_up_epoch = state.get_caught_up_epoch(),
+      .is_restarted = session_.is_restarted(),
+      .stable_index = state.get_stable_index(),
+      .remaining_lease = std::max(lease_expiry_time_ - context_.get_time(), Duration{}),
+      .has_reverted_store = session_.is_restarted() && replica_.get_store().had_pending_replacement()};
   for (const Member& member : state.get_view().members)
     report.required_indexes.push_back(member.required_index);
   if (!includes_deltas) return report;

@@ -57,6 +57,29 @@ TEST_F(DamagedStore, OldSymbolsUnderANewCheckpointAreNeitherServedNorBuiltUpon) 
   wait_until([&] { return server.get_status().symbols_repaired >= server.get_status().symbol_count; });
 }
 
+// A leader of version 0.5.0 commits on the empty stores that its servers open after a rollback.
+TEST_F(DamagedStore, AWriteThatReplacementsAcknowledgedSurvivesTheReturnOfTheOriginals) {
+  constexpr int64_t kRow = 5;
+  const ServerId current_holder = get_plain_server(kRow);
+  std::vector<DiskSnapshot> originals;
+  for (ServerNode& server : cluster_->servers) originals.push_back(server.get_disk().take_snapshot());
+  write_row(WriteKind::kPut, kRow);
+  std::ranges::for_each(cluster_->coordinators, &Node::crash);
+  cluster_->servers[current_holder].crash();
+  for (ServerId id = 0; id < cluster_->servers.size(); ++id) {
+    if (id == current_holder) continue;
+    edit_disk(cluster_->servers[id], [&](auto& entries) {
+      for (const auto& [name, file] : std::exchange(entries, originals[id]->entries))
+        entries[name + ".store1"] = file;
+    });
+    cluster_->servers[id].start();
+  }
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
+  run_for(5s);
+  cluster_->servers[current_holder].start();
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
 TEST_F(DamagedStore, LostWritesOfARunningServerAreRepaired) {
   ServerNode& server = cluster_->servers[0];
   while (get_probe_count("storage.stale_slot") == 0) {
