@@ -14,3 +14,6 @@ If all members have moved, none reaches another, and an update needs a quorum. A
 **Cost.** After a change of `address_revision`, each start of a member reads the member list once more, and can add a second marker.
 
 **Tests.** `test_a_cold_copy_from_before_two_moves_starts` and `test_deploy_advises_a_rebuild_if_all_members_have_moved_since_their_data`.
+
+**Left as it is.** Peer addresses are compared as text, so another spelling in `cluster.toml` counts as a move. With `LOCALHOST` for `localhost`, the member renamed its data and rejoined, and the cluster served.
+It does so only while the other members have a quorum, and deletes nothing.
