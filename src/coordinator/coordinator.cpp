@@ -116,6 +116,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   bool dispatch_client_frame(ConnectionId connection, Bytes frame) {
     announcer_.observe_frame(connection, frame);
+    // The end of a connection does not arrive if it waits behind a lost request.
+    if (ViewRequest request; is_leader() && decode_message(frame, request) && request.follows_silence)
+      leader_->request_mtu_check();
     if (get_message_type(frame) == MessageType::kStatusRequest) {
       return dispatch_message<StatusRequest>(frame, [&](auto&) { context_.send(connection, get_status()); });
     }

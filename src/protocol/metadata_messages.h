@@ -27,6 +27,7 @@ struct ViewRequest {
   uint64_t request_id = 0;
   uint64_t topology_hash = 0;  // Of the last Topology that the sender has for the group.
   GroupId group = 0;
+  bool follows_silence = false;  // The sender has closed its last connection, on which no reply came.
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 

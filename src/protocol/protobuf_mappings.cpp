@@ -33,7 +33,7 @@ BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_ch
 
 BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
-BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group)
+BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, follows_silence)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milliseconds)
 

@@ -13,6 +13,7 @@ bool CoordinatorLink::send_probe(Duration now) {
   if (probe_time) peer.report_silence();
   if (probe_time || !peer.open()) return false;
   probe_time = now;
+  probe.follows_silence = absl::IsDeadlineExceeded(peer.get_last_error());
   peer.send(probe);
   return true;
 }

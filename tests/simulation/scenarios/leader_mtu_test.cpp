@@ -1,4 +1,6 @@
 // Large frames are lost, while heartbeats pass. Only a fault at the leader alone may change the leader.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/catalog_scenario.h"
 
 namespace batchstore::simulation {
@@ -42,6 +44,24 @@ TEST_P(LeaderMtu, ALeaderWhoseLargePacketsAreLostIsReplacedOnce) {
   EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 512), 0, 15s)), ErrorCode::kOk);
   EXPECT_NE(cluster_->find_leader(0)->get_name(), leader_name_);
   expect_constant_term();
+}
+
+// A client's disconnect waits behind its lost request, so the leader sees only the next connection.
+TEST_P(LeaderMtu, ALeaderIsAlsoReplacedIfBothDirectionsAreAffected) {
+  run_for(5s);
+  cluster_->world.links.get_options().stall_timeout = 60s;  // TCP's keepalive.
+  drop_large_frames([this](const FrameInfo& info) {
+    return info.source == leader_name_ || info.destination == leader_name_;
+  });
+  EXPECT_EQ(wait_for_call(start_read(make_id_range(0, 512), 0, 15s)), ErrorCode::kOk);
+  EXPECT_NE(cluster_->find_leader(0)->get_name(), leader_name_);
+}
+
+// Expected to fail. See the README's known issues.
+TEST_P(LeaderMtu, ALeaderIsReplacedIfOnlyIncomingPacketsAreLost) {
+  drop_large_frames([this](const FrameInfo& info) { return info.destination == leader_name_; });
+  const ErrorCode code = wait_for_call(start_read(make_id_range(0, 512), 0, 20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
 TEST_P(LeaderMtu, AFaultAtEveryCoordinatorKeepsTheLeader) {
