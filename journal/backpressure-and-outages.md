@@ -58,6 +58,12 @@ In `--mode survivable --seed 1251482` at b0ca4fe, a primary lost power twice wit
 eviction. The client sent nothing more on that connection, so it got no reset and waited for its silence timeout of 2 to 4 s each time. It now
 sends a status request to the primary of an overdue write, once per epoch.
 
+## Recovery after a link cut
+
+A report of recoveries 41 to 59 s after a cut pointed at half-open connections, which TCP's keepalive ends only after 60 s. We did not reproduce it with whole cuts.
+On 15 servers in network namespaces, 34 cuts of 3 to 13 s, one-way and two-way, between clients, servers, coordinators and gateways, delayed no call by more than 2.5 s after their end.
+600 simulator seeds also passed with a keepalive of 1,000 s. One fault did wait for the keepalive: [a leader's lost large packets](bug-leader-loses-large-packets.md) in both directions.
+
 ## Evictions when 300 workers exit
 
 `bench` killed all workers at once, which closes 135,000 connections and wakes every server for each. The leader was on time, and

@@ -23,6 +23,10 @@ Concurrent runs on a shared machine with load averages of 50 to 140, which make 
 
 **Test.** `LagTrackerTest.IgnoresAQueueThatAllServersShare`.
 
+**Still open on a contended core.** In the simulator, another process took each time slice of the servers' shared core with a probability of one half.
+With slices of 60 ms, twice the load completed 0.56 to 1.25 of the closed loop's rate in ten seeds. The leader answered no BUSY in the slow ones, so this has another cause, which
+was not found. `OverloadOnAContendedCore` is its expected failure.
+
 ## Read budgets above 9,000
 
 The share was withheld once per report and at most 512 rounds ahead, which is less than a heartbeat interval at such budgets. The scheduler now extends it as the calendar advances.
