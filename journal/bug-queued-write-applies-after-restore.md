@@ -18,7 +18,8 @@ partition also cancelled the writes that were called after a restore.
 Another tester found that an `enqueue_writes` which blocked on a full queue counted as called when its wait ended. `CallTimeScope` now dates it from its start.
 
 The first write of a forked or unpickled Python handle was dated only after its table had been opened, which another tester showed with a link cut.
-Each request now carries the time of its call.
+Each request now carries the time of its call. That time still followed the conversion of the ids, a generator of writes, a step's collectives and a load's
+earlier chunks. Now one rule holds: a write is dated from the entry of its public call (`_call_time.py`). A step is dated after its closure, and a load per tensor.
 
 A new leader first counted the age from its own start, and simulator seed 9200828 had a write cancelled by a takeover that followed a restore.
 It now counts from when a server first showed it, as a standby, the catalog that this server still has.
@@ -27,4 +28,4 @@ It now counts from when a server first showed it, as a standby, the catalog that
 write that waits over 0.5 s for such a leader's view is cancelled if its client had not learned of an earlier restore. A clock that
 stops between a write's call and its view can still order it after the restore.
 
-**Tests.** tests/python/test_queued_writes.py, and the scenarios `UnsentWrite`, `WriteWithoutView` and `WriteAwaitingATakeover`.
+**Tests.** tests/python/test_queued_writes.py, tests/python/pytorch/test_overlapping_restores.py, and the scenarios `UnsentWrite`, `WriteWithoutView` and `WriteAwaitingATakeover`.

@@ -28,7 +28,7 @@ from batchstore._row_changes import report_changes
 from batchstore.errors import ArgumentTypeError, Error, InvalidArgumentError
 from batchstore.future import Future
 from batchstore.table import Table, TableInfo, Versions
-from batchstore.table_requests import Lookup, Write, convert_write
+from batchstore.table_requests import Lookup, Write, convert_writes
 
 NamedSnapshots = Mapping[Table, str] | Iterable[tuple[Table, str]]
 
@@ -200,7 +200,7 @@ class Client(Connection):
 
         If one write is invalid, none starts. After a failure, error.versions has all ids in one array.
         """
-        requests = [convert_write(write) for write in check_iterable("writes", writes)]
+        requests = convert_writes(writes)
         try:
             with report_changes((each.table.get_creation_id(), each.ids) for each in requests):
                 _native.run_writes(self._get_handles().client, requests, convert_timeout(timeout))
@@ -217,7 +217,7 @@ class Client(Connection):
         Later calls of this client on these rows start after this one has ended. If an earlier queued write
         has failed, this raises its error instead, once, and queues nothing.
         """
-        requests = [convert_write(write) for write in check_iterable("writes", writes)]
+        requests = convert_writes(writes)
         with report_changes((each.table.get_creation_id(), each.ids) for each in requests):
             operation = _native.enqueue_writes(self._get_handles().client, requests, convert_timeout(timeout))
         return Future(operation, lambda: None)

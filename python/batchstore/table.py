@@ -1,6 +1,5 @@
 """Reads and writes of rows."""
 
-import time
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -18,6 +17,7 @@ from batchstore._arguments import (
     find_member,
 )
 from batchstore._arrays import Array, convert_ids, convert_rows, is_tensor
+from batchstore._call_time import get_call_time_ns
 from batchstore._connection import Connection
 from batchstore._native import CallKind, OptimizerKind
 from batchstore._output import Output, allocate_output, wrap_output
@@ -171,7 +171,8 @@ class Table:
 
     def put(self, ids: ArrayLike, rows: ArrayLike, *, timeout: float | None = None) -> Versions:
         """Stores the rows durably and returns their new versions. Of repeated ids, the last row is stored."""
-        return self._write_rows(self._prepare_write(CallKind.put, convert_ids(ids), "rows", rows), timeout)
+        request = self._prepare_write(get_call_time_ns(), CallKind.put, convert_ids(ids), "rows", rows)
+        return self._write_rows(request, timeout)
 
     def add(
         self,
@@ -186,17 +187,18 @@ class Table:
         With `stochastic_rounding`, a 16-bit sum is exact on average, and a non-finite sum is refused.
         """
         kind, step = (CallKind.gradient, _STOCHASTIC_ADD) if stochastic_rounding else (CallKind.add, None)
-        return self._write_rows(self._prepare_write(kind, convert_ids(ids), "deltas", deltas, step), timeout)
+        request = self._prepare_write(get_call_time_ns(), kind, convert_ids(ids), "deltas", deltas, step)
+        return self._write_rows(request, timeout)
 
     def compare_and_set(
         self, id: int, expected_version: int, row: ArrayLike, *, timeout: float | None = None
     ) -> int:
         """Stores `row` and returns its new version, or raises VersionMismatchError. 0 means never written."""
-        ids = convert_ids(id)
+        call_time_ns, ids = get_call_time_ns(), convert_ids(id)
         if ids.size != 1:
             raise InvalidArgumentError(f"id has {ids.size} elements; expected 1")
         version = convert_unsigned("expected_version", expected_version)
-        request = self._prepare_write(CallKind.compare_and_set, ids.reshape(()), "row", row)
+        request = self._prepare_write(call_time_ns, CallKind.compare_and_set, ids.reshape(()), "row", row)
         return int(self._write_rows(request, timeout, version))
 
     def open_optimizer_state(self, kind: str) -> "Table":
@@ -287,13 +289,13 @@ class Table:
 
     def _prepare_write(
         self,
+        call_time_ns: int,
         kind: CallKind,
         ids: NDArray[np.int64],
         parameter: str,
         values: ArrayLike,
         step: OptimizerStep | None = None,
     ) -> NativeRequest:
-        call_time_ns = time.monotonic_ns()  # After a fork or unpickling, opening the table can take seconds.
         dtype = "float32" if step and self.dtype != "float64" else self.dtype
         buffer = convert_rows(parameter, values, ids, self.dim, dtype)
         versions = np.zeros(ids.shape, np.uint64)
@@ -309,7 +311,7 @@ class Table:
 
     def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:
         """Like put on an optimizer state. `kept_parts` is TableWrite::kept_state_parts."""
-        request = self._prepare_write(CallKind.put, convert_ids(ids), "rows", rows)
+        request = self._prepare_write(get_call_time_ns(), CallKind.put, convert_ids(ids), "rows", rows)
         self._write_rows(request._replace(kept_state_parts=kept_parts), None)
 
     def _write_rows(

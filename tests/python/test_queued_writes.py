@@ -116,3 +116,29 @@ def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():
         write = client.enqueue_writes([Add(table, ids, ones)])
         client.rename_table("items", "published")
         assert write.done()
+
+
+@pytest.mark.parametrize("method", ["put", "add", "write_many", "enqueue_writes"])
+def test_restore_ends_a_write_whose_arguments_are_being_converted(client, create_table, method):
+    table = create_table()
+    snapshot = table.create_snapshot(f"{table.name}-1")
+
+    class SlowIds:
+        def __array__(self, *arguments, **options):
+            table.restore_snapshot(snapshot.name)
+            return np.array([0])
+
+    def generate_writes():
+        table.restore_snapshot(snapshot.name)
+        table.put([1], ONES)
+        yield Add(table, [0], ONES)
+
+    writes = {
+        "put": lambda: table.put(SlowIds(), ONES),
+        "add": lambda: table.add(SlowIds(), ONES),
+        "write_many": lambda: client.write_many(generate_writes()),
+        "enqueue_writes": lambda: (client.enqueue_writes(generate_writes()), client.flush()),
+    }
+    with pytest.raises(batchstore.CancelledError, match="restore"):
+        writes[method]()
+    assert table.get([0, 1])[:, 0].tolist() == [0, method in ("write_many", "enqueue_writes")]

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import torch
 
 from batchstore._arrays import get_torch_dtype
+from batchstore._call_time import share_call_time
 from batchstore._row_changes import get_state_observers
 from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
@@ -121,6 +122,7 @@ class TableMatrix:
             record_copy(rows)
         return rows
 
+    @share_call_time()
     def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         """Stores those of `rows` that differ from what read_rows returns. `ids` are ascending."""
         self.check_not_replaced()
@@ -290,6 +292,7 @@ def _put_state_parts(table: Table, ids: torch.Tensor, parts: dict[StateMatrix, t
     next(iter(parts)).weight.record_write(ids.numpy())
 
 
+@share_call_time()
 def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:
     """Stores all rows of several `parts` of one optimizer state, with one put per row."""
     widest = max(parts, key=lambda matrix: matrix.shape[1])
@@ -306,6 +309,7 @@ def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:
 class MomentMatrix(StateMatrix):
     """One of Adam's moments. The step count of an edited row no longer applies to it."""
 
+    @share_call_time()
     def write_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         super().write_rows(ids, rows)
         if len(ids) < self.shape[0]:  # Otherwise the optimizer decides, because a load may bring counts too.

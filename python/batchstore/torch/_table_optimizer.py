@@ -9,6 +9,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
+from batchstore._call_time import share_call_time
 from batchstore.errors import (
     Error,
     InvalidArgumentError,
@@ -155,7 +156,7 @@ class TableOptimizer(torch.optim.Optimizer):
             loss = None if closure is None else closure()
         for group in self.param_groups:
             self._validate_group(group)
-        with torch.no_grad(), torch._C.DisableTorchFunction():
+        with share_call_time(), torch.no_grad(), torch._C.DisableTorchFunction():
             self._validate_state()
             self._write_gradients(list_weights(self))
         return loss
