@@ -45,14 +45,25 @@ void ReadCall::submit_targets() {
 }
 
 void ReadCall::start_parts() {
+  attempt_start_time_ = context_.runtime.get_time();
   open_part_count_ =
       std::ranges::count_if(parts_, [](const ReadPart& part) { return !part.targets.empty(); });
   context_.flow_controller.add_call(flow_entry_);
 }
 
+void ReadCall::merge_generations(GenerationRange& range, const GenerationRange& other,
+                                 Duration start_time) const {
+  GenerationRange intersection = range;
+  intersection.intersect_with(other);
+  if (!intersection.is_empty() ||
+      !context_.restore_wait.has_expired(intersection, start_time, context_.runtime.get_time(),
+                                         context_.config.timing.get_settle_timeout()))
+    range = intersection;
+}
+
 void ReadCall::record_generations(const GenerationRange& generations) {
   if (generations_.is_empty() || is_finished()) return;
-  generations_.intersect_with(generations);
+  merge_generations(generations_, generations, attempt_start_time_);
   if (!generations_.is_empty()) return;
   Runtime& runtime = context_.runtime;
   if (!repeat_timer_) repeat_timer_ = runtime.create_timer([this] { repeat_parts(); });

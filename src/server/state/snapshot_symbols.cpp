@@ -190,6 +190,18 @@ void SnapshotSymbols::load_table_symbol(StripeKey stripe, ReadMode mode, Restore
   reader_.read_symbol(stripe, mode, std::move(on_stored));
 }
 
+// A restore overwrites slots, so on a full disk the log's reserve suffices for a few symbols at a time. Only
+// its end lets a drop free the snapshot.
+bool SnapshotSymbols::has_space_to_restore() const {
+  constexpr uint64_t kMaxBytesOnFullDisk = uint64_t{64} << 10U;
+  SymbolStore& store = replica_.get_store();
+  const StoreSpace space = store.get_space();
+  if (!space.needs_pause()) return true;
+  const TableEntry* table = context_.state.get_tables().find_table(restore_.table);
+  const uint64_t active_bytes = table == nullptr ? 0 : restoring_count_ * table->symbol_bytes;
+  return space.writable_bytes == 0 && store.get_buffered_bytes() + active_bytes < kMaxBytesOnFullDisk;
+}
+
 void SnapshotSymbols::continue_restore() {
   const std::vector<RestoreCut>& restores = context_.state.get_unfinished_restores();
   if (restores.empty() || !context_.session.is_following()) return;
@@ -202,7 +214,7 @@ void SnapshotSymbols::continue_restore() {
       if (restoring_count_ == 0 && repairs_.count_blocking_repairs() == 0) finish_restore_pass();
       return;
     }
-    if (replica_.is_write_buffer_full() || store.get_space().needs_pause()) return;
+    if (replica_.is_write_buffer_full() || !has_space_to_restore()) return;
     next_stripe_ = *next + 1;
     ++restoring_count_;
     // One token for the snapshot's symbol, and one for the table's.

@@ -76,6 +76,7 @@ class SnapshotSymbols {
   void load_table_symbol(StripeKey stripe, ReadMode mode, RestoredSymbol known, LoadCallback on_symbol);
   // Returns the snapshot of the newest restore that has rolled back a version in `stored`, or 0.
   TableId find_restore_source(const TableEntry& table, Bytes stored) const;
+  bool has_space_to_restore() const;
   void begin_restore_pass();
   void finish_restore_pass();
   void restore_symbol(StripeKey stripe);

@@ -105,6 +105,29 @@ TEST_F(FullDisk, CountsTheCopiesThatSnapshotsNeed) {
   EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
 }
 
+TEST_F(FullDisk, FreesARestoredSnapshotAtItsDrop) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec snapshot = create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);  // An idle store compacts its log.
+  std::vector<uint64_t> capacities;
+  for (ServerNode& server : cluster_->servers)
+    capacities.push_back(server.get_disk().get_behavior().capacity_bytes =
+                             server.get_disk().get_allocated_bytes());
+  run_for(2s);
+  restore_snapshot(snapshot.name);
+  drop_table(snapshot);
+  run_for(20s);
+  const uint64_t snapshot_bytes = ids_.size() / 3 * get_row_bytes(source_.options);
+  for (ServerId id = 0; id < cluster_->layout->get_parameters().position_count; ++id)
+    EXPECT_LT(cluster_->servers[id].get_disk().get_allocated_bytes(), capacities[id] - snapshot_bytes / 2);
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
 TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {
   create_source({.row_count = 300, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);

@@ -1,4 +1,7 @@
 // Lookups that overlap a restore.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/snapshot_scenario.h"
 
 namespace batchstore::simulation {
@@ -28,6 +31,45 @@ TEST_P(RestoreLookup, ReturnsRowsFromOneSide) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCounts, RestoreLookup, testing::Values(1, 3));
+
+// One group has switched to the snapshot, and the other cannot, since etcd is down.
+class HalfSwitchedRestore : public SnapshotScenario {
+ protected:
+  void SetUp() override {
+    start_cluster({.layout_server_count = 14});
+    create_source({.row_count = 600, .dimension = 1});
+    ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    create_snapshot("checkpoint");
+    ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+    cluster_->clients[0].start_restore(source_, "checkpoint", kCallTimeout, [](const Status&) {});
+    const auto has_switched = [&](GroupId group) {
+      return std::ranges::any_of(cluster_->get_view(group).restore_cuts, &RestoreCut::is_final);
+    };
+    wait_until([&] { return has_switched(0) || has_switched(1); });
+    cluster_->world.metadata.is_available = false;
+    ASSERT_NE(has_switched(0), has_switched(1));
+    run_for(1s);
+  }
+
+  void TearDown() override {
+    cluster_->world.metadata.is_available = true;
+    run_for(5s);
+    SnapshotScenario::TearDown();
+  }
+};
+
+TEST_F(HalfSwitchedRestore, DelaysOnlyTheFirstLookups) {
+  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
+  const Duration start_time = cluster_->world.events.get_time();
+  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
+  EXPECT_LT(cluster_->world.events.get_time() - start_time, 200ms);
+}
+
+// Expected to fail: lookups must continue, and neither group can serve the other's side.
+TEST_F(HalfSwitchedRestore, ReturnsRowsFromOneSide) {
+  const std::vector<float> values = read_values(source_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, testing::Each(values.front())), "values");
+}
 
 }  // namespace
 }  // namespace batchstore::simulation

@@ -1,0 +1,14 @@
+# A restore on full disks never ended, so a drop freed nothing
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Another program had filled all disks. A restore and the drop of its snapshot succeeded, but no space returned, and a server with a new disk was not rebuilt.
+
+**Cause.** Servers keep a restored snapshot, and refuse digests, until they have copied it over the table. That pass waited for free space, although it only
+overwrites slots.
+
+**Fix.** On a full disk the pass continues with 64 KiB at a time, which fits the log's reserve. Compactions free that again.
+
+**Cost.** None. On a full disk, the pass copies only about that much per heartbeat.
+
+**Test.** `FullDisk.FreesARestoredSnapshotAtItsDrop`.
