@@ -341,10 +341,12 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   view.term = ++view.epoch;
   const uint64_t previous_leader_id =
       std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
-  const auto has_heard_leader = [&](ServerId server) {
-    return context_.links.get_link(server).probe_reply.leader_stamp.term != 0 && !has_diverged(server, view);
+  // The other servers get no views, so they could have heard a leader of any history.
+  const auto has_heard_leader = [&](const Member& member) {
+    return member.state != MemberState::kOut && !has_diverged(member.server, view) &&
+           context_.links.get_link(member.server).probe_reply.leader_stamp.term != 0;
   };
-  if (std::ranges::none_of(context_.links.get_servers(), has_heard_leader)) {
+  if (std::ranges::none_of(view.members, has_heard_leader)) {
     if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
     std::vector<Epoch> server_epochs;
     for (const ServerId server : context_.links.get_servers())

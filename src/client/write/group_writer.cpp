@@ -233,8 +233,10 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
   const std::optional<ServerId> primary = find_primary_server(write);
   if (!primary) return schedule_retry(write, ReplyCode::kUnavailable);
   const ServerId server = relays_.choose_server(*primary, write.retry_count, now);
+  // A relay may not reach the primary either.
+  const bool is_relayed = server != *primary;
   PeerLink& link = servers_.get_server_link(server);
-  const bool has_link_failed = !link.get_last_error().ok();
+  const bool has_link_failed = is_relayed || !link.get_last_error().ok();
   if (has_link_failed) exclude_write(write);
   if (!link.open()) return schedule_retry(write, ReplyCode::kUnavailable);
   // No window bounds the attempts of excluded rows.

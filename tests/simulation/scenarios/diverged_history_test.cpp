@@ -116,5 +116,35 @@ TEST_F(DivergedHistory, NoCoordinatorAdoptsTheMetadataOfADiscardedHistory) {
   EXPECT_EQ(read_row(kRow).put, 2);
 }
 
+using RunningSpare = CatalogScenario;
+
+TEST_F(RunningSpare, DoesNotLetANewerEtcdTakeOverAColdCopy) {
+  start_cluster({.spares_per_group = 1});
+  write_row(WriteKind::kPut, kRow);
+  run_for(5s);
+  const auto members = std::ranges::subrange(cluster_->servers.begin(), cluster_->servers.end() - 1);
+  const auto exchange_disks = [&](std::vector<DiskSnapshot>& disks) {
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    for (size_t id = 0; id < members.size(); ++id) {
+      cluster_->servers[id].crash();
+      SimulatedDisk& disk = cluster_->servers[id].get_disk();
+      disk.restore_snapshot(std::exchange(disks[id], disk.take_snapshot()));
+      cluster_->servers[id].start();
+    }
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+  };
+  std::vector<DiskSnapshot> disks;
+  for (ServerNode& server : members) disks.push_back(server.get_disk().take_snapshot());
+  ASSERT_TRUE(create_table("later").ok());
+  write_row(WriteKind::kPut, kRow);
+  run_for(5s);
+  const Epoch epoch = cluster_->get_view(0).epoch;
+  exchange_disks(disks);
+  run_for(10s);
+  EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
+  exchange_disks(disks);
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

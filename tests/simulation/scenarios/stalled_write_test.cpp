@@ -64,6 +64,29 @@ TEST_F(StalledWrites, ToAnUnreachablePrimaryDelayOthersOnlyUntilTheSilenceTimeou
   for (const PendingCall& call : stalled_calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
 }
 
+// No relay reaches the primary either. The parameter says whether it has crashed or is paused.
+class FailedPrimary : public StalledWrites, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasCrashed, FailedPrimary, testing::Bool());
+
+TEST_P(FailedPrimary, ThatAwaitsItsEvictionDelaysNoWriteToOtherPrimaries) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_without_evictions());
+  ServerNode& server = cluster_->servers[failed_holder_];
+  if (GetParam()) server.crash();
+  stalled_ids_ = make_id_range(0, kRowCount);
+  std::erase_if(stalled_ids_, [&](int64_t id) { return get_plain_server(id) != failed_holder_; });
+  stalled_ids_.resize(140);
+  std::vector<PendingCall> stalled_calls;
+  // Together over 16 MiB, which exceeds every limit of the window.
+  while (stalled_calls.size() * stalled_ids_.size() <= 1024)
+    stalled_calls.push_back(start_write(WriteKind::kPut, stalled_ids_, 0, 60s));
+  run_for(10s);
+  for (int count = 0; count < 5; ++count, run_for(1s))
+    EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, writable_ids_, 0, 1s)), ErrorCode::kOk);
+  cluster_->world.metadata.is_available = true;
+  for (const PendingCall& call : stalled_calls) EXPECT_EQ(wait_for_call(call), ErrorCode::kOk);
+  GetParam() ? server.start() : server.resume();
+}
+
 TEST_F(StalledWrites, ThatAwaitAnEvictionLeaveQueueSpaceToOtherRows) {
   ASSERT_NO_FATAL_FAILURE(start_cluster_without_evictions(/*queued_write_bytes=*/4 << 20));
   stalled_ids_.resize(90);
