@@ -86,3 +86,52 @@ Another independent reviewer (a model), who wrote none of these tests, read them
 | `RebuildChecks` | Each of the four fails without its check: the table comparison in `is_descendant`, `check_groups_agree`, `is_old_copy` or `check_tables_kept`. |
 | `RepairPriority` | It fails without the priority, and without the limit of half a batch. |
 | `PosixErrorTest` | One fails if ENODATA stays ResourceExhausted, and the other if EIO is no DataLoss. |
+
+## Third review
+
+Again an independent reviewer (a model) who wrote none of the reviewed tests, for the changes since c511738. A verdict without a planted bug is from reading.
+
+### Tests that had become weaker
+
+| test | finding | now |
+|---|---|---|
+| `UnreachablePrimary.DelaysNoWriteToOtherPrimaries`, `StalledWrites.ToAnUnreachablePrimary*` | A relay completes their stalled writes, so both passed with an empty `exclude_write`. That hid [a regression](bug-relayed-writes-fill-window.md). | `FailedPrimary` has a primary that no relay reaches. It failed until the fix, and fails with an empty `exclude_write`. |
+| `test_the_start_of_a_large_lookup_delays_no_timeout` | The median of the CPU times missed a long turn in one lookup of five, and a sleep of 200 ms in each. | Each attempt has a limit again, and the wall time counts, without waits for a CPU. Both bugs fail it. It passed 26 of 26 runs beside six busy loops on two cores. |
+| `ShardNumbers.AcceptsCompleteSets` | `7ca9` became `71a9` in two lists when the fix for `p-08a p-10a` made them fail. | One list passes again, and is restored. **The complete list `3fa5/p0 3fa5/p1 7ca9/p0 7ca9/p1` is still refused,** and needs `--order given`. |
+| `IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace` | The old test asserted the bug. The new one fails if the deletion is unchecked or never early, but passed if free space did not prevent it. | It also counts the checks of the peers' copies, and fails with that bug. |
+
+### Other changed tests
+
+| test | verdict |
+|---|---|
+| `test_a_cold_copy_survives_an_unrestored_etcd_member_that_starts_first` | The old expectation is [undecidable](bug-etcd-member-misses-cold-copy.md). The new test needs a second restore of etcd, but also checks a row. It fails without `check_disks_current`. |
+| `ATornLastBatchIsDropped` | The old damage was no torn write, and `LogTailTest` now requires an error for such damage. It fails if a torn batch counts as damage. |
+| `LogIsTruncated` | The same factor, on maxima. It fails without checkpoints. |
+| `NoBlockIsReplacedWhileTheWholeFileIsUnreadable`, `DefectiveFile` | Outdated; stricter. The first fails if the unreadable block is overwritten. |
+| `TheScrubberKeepsItsPeriodAcrossRestarts` | It has its original assertions, and fails if a start ignores the saved position. |
+| `QueueLagWithholdsAShareOnlyWhileTokensAreSpare` | The old input contradicted `IgnoresAQueueThatAllServersShare`. It fails if spare tokens are assumed always, or never. |
+| `CoverALongReportInterval` | The old count ignored 63 rounds past the interval. It fails if the share is not renewed. |
+| `ShortTimeouts` | A higher threshold, on a smaller table. With the old 100,000 rows the goodput is 0.90, and only the final check of the symbols times out. Four of six loads fail without `LookupProgress`. |
+| `CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor` | Stricter. It fails with a quorum that is one smaller, and if unchecked disks count. |
+| `UnsentWrite`, `DelaysOnlyTheStartOfAnEmptyServer*`, `TermQuorumTest`, `NeedsTheWitnessesOfAViewInDoubt`, `AddressChange`, `test_an_outdated_directory_changes_no_host`, `test_erased_log_tail_*` | Outdated by a fix; as strict. |
+| `test_restore_availability.py` | Its restore now completes. `OtherGroupsAcceptWritesWhileOneHasNoLeader` has the case of a stuck one. |
+| `test_interrupted_import_can_be_repeated` | A tenth of the rows. An import that ends before the signal still fails the test. |
+| `test_a_server_with_a_full_disk_is_evicted_restarts_and_returns`, `test_another_wire_version_needs_a_full_stop` | They depended on the machine's free space; the same conditions otherwise. |
+| `test_servers_with_exhausted_reserves_serve_reads_and_resume` | The fault lasts longer, and the status must report it. The test has no limit of 4 s for that report. |
+| PyTorch tests that use `ForkingPickler` | Outdated: `pickle` now refuses trained rows, which has its own test. The assertions are unchanged. |
+| `test_random_programs.py` | New operations changed each seed's program. The 12 earlier programs still pass, with `ForkingPickler`. |
+| `test_module_idioms.py`, `test_diverging_ranks.py`, `test_concurrent_state_loads.py`, `test_remaining_differences.py`, `test_adam_step_count.py` | Outdated. Each removed expected failure has a test of torch's result or of an error. |
+| Other removed expected failures, the Spin models, the simulator's workload | The same assertions, or more. Two new probes are optional in the short run; no earlier one became so. |
+| `mutations.toml` | The edits follow the code. The reviewer did not run them. |
+
+### Tests that had not been seen failing
+
+| test | it fails |
+|---|---|
+| `RollbackTest` | without each of the three markers, and with a marker in an ordinary store |
+| `test_restarted_server_scrubs_at_once_with_a_real_clock` | if the due time is read after the current time |
+| The grid and `p-08a` cases of `ShardNumbers` | without `check_grid`, and without `has_other_form` |
+| `EtcdIsDownOnlyIfNoCoordinatorReachesIt` | if one coordinator's report suffices |
+| `test_remove_host_relies_on_no_unreachable_host` | without `check_moves_possible`, and if silent hosts can receive nodes |
+| `test_an_unrestored_member_that_was_silent_during_the_start_is_stopped` | if the monitor does not stop the member |
+| `test_a_current_member_keeps_its_data` | in each case, if that fault counts as a discarded history |

@@ -118,6 +118,7 @@ TEST_F(DamagedStore, IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace) {
     cluster_->set_frame_hook(nullptr);
     wait_until([&] { return get_probe_count("catch_up.replaced_store_erased") == (has_space ? 1 : 2); });
     EXPECT_EQ(server.get_status().symbols_repaired >= ids_.size() / 3, has_space);
+    EXPECT_EQ(get_probe_count("catch_up.peer_copies_checked"), has_space ? 0 : 1);
     disk.get_behavior() = {};
     ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
     run_for(1s);

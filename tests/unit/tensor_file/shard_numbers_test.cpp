@@ -46,6 +46,7 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
       {"east-p-0-of-2", "west-p-1-of-2"},
       {"east-rows-0", "north-rows-100", "west-rows-200"},
       {"items-v1", "users-v1"},
+      {"3fa5/p0", "3fa5/p1", "7ca9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p0", "71a9/p1"},
       {"3fa85f64-5717-4562-b3fc-2c963f66afa6/p0", "7f9e6679-742d-40de-944b-e07fc1f9afa9/p1"},
