@@ -49,6 +49,10 @@ class PeerReader {
   virtual void cancel_call(CallId call) = 0;
 };
 
+// Exceeds the wait for the latest grant of a plan. The leader refuses a plan that would outlast its call, so
+// a call's timeout must include this, or lookups that keep the calendar full would starve it.
+inline Duration get_max_grant_delay(const ClusterConfig& config) { return 72 * config.get_round_duration(); }
+
 // The reader has no cache. `config`, `runtime` and `network` must outlive it.
 std::unique_ptr<PeerReader> create_peer_reader(const ClusterConfig& config,
                                                std::shared_ptr<const Layout> layout, Runtime& runtime,

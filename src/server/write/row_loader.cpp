@@ -3,6 +3,12 @@
 #include "server/state/stored_symbol.h"
 
 namespace batchstore {
+namespace {
+
+// Twice the longest delay that the leader gives a refused plan.
+constexpr int kRefusedReadTimeoutRounds = 2048;
+
+}  // namespace
 
 void RowLoader::start_load(const Load& load) {
   const TableEntry& table = *context_.state.get_tables().find_table(load.key.table);
@@ -53,11 +59,23 @@ void RowLoader::start_coded_reads() {
     for (const Load& load : read.loads) read.ids.push_back(static_cast<int64_t>(load.row));
     read.versions.resize(read.ids.size());
     read.contents.resize(read.ids.size() * get_row_bytes(read.table.options));
-    peer_reader_.get_rows(
-        read.table, read.ids, read.contents, read.versions,
-        context_.get_time() + context_.get_timing().get_settle_timeout(),
-        [this, owner = std::move(owner)](const Status& status) { finish_coded_read(*owner, status.ok()); });
+    start_coded_read(std::move(owner));
   }
+}
+
+// The first attempt reports an undecodable row soon. Under overload, the second queues like any lookup.
+void RowLoader::start_coded_read(std::unique_ptr<CodedRead> owner) {
+  CodedRead& read = *owner;
+  const ClusterConfig& config = context_.environment.config;
+  const Duration scheduling_delay = read.was_refused ? kRefusedReadTimeoutRounds * config.get_round_duration()
+                                                     : get_max_grant_delay(config);
+  peer_reader_.get_rows(read.table, read.ids, read.contents, read.versions,
+                        context_.get_time() + config.timing.get_settle_timeout() + scheduling_delay,
+                        [this, owner = std::move(owner)](const Status& status) mutable {
+                          if (status.code == ErrorCode::kBusy && !std::exchange(owner->was_refused, true))
+                            return start_coded_read(std::move(owner));
+                          finish_coded_read(*owner, status.ok());
+                        });
 }
 
 void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {

@@ -38,6 +38,7 @@ class RowLoader {
     std::vector<int64_t> ids;
     std::vector<uint64_t> versions;
     Buffer contents;
+    bool was_refused = false;  // An attempt has timed out with kBusy.
   };
 
   void read_own_symbol(const Load& load);
@@ -45,6 +46,7 @@ class RowLoader {
   Buffer extract_record(const TableEntry& table, const Load& load, Bytes stored) const;
   void queue_coded_read(const Load& load);
   void start_coded_reads();
+  void start_coded_read(std::unique_ptr<CodedRead> owner);
   void finish_coded_read(const CodedRead& read, bool has_succeeded);
 
   const ServerContext& context_;
