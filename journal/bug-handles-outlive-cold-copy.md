@@ -15,6 +15,7 @@ took another optimizer's state for its own. By reading, its writes could also cr
 | A write named the highest restore generation that its client had seen. | It names only that of a view. A higher known one merely makes it fetch a new view. |
 | A state's creation id was derived from the table id. | It is derived from the random id of the request. |
 | Only tables that the client had used were looked up after a restore, so other handles timed out. | After a new branch, the client looks up every table that it uses. |
+| After a second return of the copy, two discarded tables had the same id, and only one was looked up. | The client records the tables that it uses by id and creation id. |
 
 A client-side check alone was rejected for lookups: plans can arrive before the view of their leader. Replacing the creation id by a hash of the placement
 was rejected too, since a leader of 0.5.0 would refuse it. A first attempt refused every mismatch, and the simulator showed

@@ -72,6 +72,17 @@ def test_handles_of_discarded_tables_are_not_found(cluster, client, table):
             handle.get(0)
 
 
+def test_discarded_tables_that_had_the_same_id_are_not_found(cluster, client, table):
+    handles = []
+    for name in ("first", "second"):
+        handles.append(client.create_table(name, 100, 1))
+        handles[-1].put(0, [1])
+        restore_cold_copy(cluster)
+    for handle in handles:
+        with pytest.raises(batchstore.NotFoundError):
+            handle.get(0)
+
+
 def test_a_name_that_was_absent_at_a_restart_can_return(cluster, client, table):
     follower = client.open_table("items", follow_name=True)
     assert follower.get(0) == 1

@@ -16,11 +16,12 @@ Status make_missing_table_error() {
 
 std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& spec) {
   if (tables_.size() > kMaxTableCount) tables_.clear();
-  if (has_seen_restart_ && !tables_.contains(spec.id)) mark_missing_tables({spec.creation_id});
-  std::shared_ptr<const TableContext>& table = tables_[spec.id];
+  const std::pair key(spec.id, spec.creation_id);
+  if (has_seen_restart_ && !tables_.contains(key)) mark_missing_tables({spec.creation_id});
+  std::shared_ptr<const TableContext>& table = tables_[key];
   // A primary reads with other UnwrittenRows than the table's, so that it sees version 0.
-  if (!table || table->spec.creation_id != spec.creation_id || table->spec.generation != spec.generation ||
-      table->spec.options != spec.options || table->spec.extents != spec.extents) {
+  if (!table || table->spec.generation != spec.generation || table->spec.options != spec.options ||
+      table->spec.extents != spec.extents) {
     table = std::make_shared<TableContext>(spec, context_.layout->get_parameters());
   }
   return table;
@@ -68,7 +69,7 @@ void TableRegistry::on_view_change(GroupId group) {
   if (has_restarted) context_.generations.limit_generations(generation);
   missing_creation_ids_.clear();  // A later copy may have been restored.
   std::vector<uint64_t> creation_ids;
-  for (const auto& [id, table] : tables_) {
+  for (const auto& [key, table] : tables_) {
     if (has_restarted || table->spec.generation > generation) creation_ids.push_back(table->spec.creation_id);
   }
   std::ranges::sort(creation_ids);  // The order of a hash map would make simulations irreproducible.
@@ -82,7 +83,8 @@ void TableRegistry::mark_missing_tables(std::vector<uint64_t> creation_ids) {
       if (!reply.ok() || std::ranges::any_of(reply->catalog.tables, is_table)) continue;
       // The groups refuse a table whose id they have passed, and a rename can bring its named identity back.
       const auto is_awaited = [&](const auto& entry) {
-        return entry.second->spec.creation_id == creation_id && entry.first >= reply->catalog.next_table_id;
+        const TableSpec& table = entry.second->spec;
+        return table.creation_id == creation_id && table.id >= reply->catalog.next_table_id;
       };
       if (std::none_of(tables_.begin(), tables_.end(), is_awaited)) continue;
       if (reply->is_cached) {

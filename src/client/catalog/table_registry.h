@@ -30,7 +30,8 @@ class TableRegistry {
 
   ClientContext& context_;
   const GroupClients& groups_;
-  absl::flat_hash_map<TableId, std::shared_ptr<const TableContext>> tables_;
+  // By id and creation id, because the histories that follow a cold copy assign the same ids.
+  absl::flat_hash_map<std::pair<TableId, uint64_t>, std::shared_ptr<const TableContext>> tables_;
   absl::flat_hash_set<uint64_t> missing_creation_ids_;
   absl::flat_hash_set<uint64_t> undecided_creation_ids_;  // Only a cached list lacked them.
   uint64_t checked_loss_count_ = 0;  // ClientContext::leader_loss_count at the last check of those tables.
