@@ -19,6 +19,8 @@ using Phase = Operation::State::Phase;
 // A larger lookup waits for all queued writes of its table, because comparing its ids would block the thread.
 constexpr size_t kMaxComparedIds = size_t{1} << 20U;
 
+thread_local ClientThread* running_client = nullptr;  // Null except on an I/O thread.
+
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -66,9 +68,11 @@ std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> 
 bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_count(); }
 
 void ClientThread::run_loop() {
+  running_client = this;
   engine_->loop->run();
   const std::scoped_lock lock(mutex_);
   engine_.reset();
+  running_client = nullptr;
 }
 
 Operation ClientThread::submit_operation(OperationRequest request) {
@@ -291,6 +295,7 @@ void ClientThread::cancel_call(const std::shared_ptr<Operation::State>& operatio
     const std::scoped_lock lock(mutex_);
     if (!is_stopping_) engine_->loop->post([this, operation] { cancel_operation(operation); });
   }
+  if (running_client != nullptr) return running_client->wait_for_cancellation(operation);
   std::ignore = Operation(operation).wait();
 }
 

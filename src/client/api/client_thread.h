@@ -93,6 +93,12 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // Reads the catalog into the parts' bindings, and starts the parts if all their ids are then in range.
   void refresh_bindings(const OperationPointer& operation);
   void cancel_operation(const OperationPointer& operation);
+  // Blocks this client's callback until another client has cancelled `operation`. If that client waits for
+  // this one in turn, directly or through others, first cancels the operation that is awaited here.
+  void wait_for_cancellation(const OperationPointer& operation);
+  // Records the wait for `operation`, unless it would close a cycle. Then returns this client's awaited
+  // operation.
+  OperationPointer register_cancellation_wait(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
   void end_operation_at_exit(const Operation::State& operation);
   void release_dependents(const Operation::State& write);
@@ -105,6 +111,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   std::vector<QueuedWrite> queued_writes_;               // In progress. I/O thread only.
   std::vector<OperationPointer> completing_operations_;  // Their callbacks are running. I/O thread only.
   std::optional<Status> exit_status_;  // Of the queued writes since finish_queued_writes. I/O thread only.
+  OperationPointer awaited_cancellation_;  // Guarded by a mutex that all clients share.
 
   mutable std::mutex mutex_;
   bool is_stopping_ = false;
@@ -132,6 +139,7 @@ struct Operation::State {
   std::mutex mutex;
   std::condition_variable completion;
   std::optional<Status> result;
+  bool has_released_buffers = false;  // Ends a wait_for_cancellation although the callback may still run.
 };
 
 }  // namespace batchstore

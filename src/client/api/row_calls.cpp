@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/api/call_time_scope.h"
 #include "client/api/catalog_access.h"
 #include "client/row_ids.h"
 #include "placement/state_table.h"
@@ -133,6 +134,7 @@ Operation submit_parts(const Client::State& client, CallParts parts, CallOptions
 
 Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
                         CallOptions& options) {
+  const CallTimeScope call_time_scope;  // Validation reads every element.
   for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
   CallParts parts;
   for (const TableWrite& write : writes) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <openssl/sha.h>
 
+#include <barrier>
 #include <future>
 
 #include "batchstore/client.h"
@@ -171,6 +172,37 @@ TEST_F(ClientExit, ATimedWaitInsideACallbackDoesNotBlockTheQueuedWrites) {
     return expired_count;
   };
   EXPECT_EXIT(exit_process(count_expired_waits()), ExitedWithCode(2), "");
+}
+
+TEST_F(ClientExit, CallbacksOfTwoClientsCancelEachOthersCalls) {
+  const auto run_program = [](const std::string& name) {
+    alarm(120);
+    const std::array tables = {*connect_client().create_table(name, {.row_count = 2, .dimension = 1}),
+                               *connect_client().open_table(name)};
+    std::array<std::array<float, 2>, 2> rows{};
+    const auto start_lookup = [&](size_t index, CallOptions options) {
+      return tables[index].get_async(kIds, std::as_writable_bytes(std::span(rows[index])),
+                                     std::move(options));
+    };
+    std::vector<Operation> completing_calls;
+    std::array<std::optional<Operation>, 2> pending_calls;
+    std::array<bool, 2> are_cancelled{};
+    std::barrier barrier(3);
+    for (const size_t index : {0, 1}) {
+      const auto on_complete = [&, index](const Status&) {
+        pending_calls[index] = start_lookup(index, {});
+        barrier.arrive_and_wait();
+        pending_calls[1 - index]->cancel();
+        are_cancelled[index] = pending_calls[1 - index]->wait_for(0s).has_value();
+        completing_calls[1 - index].cancel();
+      };
+      completing_calls.push_back(start_lookup(index, {.on_complete = on_complete}));
+    }
+    barrier.arrive_and_wait();
+    for (const Operation& call : completing_calls) std::ignore = call.wait();
+    return are_cancelled[0] && are_cancelled[1];
+  };
+  EXPECT_EXIT(exit_process(run_program("hedged") ? 0 : 1), ExitedWithCode(0), "");
 }
 
 TEST_F(ClientExit, AWriteToAnotherClientsTableReportsNoVersion) {
