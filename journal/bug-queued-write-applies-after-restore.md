@@ -24,8 +24,11 @@ earlier chunks. Now one rule holds: a write is dated from the entry of its publi
 A new leader first counted the age from its own start, and simulator seed 9200828 had a write cancelled by a takeover that followed a restore.
 It now counts from when a server first showed it, as a standby, the catalog that this server still has.
 
+Two testers found that a restore of another table, during a write's wait for its view, hid the age of an earlier restore of its own, which then cancelled it.
+A view now also has the ages of 32 earlier restores, in up to about 400 bytes. Storing the ages was rejected, since it needs a clock that coordinators share.
+
 **Cost.** At most one view request per waiting write, and 0.6 s per restore. A coordinator that has just started, or one of 0.5.0, knows no age. So a
 write that waits over 0.5 s for such a leader's view is cancelled if its client had not learned of an earlier restore. A clock that
 stops between a write's call and its view can still order it after the restore.
 
-**Tests.** tests/python/test_queued_writes.py, tests/python/pytorch/test_overlapping_restores.py, and the scenarios `UnsentWrite`, `WriteWithoutView` and `WriteAwaitingATakeover`.
+**Tests.** tests/python/test_queued_writes.py, tests/python/pytorch/test_overlapping_restores.py, and the scenarios `UnsentWrite`, `WriteWithoutView`, `WriteDuringAnotherRestore` and `WriteAwaitingATakeover`.

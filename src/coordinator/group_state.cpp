@@ -5,6 +5,12 @@
 #include "protocol/replaced_members.h"
 
 namespace batchstore {
+namespace {
+
+// Consecutive restores take longer than a write's default timeout to replace this many entries.
+constexpr size_t kMaxEarlierRestoreCount = 32;
+
+}  // namespace
 
 GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const ClusterConfig& config,
                        const GroupView& first_view, Duration now)
@@ -29,8 +35,12 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
                tables.find_visible_table(table.id) == nullptr;
       });
   if (has_sealed_table) seal_epoch = next.epoch;
-  for (const TableSpec& table : catalog.tables) {
-    if (table.restore_generation > tables.get_catalog().generation) restore_time = now;
+  const uint64_t generation = tables.get_catalog().generation;
+  if (std::ranges::any_of(catalog.tables,
+                          [&](const TableSpec& table) { return table.restore_generation > generation; })) {
+    if (earlier_restore_times.size() == kMaxEarlierRestoreCount) earlier_restore_times.pop_front();
+    if (generation != 0) earlier_restore_times.emplace_back(generation, restore_time);
+    restore_time = now;
   }
   view = next;
   tables.set_catalog(catalog);
@@ -235,8 +245,13 @@ bool GroupState::accepts_writes() const {
 }
 
 CatalogProgress GroupState::get_catalog_progress(Duration now) const {
-  const int64_t restore_age = (now - restore_time) / std::chrono::milliseconds(1);
-  return {tables.get_catalog().generation, static_cast<uint32_t>(std::min<int64_t>(restore_age, UINT32_MAX))};
+  const auto get_age = [&](Duration time) {
+    return static_cast<uint32_t>(std::min<int64_t>((now - time) / std::chrono::milliseconds(1), UINT32_MAX));
+  };
+  CatalogProgress progress{tables.get_catalog().generation, get_age(restore_time)};
+  for (const auto& [generation, time] : earlier_restore_times)
+    progress.earlier_ages.push_back({generation, get_age(time)});
+  return progress;
 }
 
 CutConditions GroupState::get_cut_conditions(GroupId group, const GroupView& proposed) const {

@@ -90,6 +90,8 @@ struct GroupState {
   absl::flat_hash_set<TableId> switching_tables;  // The view being written makes their restores final.
   Epoch restore_epoch = 0;                        // In which a table was last switched to a snapshot.
   Duration restore_time = start_time;             // Since when this leader knows all restores of its catalog.
+  // Each previous restore_time, with the last catalog generation that had it.
+  std::deque<std::pair<uint64_t, Duration>> earlier_restore_times;
   uint64_t previous_leader_id = 0;
 
   PositionSet active;

@@ -31,10 +31,18 @@ struct ViewRequest {
 };
 BATCHSTORE_DECLARE_PROTOBUF(ViewRequest);
 
+// All restores up to the catalog `generation` began at least `milliseconds` ago.
+struct RestoreAge {
+  uint64_t generation = 0;
+  uint32_t milliseconds = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(RestoreAge);
+
 // How far a group has applied the catalog. 0 if that is not known now.
 struct CatalogProgress {
   uint64_t served_generation = 0;         // This leader and all later ones serve that catalog or a newer one.
   uint32_t restore_age_milliseconds = 0;  // All restores of that catalog began at least this long ago.
+  std::vector<RestoreAge> earlier_ages;   // Of the catalogs that preceded the latest restores, oldest first.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogProgress);
 

@@ -35,7 +35,9 @@ BATCHSTORE_DEFINE_PROTOBUF(ReplyHeader, request_id, code)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewRequest, request_id, topology_hash, group, follows_silence)
 
-BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milliseconds)
+BATCHSTORE_DEFINE_PROTOBUF(RestoreAge, generation, milliseconds)
+
+BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milliseconds, earlier_ages)
 
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group,
                            backlogged)

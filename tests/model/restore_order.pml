@@ -6,6 +6,7 @@
  *
  * Options:
  * - RESTORES, TAKEOVERS: The number of consecutive restores (1), and of takeovers (0).
+ * - OTHER_TABLE: The second restore is of a table that is not written.
  * - END_TIME: The last tick (7). */
 
 #include "common.pml"
@@ -19,6 +20,7 @@
 #define REPORT_AGE 7         /* The client subtracts the age from the view's arrival time. */
 #define REQUIRE_FRESH_VIEW 8 /* A write uses a view that was requested at most VIEW_LIFETIME before its call. */
 #define AWAIT_VIEW_EXPIRY 9  /* A restore returns more than VIEW_LIFETIME after its switch. */
+#define REPORT_EARLIER_AGE 10 /* A view also has the age of the previous restore. */
 
 #ifndef RESTORES
 #define RESTORES 1
@@ -28,6 +30,13 @@
 #endif
 #ifndef END_TIME
 #define END_TIME 7
+#endif
+
+/* The generation of the written table's last restore. */
+#ifdef OTHER_TABLE
+#define OWN(generation) (generation > 1 -> 1 : generation)
+#else
+#define OWN(generation) generation
 #endif
 
 #define MAX_VIEW_DELAY 1
@@ -46,6 +55,7 @@ byte step_time; /* Of the current restore's call, and then of its switch. */
 /* The leader. */
 byte leader_generation;
 byte restore_time;
+byte earlier_restore_time = NEVER;
 byte takeover_count;
 
 /* The view request and its reply. */
@@ -53,6 +63,7 @@ byte request_time = NEVER;
 byte reply_time = NEVER;
 byte reply_generation;
 byte reply_age;
+byte reply_earlier_age;
 
 /* The writing client. */
 byte view_time = NEVER;
@@ -98,24 +109,28 @@ active proctype run_leader() {
   do
   :: d_step { /* It installs the catalog. */
        leader_generation < catalog_generation ->
+       IF(leader_generation > 0) earlier_restore_time = restore_time END;
        leader_generation++;
        restore_time = (HAS_RULE(AGE_OF_LAST) || leader_generation == 1 -> now : restore_time)
      }
   :: d_step {
        takeover_count < TAKEOVERS ->
        takeover_count++;
+       earlier_restore_time = NEVER;
        leader_generation = catalog_generation;
        restore_time = now
      }
   :: d_step { /* The successor saw the servers' catalog as soon as they had it. */
        takeover_count < TAKEOVERS && REQUIRE(AGE_AFTER_TAKEOVER, leader_generation == catalog_generation) ->
        takeover_count++;
+       earlier_restore_time = NEVER;
        leader_generation = catalog_generation
      }
   :: d_step {
        request_time != NEVER && reply_time == NEVER ->
        reply_time = now;
        reply_generation = leader_generation;
+       reply_earlier_age = (earlier_restore_time != NEVER && HAS_RULE(REPORT_EARLIER_AGE) -> now - earlier_restore_time : 0);
        reply_age = now - restore_time
      }
   od
@@ -132,10 +147,15 @@ active proctype run_writer() {
        for (i : 1 .. reply_generation) {
          IF(begin_time < begin_times[i]) begin_times[i] = begin_time END
        };
+       begin_time = now - reply_earlier_age;
+       for (i : 1 .. reply_generation - 1) {
+         IF(begin_time < begin_times[i]) begin_times[i] = begin_time END
+       };
        may_cancel_write = now > reply_time + VIEW_LIFETIME + MAX_VIEW_DELAY || takeover_count > 0;
        request_time = NEVER;
        reply_time = NEVER;
        reply_generation = 0;
+       reply_earlier_age = 0;
        reply_age = 0
      }
   :: d_step {
@@ -156,9 +176,9 @@ active proctype run_writer() {
      }
   :: d_step { /* An attempt reaches the primary, directly or through a relay. */
        write_generation != NEVER ->
-       is_applied = REQUIRE(CHECK_GENERATION, write_generation >= served_generation);
-       is_earlier_write_ended = !is_applied || served_generation <= called_before_write;
-       is_later_write_applied = is_applied || may_cancel_write || called_generation > returned_before_write;
+       is_applied = REQUIRE(CHECK_GENERATION, write_generation >= OWN(served_generation));
+       is_earlier_write_ended = !is_applied || OWN(served_generation) <= called_before_write;
+       is_later_write_applied = is_applied || may_cancel_write || OWN(called_generation) > returned_before_write;
        assert(is_earlier_write_ended);
        assert(is_later_write_applied)
      }

@@ -110,6 +110,38 @@ TEST_F(WriteWithoutView, FollowsARestoreThatItsClientKnew) {
   EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
 }
 
+// The parameter says whether the write is called before the restore of its own table or after it.
+class WriteDuringAnotherRestore : public WriteWithoutView, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteDuringAnotherRestore, testing::Bool());
+
+TEST_P(WriteDuringAnotherRestore, IsOrderedByTheRestoreOfItsOwnTable) {
+  const TableSpec written_table = std::exchange(source_, table_->spec);
+  create_snapshot("other");
+  source_ = written_table;
+  if (!GetParam()) restore_snapshot("first");
+  const PendingCall write = start_put_without_view();
+  run_for(1s);
+  if (GetParam()) restore_snapshot("first");
+  source_ = table_->spec;
+  restore_snapshot("other");
+  source_ = written_table;
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
+  expect_value(GetParam() ? 1 : 3);
+}
+
+// Expected to fail. See the README's known issues.
+TEST_F(WriteWithoutView, FollowsARestoreAfterAllCoordinatorsRestart) {
+  restore_snapshot("first");
+  const PendingCall write = start_put_without_view();
+  run_for(1s);
+  for (auto& coordinator : cluster_->coordinators) coordinator.crash();
+  for (auto& coordinator : cluster_->coordinators) coordinator.start();
+  cluster_->set_frame_hook(nullptr);
+  const ErrorCode code = wait_for_call(write);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
+}
+
 // The parameter says whether the write is called before the restore or after it.
 class WriteAwaitingATakeover : public WriteWithoutView, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteAwaitingATakeover, testing::Bool());
