@@ -8,3 +8,5 @@
   rounding one raises, since the alternative is to round the stored rows of all users.
 - **Cost:** One copy per `coalesce`. A program that converts back needs a new module.
 - **Test:** `tests/python/pytorch/test_random_programs.py`: `run_coalesced_gradient_edit`, `run_view_copy` and `run_dtype_round_trip`.
+- **Related:** Another tester (a model) found that `copy.copy(entry)` and `Tensor.set_(entry)` did not follow training, and that a load skipped rows which differed only in the sign of zero.
+  The first is now an alias, the second raises, and the load writes those rows. Tests: the last three in `test_view_identity.py`.

@@ -21,3 +21,6 @@
   also share `step`. A step or load now supersedes the weight's other optimizers, whose steps and state dicts raise until they load or the state is dropped, unless either has `continue_state=True`.
   That also refuses an optimizer whose successor loaded an equal state and never stepped. Loading the state dict of a frozen module's new optimizer, which has no rows and reset only `step`, raises too.
   Test: `test_optimizer_ownership.py`.
+- **In place:** The same tester found that `mul_` of a new optimizer's entry adopted the stored state, and that a cleared optimizer raised even after the drop that its error advises. The former now raises,
+  and a drop initializes the latter. Tests: the last two in that file.
+- **Open:** Raising a new optimizer's `step` adopts the stored state. A loader that works in place does only that with `save_rows=False`, so an error would refuse its resume. Test: `test_remaining_differences.py`.

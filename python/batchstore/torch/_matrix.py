@@ -28,7 +28,8 @@ _ALL_STATE_PARTS = 0b111  # Adam's m, v and t.
 
 def find_changed_rows(old_rows: torch.Tensor, new_rows: torch.Tensor) -> torch.Tensor:
     """Returns a mask."""
-    return ~torch.isclose(old_rows, new_rows, rtol=0, atol=0, equal_nan=True).all(dim=1)
+    has_other_sign = (old_rows == 0) & (old_rows.real.signbit() != new_rows.real.signbit())
+    return (has_other_sign | ~torch.isclose(old_rows, new_rows, rtol=0, atol=0, equal_nan=True)).any(dim=1)
 
 
 def _get_chunk_size(width: int) -> int:

@@ -11,7 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arguments import convert_nonnegative
-from batchstore._row_changes import get_state_observers
+from batchstore._row_changes import StateObservers, get_state_observers
 from batchstore.errors import InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from batchstore.optimizer import OptimizerStep
 from batchstore.table import Table
@@ -151,14 +151,22 @@ class _StatefulOptimizer(TableOptimizer):
         for view in views.values():
             self._exported_matrices.add(view._matrix)
             view._matrix.inherited_state = self._inherited_states.get(weight)
-        get_state_observers(weight.table.creation_id, self.kind)[id(self)] = self
+        self._state_observers[weight] = get_state_observers(weight.table.creation_id, self.kind)
+        self._state_observers[weight][id(self)] = self
+
+    @cached_property
+    def _state_observers(self) -> dict[TableWeight, StateObservers]:
+        """Keeps the registries alive, also after the program has removed the views from `state`."""
+        return {}
 
     def record_drop(self, creation_id: int) -> None:
         """Earlier state dicts share the dict of a weight's entries, and must keep the outdated views."""
         for group, weight in list_weights(self):
-            if weight.table.creation_id == creation_id and weight in self.state:
+            if weight.table.creation_id == creation_id:
                 self._superseded_weights.discard(weight)
-                state = self.state[weight] = dict(self.state[weight])
+                state = self.state[weight] = dict(self.state.get(weight, {}))
+                if "step" not in state:  # The program has cleared it.
+                    self._initialize_state(group, weight)
                 views = self._make_views(group, weight).items()
                 self._set_views(
                     weight, {name: view for name, view in views if isinstance(state.get(name), TableView)}

@@ -118,8 +118,10 @@ class TableOptimizer(torch.optim.Optimizer):
             raise UnsupportedOperationError(
                 "a deepcopy of a model has local weights; give it a torch optimizer"
             )
+        # torch has added this default. In a group, it would be a key that earlier checkpoints lack.
+        defaults = {name: value for name, value in self.defaults.items() if name != "differentiable"}
         for group, weight in list_weights(self):
-            group.update(self.defaults | group)
+            group.update(defaults | group)
             self._initialize_state(group, weight)
 
     def _initialize_state(self, group: Group, weight: TableWeight) -> None:

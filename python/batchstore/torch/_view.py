@@ -13,6 +13,8 @@ from batchstore.torch._raw_copy import RawCopy
 from batchstore.torch._replica import fetch_changes
 from batchstore.torch._version import count_ranks, find_method_call, forbid_data_access
 
+_OVERWRITING_OPERATORS = ("copy_", "fill_", "zero_")  # Their results do not depend on the old elements.
+
 
 def _list_written_views(func: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> list["TableView"]:
     parameters = func._schema.arguments
@@ -52,6 +54,9 @@ class TableView(torch.Tensor):
     def __repr__(self) -> str:
         matrix = self._matrix
         return f"TableView({matrix.part_name} of {matrix.weight.table!r}, shape={tuple(self.shape)})"
+
+    def __copy__(self) -> torch.Tensor:
+        return self.detach()
 
     def __deepcopy__(self, memo: object) -> torch.Tensor:
         return self.clone()
@@ -220,7 +225,8 @@ class TableView(torch.Tensor):
         kwargs, name, first = kwargs or {}, func.overloadpacket.__name__, args[0]
         if (result := func.decompose(*args, **kwargs)) is not NotImplemented:
             return result
-        if func.namespace != "aten":  # Collectives do not declare what they write.
+        # Collectives do not declare what they write, and set_ would alias a copy.
+        if func.namespace != "aten" or name == "set_":
             view = next(value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls))
             raise view._matrix.weight.make_error(str(func))
         if isinstance(first, cls):
@@ -245,7 +251,7 @@ class TableView(torch.Tensor):
                     f"{func} writes two tensors that share rows of table {view._matrix.weight.table.name!r}; "
                     "write them in separate calls"
                 )
-        if written_views and name not in ("copy_", "fill_", "zero_") and count_ranks() > 1:
+        if written_views and name not in _OVERWRITING_OPERATORS and count_ranks() > 1:
             table = written_views[0]._matrix.weight.table
             raise UnsupportedOperationError(
                 f"each rank would apply {func} to the one table {table.name!r}; "
@@ -271,6 +277,8 @@ class TableView(torch.Tensor):
         views = {id(value): value for value in tree_flatten((args, kwargs))[0] if isinstance(value, cls)}
         written_keys = set(map(id, written_views))
         rows = {key: view._read_rows(key not in written_keys).to(view.device) for key, view in views.items()}
+        for view in () if func.overloadpacket.__name__ in _OVERWRITING_OPERATORS else written_views:
+            view._matrix.check_not_inherited(view._get_id_range().start, rows[id(view)].cpu())
         old_rows = {id(view): rows[id(view)].to("cpu", copy=True) for view in written_views}
         copies = {key: view._select_elements(rows[key]) for key, view in views.items()}
         args, kwargs = tree_map(lambda value: copies.get(id(value), value), (args, kwargs))

@@ -75,3 +75,23 @@ def test_state_dict_from_before_a_drop_raises(table, optimizer_type):
     for use_state_dict in (optimizer.load_state_dict, copy.deepcopy):
         with pytest.raises(UnsupportedOperationError, match="deepcopy it"):
             use_state_dict(saved)
+
+
+@for_each_type
+def test_cleared_optimizer_steps_after_a_drop(create_table, optimizer_type):
+    module = Embedding(table := create_table(), freeze=False)
+    step_all_rows(module, optimizer := optimizer_type(module, lr=1))
+    optimizer.state.clear()
+    with pytest.raises(UnsupportedOperationError, match="drop_optimizer_state"):
+        optimizer.step()
+    table.drop_optimizer_state(optimizer.kind)
+    optimizer.step()
+    assert table.get(0)[0] == pytest.approx(-2, abs=1e-4)
+
+
+def test_scaled_entry_of_a_new_optimizer_does_not_adopt_the_stored_state(table):
+    module = Embedding(table, freeze=False)
+    step_all_rows(module, Adagrad(module))
+    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+        Adagrad(module).state[module.weight]["sum"].mul_(0.5)
+    assert (table.open_optimizer_state("adagrad").get(ALL_IDS) == 1).all()

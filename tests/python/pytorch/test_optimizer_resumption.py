@@ -298,3 +298,16 @@ def test_reset_optimizer_starts_from_zeros_or_raises(
     except UnsupportedOperationError:
         expected = -1
     assert table.get(0)[0] == pytest.approx(expected, abs=1e-4)
+
+
+@requires_torch_2
+def test_distributed_checkpoint_loads_twice(table, tmp_path):
+    from torch.distributed import checkpoint
+
+    module = Embedding(table, freeze=False)
+    step_row(module, optimizer := SparseAdam(module))
+    checkpoint.save({"optimizer": optimizer}, checkpoint_id=tmp_path)
+    for _ in range(2):
+        step_row(module, optimizer)
+        checkpoint.load({"optimizer": optimizer}, checkpoint_id=tmp_path)
+        assert optimizer.state[module.weight]["step"] == 1

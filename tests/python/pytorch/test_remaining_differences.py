@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
-from batchstore.torch import Embedding
+from batchstore.torch import Adagrad, Embedding
 from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 
@@ -43,3 +43,15 @@ def test_unfinished_collective_is_no_barrier_without_the_flight_recorder(create_
     monkeypatch.setenv("TORCH_FR_BUFFER_SIZE", "0")
     run_ranks(tmp_path, increment_rows, table := create_table())
     assert table.get(0)[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load in place also only assigns the step")
+def test_assigned_step_does_not_adopt_the_stored_state(create_table):
+    module = Embedding(table := create_table(), freeze=False)
+    module(ALL_IDS).sum().backward()
+    Adagrad(module, lr=1).step()
+    optimizer = Adagrad(module, lr=1)
+    optimizer.state[module.weight]["step"] += 5
+    with contextlib.suppress(UnsupportedOperationError):
+        optimizer.step()
+    assert table.get(0)[0] in (-1, -2)

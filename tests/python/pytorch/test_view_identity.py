@@ -1,5 +1,6 @@
 """Views, prefetches and compiled lookups use the right table, dtype and moment."""
 
+import copy
 import io
 
 import pytest
@@ -81,3 +82,19 @@ def test_compiled_functional_call_refuses_a_substituted_weight(table, create_tab
             look_up_rows(teacher.weight)
     finally:
         torch.compiler.reset()
+
+
+def test_shallow_copy_of_an_entry_follows_the_table(table):
+    duplicate = copy.copy(Embedding(table).state_dict()["weight"])
+    table.put(0, [7] * 4)
+    assert duplicate[0].eq(7).all()
+
+
+def test_tensor_cannot_be_set_to_an_entry(table):
+    with pytest.raises(UnsupportedOperationError, match="set_"):
+        torch.empty(0).set_(Embedding(table).state_dict()["weight"])
+
+
+def test_load_keeps_the_sign_of_zero(create_table):
+    Embedding(table := create_table(), freeze=False).load_state_dict({"weight": -torch.zeros(100, 4)})
+    assert table.get(ALL_IDS).signbit().all()
