@@ -108,7 +108,12 @@ MaintenanceRounds PlanService::grant_maintenance_rounds(Position position, Durat
 Round PlanService::plan_tasks(std::span<PlanTask* const> tasks) {
   const Duration start_time = context_.get_time();
   jobs_.clear();
-  for (PlanTask* task : tasks) jobs_.push_back(&task->job);
+  for (PlanTask* task : tasks) {
+    // A drop since prepare_task has ended the recovery of the table's closed rows, which may be outdated.
+    if (group_.tables.find_visible_table(task->request.table) == nullptr)
+      task->code = group_.tables.get_missing_table_code(task->request.table);
+    jobs_.push_back(&task->job);
+  }
   if (copies_) {
     for (PlanTask* task : tasks) copies_->add_rows(task->request, task->job);
     copies_->count_requests(get_round(start_time), jobs_);
