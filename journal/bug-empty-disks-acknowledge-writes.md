@@ -8,13 +8,16 @@ restart with the real disks, the rows had their old values, or two values in one
 **Cause.** A member whose old disk cannot be rebuilt stays in sync until the failure detector marks it unreachable. Meanwhile it accepted PREPAREs, and the
 leader counted it in their quorums. The real disks later passed the disk check, since those commits had never become stable.
 
-**Fix.** A commit counts only holders whose last session has passed the disk check. The leader defers a commit that needs others. Marking an old disk
-unreachable at once would only have shortened the window, since a PREPARE can be acknowledged before the report arrives.
+**Fix.** A server refuses PREPAREs until a leader has checked its disk since its start. Marking an old disk unreachable at once would only have
+shortened the window, since a PREPARE can be acknowledged before the report arrives.
 
-That cannot stop a leader of 0.5.0, so the rollback still lost a row: more than f servers returned to their original stores, and covered it before the holders
+The first version had the leader defer commits that named an unchecked holder. A second tester found that a running server which only a new leader could not reach
+then stalled its rows' writes for 2 s, or until etcd returned: the primary names its holders once. Only the server knows that an earlier leader has checked it.
+
+That cannot stop a server of 0.5.0, so the rollback still lost a row: more than f servers returned to their original stores, and covered it before the holders
 that had its write reported. A server now tells the leader if the replacement that it has left has deltas. It then covers no row that has a silent holder, and that holder is not
 evicted. With its single old disk, the model's rule `COVER_RESTARTED` is the same rule. Making 0.5.0 refuse such stores instead would have ended the rolling rollback.
 
-**Cost.** If a silent holder of such a row is lost for good, the operator must delete the replacements. A write waits for the reports of the holders that it names. If a new leader cannot reach such a holder although the primary can, the write waits for its eviction.
+**Cost.** If a silent holder of such a row is lost for good, the operator must delete the replacements. A PREPARE that precedes the first heartbeat of a restarted server is sent again.
 
-**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `DamagedStore.AWriteThatReplacementsAcknowledged*`, and the model instance `unmounted_disk`.
+**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `CheckedDisk.*`, `DamagedStore.AWriteThatReplacementsAcknowledged*`, and the model instance `unmounted_disk`.

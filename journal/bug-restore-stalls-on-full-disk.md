@@ -9,6 +9,9 @@ overwrites slots.
 
 **Fix.** On a full disk the pass continues with 64 KiB at a time, which fits the log's reserve. Compactions free that again.
 
+A second tester found that the slowest server was then evicted for its full disk, and kept the snapshot for good, since its pass had stopped. An evicted server now abandons
+its restores, as it already did at the next change of the catalog. Its catch-up repairs those symbols.
+
 **Cost.** None. On a full disk, the pass copies only about that much per heartbeat.
 
-**Test.** `FullDisk.FreesARestoredSnapshotAtItsDrop`.
+**Tests.** `FullDisk.FreesARestoredSnapshotAtItsDrop` and `SlowRestore.*`.

@@ -69,7 +69,6 @@ PositionSet GroupState::install_view(const GroupView& next, const Catalog& catal
       continue;
     sessions[position] = {.connection = connections[position], .first_epoch = view.epoch};
     new_sessions.insert(position);
-    checked.erase(position);
   }
   commits.start_epoch(view, tables);
   if (commits.get_commit_index() != make_stamp(view.epoch, 0)) inherited_index = commits.get_commit_index();
@@ -120,7 +119,6 @@ PositionSet GroupState::advance_recovery(Duration now) {
   for (const Position position : active - joined) {
     if (recovery.get_disk_check(position) == DiskCheck::kPassed) joined.insert(position);
   }
-  checked |= joined;
   if (phase == LeaderPhase::kFencing && !can_open(now)) return {};
   recovery.assign_sources(joined, lagging, tables);
   recovery.summarize_undecided_rows(unreachable, tables);
@@ -172,15 +170,11 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
   if (!is_leading(now) || is_log_full || is_paused) return CommitDecision::kDeferred;
 
   const PositionSet holders = tables.get_holders(unit.entries.front().row);
-  const auto is_quorum = [&](const PositionSet& synced_holders) {
-    return ((holders & (active | unreachable)) - synced_holders).size() <= skip_limit;  // I1.
-  };
-  // An unchecked disk may be an empty mount point, which the real disk replaces without these deltas.
-  const PositionSet checked_holders = unit.synced_holders & checked;
-  const bool has_quorum = is_quorum(checked_holders);
+  const bool has_quorum =
+      ((holders & (active | unreachable)) - unit.synced_holders).size() <= skip_limit;  // I1.
   for (const CommitEntry& entry : unit.entries) {
     if (has_quorum) {
-      commits.append_commit(entry, holders, checked_holders);
+      commits.append_commit(entry, holders, unit.synced_holders);
       if (!unit.is_roll_forward) continue;
       recovery.finish_roll_forward(entry.row);
       inherited_index = commits.get_commit_index();
@@ -189,10 +183,7 @@ CommitDecision GroupState::commit_unit(const CommitUnit& unit, Duration now) {
       recovery.add_synced_holders(entry.row, unit.synced_holders);
     }
   }
-  if (has_quorum) return CommitDecision::kCommitted;
-  if (!is_quorum(unit.synced_holders)) return CommitDecision::kIgnored;
-  BATCHSTORE_PROBE("leader.commit_awaits_disk_check");
-  return CommitDecision::kDeferred;
+  return has_quorum ? CommitDecision::kCommitted : CommitDecision::kIgnored;
 }
 
 void GroupState::advance_watermarks(Duration now) {

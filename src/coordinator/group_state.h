@@ -97,7 +97,6 @@ struct GroupState {
   PositionSet active;
   PositionSet unreachable;
   PositionSet joined;      // Active, and past the disk check. They get the commit log.
-  PositionSet checked;     // Their last session, even if it has ended, passed the disk check.
   PositionSet incomplete;  // They have reported that they lack symbols, or nothing since seal_epoch.
   // Set by Leader from the failure detector.
   PositionSet responsive;  // They have a session and answer in time.

@@ -1,2 +1,2 @@
 find_package(prometheus-cpp REQUIRED GLOBAL)
-add_module(metrics batchstore_config batchstore_io prometheus-cpp::core microhttpd)
+add_module(metrics batchstore_config batchstore_io batchstore_protocol prometheus-cpp::core microhttpd)

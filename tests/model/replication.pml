@@ -55,7 +55,7 @@
 #define PROMOTE_WITH_PENDING 34 /* It also has the delta that is being rolled forward. */
 #define REFUSE_UNSYNCED 35      /* A holder acknowledges no PREPARE whose delta its report has omitted. */
 #define REPORT_SYNCED 36        /* It omits no delta that it also has from a synced PREPARE. */
-#define COMMIT_CHECKED 37       /* A commit counts no holder whose session has not passed the disk check. */
+#define PREPARE_CHECKED 37      /* A fenced holder refuses PREPAREs until its disk has passed a check. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -85,6 +85,7 @@ inline sync_log() {
 inline receive_prepare(p) {
   d_step {
     p < prepare_count && REQUIRE(PREPARE_SESSION, SESSION.term != 0) &&
+        REQUIRE(PREPARE_CHECKED, SESSION.term == 0 || SESSION.is_joined) &&
         REQUIRE(PREPARE_TERM, views[prepares[p].epoch].term >= SESSION.term) &&
         REQUIRE(PREPARE_INDEX, prepares[p].sender_index >= DISK.folded_index) &&
         REQUIRE(REJOIN_DISCARDS, prepares[p].epoch >= OWN_VIEW.joined_epochs[h]) &&

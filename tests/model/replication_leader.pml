@@ -57,7 +57,6 @@ inline check_quorum(p, view_epoch) {
   members = GET_ACTIVE(views[view_epoch]) | views[view_epoch].unreachable;
   FOR_EACH_HOLDER(i) {
     IF(CONTAINS(prepares[p].acknowledgers, i) &&
-       REQUIRE(COMMIT_CHECKED, sessions[i].term == 0 || sessions[i].is_joined) &&
        REQUIRE(REJOIN_NOT_COUNTED, views[view_epoch].joined_epochs[i] <= prepares[p].epoch))
       ERASE(members, i)
     END

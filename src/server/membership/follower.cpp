@@ -169,6 +169,9 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     }
     context_.send(connection, report);
   }
+  // A restore's source would otherwise keep its space, which the server may need for its return.
+  if (member.state == MemberState::kOut && !state.get_unfinished_restores().empty())
+    leave_group(fence.catalog);
   return true;
 }
 
@@ -179,9 +182,13 @@ void Follower::handle_catalog_notice(const CatalogNotice& notice) {
     return;
   }
   BATCHSTORE_PROBE("server.catalog_adopted_while_out");
+  leave_group(notice.catalog);
+}
+
+void Follower::leave_group(const Catalog& catalog) {
   session_.leave_group();
   repairer_.cancel_batches([](TableId) { return true; });
-  replica_.adopt_catalog(notice.catalog);
+  replica_.adopt_catalog(catalog);
   repairer_.request_lost_symbols();
   catch_up_.start_epoch();
   replicator_.start_epoch(/*is_continuous=*/false);

@@ -40,6 +40,8 @@ class Follower {
   // Returns false if the Fence is not for this server.
   bool handle_fence(ConnectionId connection, const Fence& fence);
   void handle_catalog_notice(const CatalogNotice& notice);
+  // Stops serving, and abandons the unfinished restores.
+  void leave_group(const Catalog& catalog);
   FenceReply make_report(bool includes_deltas) const;
   void handle_term_probe(ConnectionId connection, const TermProbe& probe);
   void handle_heartbeat(ConnectionId connection, const Heartbeat& heartbeat);

@@ -27,6 +27,7 @@ void FollowerState::leave_group() {
 void FollowerState::apply_heartbeat(const Heartbeat& heartbeat, MemberState state) {
   BATCHSTORE_CHECK(is_fenced());
   phase_ = FollowerPhase::kFollowing;
+  has_checked_disk_ = true;
   is_serving_ = state == MemberState::kInSync;
   readable_ = heartbeat.log.readable;
   admission_ = heartbeat.writes;

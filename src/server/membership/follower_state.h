@@ -9,7 +9,7 @@ namespace batchstore {
 
 enum class FollowerPhase : uint8_t {
   kUnfenced,   // It has no session, so the logged view may be outdated.
-  kFenced,     // It logs Prepares if it is active, but gets no commits.
+  kFenced,     // It logs Prepares if it is active and has_checked_disk, but gets no commits.
   kFollowing,  // Its disk has passed the check, and it has applied the commit log into the current epoch.
 };
 
@@ -26,6 +26,8 @@ class FollowerState {
 
   bool is_fenced() const { return phase_ != FollowerPhase::kUnfenced; }
   bool is_following() const { return phase_ == FollowerPhase::kFollowing; }
+  // Whether this process has ever been following. Until then, its disk may be an empty mount point.
+  bool has_checked_disk() const { return has_checked_disk_; }
   // Outlasts sessions and evictions: a plan that names this server pins all that it may lack.
   bool is_serving() const { return is_serving_; }
   // See FenceReply::is_restarted.
@@ -44,6 +46,7 @@ class FollowerState {
   Epoch first_epoch_ = 0;  // Of the first Fence to this process.
   uint64_t heartbeat_number_ = 0;
   bool is_serving_ = false;
+  bool has_checked_disk_ = false;
   bool is_restarted_ = true;
   PositionSet readable_;
   WriteAdmission admission_;

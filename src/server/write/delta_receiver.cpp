@@ -25,8 +25,8 @@ bool DeltaReceiver::is_intact(const RowDelta& delta) const {
 
 bool DeltaReceiver::can_accept(const DeltaUnit& unit, CommitIndex sender_index) const {
   const ReplicaState& state = context_.state;
-  if (!context_.session.is_fenced() || !state.get_member().is_active() ||
-      unit.epoch < state.get_view().term) {
+  if (!context_.session.is_fenced() || !context_.session.has_checked_disk() ||
+      !state.get_member().is_active() || unit.epoch < state.get_view().term) {
     BATCHSTORE_PROBE("server.prepare_fenced_out");
     return false;
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -126,6 +127,28 @@ TEST_F(FullDisk, FreesARestoredSnapshotAtItsDrop) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
   EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
+using SlowRestore = SnapshotScenario;
+
+TEST_F(SlowRestore, LeavesItsSnapshotsSpaceToAServerThatIsEvictedForAFullDisk) {
+  start_cluster({.read_budget = 100});
+  create_source({.row_count = 1200, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec snapshot = create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);
+  for (ServerNode& server : cluster_->servers)
+    server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
+  run_for(2s);
+  restore_snapshot(snapshot.name);
+  drop_table(snapshot);
+  for (ServerNode& server : cluster_->servers | std::views::drop(1))
+    server.get_disk().get_behavior().capacity_bytes = DiskBehavior{}.capacity_bytes;
+  wait_until([&] { return cluster_->get_view(0).members[0].state == MemberState::kOut; });
+  EXPECT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
 TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {

@@ -64,5 +64,24 @@ TEST_P(LateMount, LosesNoWriteThatWasSentMeanwhile) {
 
 INSTANTIATE_TEST_SUITE_P(Servers, LateMount, ::testing::Range<ServerId>(1, 8));
 
+using CheckedDisk = Scenario;
+
+TEST_F(CheckedDisk, CountsInAQuorumAlthoughANewLeaderCannotReachItsServer) {
+  start_cluster({.code = "simplex15"});
+  write_row(WriteKind::kPut, kRow);
+  Node* const leader = cluster_->find_leader(0);
+  for (const Node& coordinator : cluster_->coordinators) {
+    if (&coordinator != leader)
+      cluster_->world.links.block_link(cluster_->servers[6].get_name(), coordinator.get_name());
+  }
+  leader->crash();
+  run_for(1200ms);
+  cluster_->world.metadata.is_available = false;
+  std::vector<int64_t> ids(100);
+  std::iota(ids.begin(), ids.end(), 0);
+  EXPECT_EQ(wait_for_call(start_write(WriteKind::kPut, ids, 0, /*timeout=*/3s)), ErrorCode::kOk);
+  cluster_->world.metadata.is_available = true;
+}
+
 }  // namespace
 }  // namespace batchstore::simulation

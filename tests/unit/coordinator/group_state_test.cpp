@@ -42,9 +42,8 @@ TEST_F(GroupStateTest, CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor) {
   add_reports(make_range(3, 14), {.remaining_lease = kNow});
   EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kDeferred);
   add_reports(make_range(2, 3), {.remaining_lease = kNow});
-  EXPECT_EQ(commit_write(make_range(3, 14)), CommitDecision::kIgnored);
-  EXPECT_EQ(commit_write(make_range(1, 13)), CommitDecision::kDeferred);  // Position 1 has not reported.
-  EXPECT_EQ(commit_write(make_range(2, 14)), CommitDecision::kCommitted);
+  EXPECT_EQ(commit_write(make_range(0, 11)), CommitDecision::kIgnored);
+  EXPECT_EQ(commit_write(make_range(0, 12)), CommitDecision::kCommitted);
 }
 
 // A successor of version 0.5.0 waits for the lease by its own clock, which may run faster.
