@@ -112,8 +112,8 @@ Again an independent reviewer (a model) who wrote none of the reviewed tests, fo
 | `QueueLagWithholdsAShareOnlyWhileTokensAreSpare` | The old input contradicted `IgnoresAQueueThatAllServersShare`. It fails if spare tokens are assumed always, or never. |
 | `CoverALongReportInterval` | The old count ignored 63 rounds past the interval. It fails if the share is not renewed. |
 | `ShortTimeouts` | A higher threshold, on a smaller table. With the old 100,000 rows the goodput is 0.90, and only the final check of the symbols times out. Four of six loads fail without `LookupProgress`. |
-| `CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor` | Stricter. It fails with a quorum that is one smaller, and if unchecked disks count. |
-| `UnsentWrite`, `DelaysOnlyTheStartOfAnEmptyServer*`, `TermQuorumTest`, `NeedsTheWitnessesOfAViewInDoubt`, `AddressChange`, `test_an_outdated_directory_changes_no_host`, `test_erased_log_tail_*` | Outdated by a fix; as strict. |
+| `CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor` | It has its original assertions again, since the servers now keep unchecked disks out of a quorum. `LateMount.LosesNoWriteThatWasSentMeanwhile` fails without that. |
+| `UnsentWrite`, `DelaysOnlyTheStartOfAnEmptyServer*`, `TermQuorumTest`, `NeedsTheWitnessesOfAViewInDoubt`, `AddressChange`, `test_an_outdated_directory_changes_no_host`, `test_remove_host_refuses_spares_*`, `test_erased_log_tail_*` | Outdated by a fix; as strict. |
 | `test_restore_availability.py` | Its restore now completes. `OtherGroupsAcceptWritesWhileOneHasNoLeader` has the case of a stuck one. |
 | `test_interrupted_import_can_be_repeated` | A tenth of the rows. An import that ends before the signal still fails the test. |
 | `test_a_server_with_a_full_disk_is_evicted_restarts_and_returns`, `test_another_wire_version_needs_a_full_stop` | They depended on the machine's free space; the same conditions otherwise. |
@@ -122,7 +122,7 @@ Again an independent reviewer (a model) who wrote none of the reviewed tests, fo
 | `test_random_programs.py` | New operations changed each seed's program. The 12 earlier programs still pass, with `ForkingPickler`. |
 | `test_module_idioms.py`, `test_diverging_ranks.py`, `test_concurrent_state_loads.py`, `test_remaining_differences.py`, `test_adam_step_count.py` | Outdated. Each removed expected failure has a test of torch's result or of an error. |
 | Other removed expected failures, the Spin models, the simulator's workload | The same assertions, or more. Two new probes are optional in the short run; no earlier one became so. |
-| `mutations.toml` | The edits follow the code. The reviewer did not run them. |
+| `mutations.toml` | The edits follow the code. Each of the eight edited bugs was planted alone, and a unit test or scenario detected it. |
 
 ### Tests that had not been seen failing
 
