@@ -27,6 +27,10 @@
 - **Further races:** The same tester showed that a late rank found an in-place write done, and so kept a prefetched row or did not expect Adam's reset count; that safetensors saved rows which another
   rank was loading; and that simultaneous loads of different rows passed the log. The third fix removes these for synchronous ranks. If the ranks' loads before `DistributedDataParallel` differ,
   rank 0 now reads all its rows back once. Tests: `check_late_in_place_writes`, `check_load_during_a_save` and `check_mixed_initial_rows`.
+- **A gap in the log:** An independent tester (a model) noticed that a writer reserved an index and then stored the entry. Its death in between would hide all later entries in a store that outlives
+  a restart. One `compare_set` now does both. Test: `check_loads_after_a_restart`, which plants the reservation.
+- **Open:** Without a synchronous trainer, safetensors saves rows that only another rank has loaded. It reads them through `data_ptr()`, which `safetensors.torch.load_model` also calls before it loads.
+  A check there would fail the slower of two ranks that load the same file. Test: `test_remaining_differences.py`.
 - **Open:** Without a synchronous trainer, a load on one rank changes the rows of all. At that load, the program cannot be told from one that goes on to create `DistributedDataParallel`, or
   from independent trainers, and both need the write. An error before the write would therefore refuse the standard way to resume. Test: `test_remaining_differences.py`.
 - **Open:** Without the flight recorder, such ranks take any started collective for a barrier. Python cannot list a group's pending work otherwise. Waiting for all ranks after every read would block

@@ -9,3 +9,6 @@
 - **Test:** `tests/python/pytorch/test_module_idioms.py`, `test_prefetched_input_sees_the_writes_of_its_process`.
 
 A later tester found that `import_table(replace=True)` did not report its change either: test_prefetch_after_import.py.
+
+Another found that a prefetch of an unwritten row raised `UnwrittenRowError` although the process had written the row since: the forward call raised the first read's error before
+it merged the new rows. If the process has written any of the input's rows, it now repeats the whole lookup: test_prefetch_of_unwritten_rows.py.

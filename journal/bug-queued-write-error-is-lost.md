@@ -14,3 +14,6 @@ lack the write is refused. `FinalFlush` reports without Python code, and also co
 **Cost.** `create_snapshot` of the affected table fails until `flush` has reported the error.
 
 **Test.** tests/python/test_queued_writes.py, tests/python/test_client_lifetime.py and tests/python/pytorch/test_queued_errors.py.
+
+**Renames and exports.** Another independent tester (a model) found that both waited for the queue but ignored its errors, so `rename_table(replace=True)` dropped
+the old table for one that lacked a write. They now share the snapshot's check, and likewise fail until `flush`. Tests: `test_*_is_refused_while_an_error_is_unreported`.

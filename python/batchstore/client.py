@@ -1,5 +1,6 @@
 """The connection to a cluster, and its catalog of tables."""
 
+import contextlib
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -24,7 +25,7 @@ from batchstore._arrays import Array, convert_ids, is_tensor
 from batchstore._connection import Connection
 from batchstore._output import Output
 from batchstore._progress import ProgressCallback, convert_progress
-from batchstore._row_changes import report_changes
+from batchstore._row_changes import has_other_reader, report_changes
 from batchstore.errors import ArgumentTypeError, Error, InvalidArgumentError
 from batchstore.future import Future
 from batchstore.table import Table, TableInfo, Versions
@@ -202,7 +203,7 @@ class Client(Connection):
         """
         requests = convert_writes(writes)
         try:
-            with report_changes((each.table.get_creation_id(), each.ids) for each in requests):
+            with report_changes((each.observed_id, each.ids) for each in requests):
                 _native.run_writes(self._get_handles().client, requests, convert_timeout(timeout))
         except Error as error:
             error.versions = np.concatenate(
@@ -218,8 +219,11 @@ class Client(Connection):
         has failed, this raises its error instead, once, and queues nothing.
         """
         requests = convert_writes(writes)
-        with report_changes((each.table.get_creation_id(), each.ids) for each in requests):
+        with report_changes((each.observed_id, each.ids) for each in requests):
             operation = _native.enqueue_writes(self._get_handles().client, requests, convert_timeout(timeout))
+            if any(has_other_reader(each.observed_id, self) for each in requests):
+                with contextlib.suppress(Error):  # The queue and the future keep it.
+                    operation.wait(None)
         return Future(operation, lambda: None)
 
     def _start_lookups(

@@ -65,6 +65,8 @@ class NativeRequest(NamedTuple):
     kept_state_parts: int = 0
     call_time_ns: int = 0
     """Of time.monotonic_ns. A restore that is called later ends the write."""
+    observed_id: int = 0
+    """Of Table._get_observed_id. The extension module ignores it."""
 
 
 class Table:
@@ -246,6 +248,10 @@ class Table:
             on_progress,
         )
 
+    def _get_observed_id(self) -> int:
+        """Returns the creation id under which the observers of this table's rows are registered."""
+        return self.creation_id
+
     def _open_native_table(self) -> _native.Table:
         creation_id = 0 if self._follows_name else self.creation_id
         return self.client._get_handles().client.open_table(self.name, self._follows_name, creation_id)
@@ -307,6 +313,7 @@ class Table:
             kind,
             convert_step(step) if step else None,
             call_time_ns=call_time_ns,
+            observed_id=self._get_observed_id(),
         )
 
     def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:
@@ -319,7 +326,7 @@ class Table:
     ) -> Versions:
         client, timeout = self.client._get_handles().client, convert_timeout(timeout)
         try:
-            with report_changes([(self.creation_id, request.ids)]):
+            with report_changes([(request.observed_id, request.ids)]):
                 if request.kind is CallKind.compare_and_set:
                     _native.run_compare_and_set(client, request, expected_version, timeout)
                 else:
@@ -335,6 +342,9 @@ class _OptimizerState(Table):
         self._parent = parent
         self._kind = kind
         super().__init__(parent.client, parent._get_native_table().open_optimizer_state(kind))
+
+    def _get_observed_id(self) -> int:
+        return self._parent.creation_id
 
     def _open_native_table(self) -> _native.Table:
         return self._parent._get_native_table().find_optimizer_state(self._kind)

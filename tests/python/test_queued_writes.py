@@ -100,6 +100,33 @@ def test_restore_ends_a_write_that_waits_for_its_table_to_open(create_table, mon
         assert table.get(0)[0] == 1
 
 
+def test_rename_is_refused_while_an_error_is_unreported(client, create_table):
+    live, new, other = create_table(), create_table(unwritten_rows="error"), create_table()
+    live.put([0], ONES)
+    client.enqueue_writes([Add(new, [0], ONES)])
+    with pytest.raises(batchstore.UnwrittenRowError, match="nothing was renamed"):
+        client.rename_table(new.name, live.name, replace=True)
+    assert live.get(0).all()
+    client.rename_table(other.name, f"{other.name}-1")
+    with pytest.raises(batchstore.UnwrittenRowError, match="queued writes failed"):
+        client.flush()
+    client.rename_table(new.name, live.name, replace=True)
+
+
+@pytest.mark.parametrize("snapshot", [True, False])
+def test_export_is_refused_while_an_error_is_unreported(client, create_table, tmp_path, snapshot):
+    table, path = create_table(unwritten_rows="error"), tmp_path / "backup.safetensors"
+    earlier = table.create_snapshot(f"{table.name}-1")
+    client.enqueue_writes([Add(table, [0], ONES)])
+    with pytest.raises(batchstore.UnwrittenRowError, match="nothing was exported"):
+        table.export(path, written_only=True, snapshot=snapshot)
+    assert not path.exists()
+    earlier.export(path, written_only=True, snapshot=snapshot)
+    with pytest.raises(batchstore.UnwrittenRowError, match="queued writes failed"):
+        client.flush()
+    table.export(path, written_only=True, snapshot=snapshot)
+
+
 def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():
     ids, ones = np.arange(600), np.ones((600, 1))  # At this read budget, their write takes seconds.
     with (

@@ -10,7 +10,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
-from batchstore.errors import InvalidArgumentError, UnsupportedOperationError
+from batchstore.errors import InvalidArgumentError, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table_requests import Lookup
 from batchstore.torch._distributed import record_collective_count
 from batchstore.torch._version import disable_compilation, is_capturing_cuda_graph
@@ -71,6 +71,9 @@ class TableLookup:
             self.is_outdated = True
         else:
             self.written_ids.append(ids)
+
+    def reads_through_other_client(self, client: object) -> bool:
+        return False
 
     def make_read(self, ids: torch.Tensor) -> Lookup:
         table = self.weight.table
@@ -156,7 +159,12 @@ class PrefetchedInput:
         rereads = _Reads(
             [lookups[index].make_read(lookups[index].ids[outdated[index]]) for index in outdated]
         )
-        rows = self._reads.wait_for_rows()
+        try:
+            rows = self._reads.wait_for_rows()
+        except UnwrittenRowError:
+            if not outdated:
+                raise
+            rows = _Reads([lookup.make_read(lookup.ids) for lookup in lookups]).wait_for_rows()
         for (index, indices), new_rows in zip(outdated.items(), rereads.wait_for_rows(), strict=True):
             rows[index] = rows[index].index_copy(0, indices, new_rows)
         check_replicas(weights)

@@ -82,6 +82,9 @@ class RawCopy:
         with contextlib.suppress(Error):  # The write must not fail. check_unmodified repeats the read.
             self.refresh_rows(ids)
 
+    def reads_through_other_client(self, client: object) -> bool:
+        return self._matrix._table.client is not client
+
 
 class RawCopies:
     """Those of one weight. Each is verified in full at the weight's next use, and when it is released."""

@@ -6,6 +6,7 @@ Each writer therefore also appends the first row that it changes to a log in the
 
 import json
 import os
+import secrets
 import weakref
 import zlib
 from collections import defaultdict
@@ -60,14 +61,17 @@ class _ChangeLog:
             self.write_barrier.wait_for_ranks(store, write, is_synchronous)
 
     def append_change(self, change: _RowChange) -> None:
+        """Takes the first free index atomically, so a rank that dies leaves no gap in the log."""
         if (store := self._find_store()) is not None:
-            store.set(f"batchstore/changes/{store.add('batchstore/changes', 1)}", json.dumps(change))
+            index, entry = self._next_index, json.dumps([secrets.token_hex(8), change])
+            while store.compare_set(f"batchstore/changes/{index}", "", entry).decode() != entry:
+                index += 1
 
     def fetch_changes(self) -> None:
         store = self._find_store()
         try:
             while store is not None and store.check([f"batchstore/changes/{(index := self._next_index)}"]):
-                change = _RowChange(*json.loads(store.get(f"batchstore/changes/{index}")))
+                change = _RowChange(*json.loads(store.get(f"batchstore/changes/{index}"))[1])
                 for replica in self.replicas:
                     replica.record_change(change)
                 self._next_index = index + 1

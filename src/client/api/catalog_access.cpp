@@ -48,4 +48,13 @@ Status wait_for_write_queue(const Client::State& client) {
   return {ErrorCode::kTimeout, "timed out behind the client's queued writes"};
 }
 
+Status check_no_queued_error(const Client::State& client, const TableReference& table,
+                             std::string_view outcome) {
+  const Status status = client.write_queue.find_error(table.id);
+  if (status.ok()) return {};
+  return {status.code, fmt::format("{}, because a queued write to table '{}' failed and flush has not "
+                                   "reported it yet: {}",
+                                   outcome, table.name, status.message)};
+}
+
 }  // namespace batchstore::client

@@ -19,5 +19,8 @@ Table bind_to_current_name(const Table& table);
 Result<Table> find_optimizer_state(const Table& table, OptimizerKind optimizer);
 // Waits for the client's queued writes, and leaves their errors to Client::flush.
 Status wait_for_write_queue(const Client::State& client);
+// Fails while flush has not reported the error of a queued write to `table`. `outcome` starts the message.
+Status check_no_queued_error(const Client::State& client, const TableReference& table,
+                             std::string_view outcome);
 
 }  // namespace batchstore::client

@@ -126,6 +126,8 @@ Status Client::rename_table(const std::string& name, const std::string& new_name
   if (Status status = client::wait_for_write_queue(*state_); !status.ok()) return status;
   const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
   if (!table.ok()) return table.get_status();
+  if (Status status = client::check_no_queued_error(*state_, *table, "nothing was renamed"); !status.ok())
+    return status;
   return update_catalog(*state_, RenameTable{*table, new_name, if_exists == IfExists::kReplace}).get_status();
 }
 
@@ -134,11 +136,8 @@ Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapsho
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   for (const NamedSnapshot& snapshot : *arguments) {
-    if (Status status = state_->write_queue.find_error(snapshot.table.id); !status.ok()) {
-      return Status{status.code, fmt::format("no snapshot was created, because a queued write to table '{}' "
-                                             "failed and flush has not reported it yet: {}",
-                                             snapshot.table.name, status.message)};
-    }
+    Status status = client::check_no_queued_error(*state_, snapshot.table, "no snapshot was created");
+    if (!status.ok()) return status;
   }
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, CreateSnapshots{*arguments});
   if (!tables.ok()) return tables.get_status();

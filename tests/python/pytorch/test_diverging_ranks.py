@@ -84,6 +84,16 @@ def check_initial_loads(rank, table):
                 module(ALL_IDS)
 
 
-@pytest.mark.parametrize("check_loads", [check_initial_loads, check_row_loads, check_state_loads])
+def check_loads_after_a_restart(rank, table):
+    """The store holds what a rank of an earlier run could leave: an index of the log without its entry."""
+    torch.distributed.distributed_c10d._world.pg_map[torch.distributed.group.WORLD][1].add(
+        "batchstore/changes", 1
+    )
+    check_row_loads(rank, table)
+
+
+@pytest.mark.parametrize(
+    "check_loads", [check_initial_loads, check_row_loads, check_state_loads, check_loads_after_a_restart]
+)
 def test_rank_does_not_use_what_only_another_has_loaded(create_table, tmp_path, check_loads):
     run_ranks(tmp_path, check_loads, create_table())

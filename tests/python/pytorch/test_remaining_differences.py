@@ -1,13 +1,15 @@
 """The differences from a local weight that raise no error before a write. See docs/training.md."""
 
 import contextlib
+import copy
+import multiprocessing
 
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
-from batchstore.torch import Adagrad, Embedding
+from batchstore.torch import Adagrad, Embedding, SparseSGD
 from support.local_cluster import wait_until
-from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
+from support.torch_models import ALL_IDS, compare_with_local_model, requires_torch_2, run_ranks, run_steps
 
 pytestmark = requires_torch_2
 
@@ -55,3 +57,58 @@ def test_assigned_step_does_not_adopt_the_stored_state(create_table):
     with contextlib.suppress(UnsupportedOperationError):
         optimizer.step()
     assert table.get(0)[0] in (-1, -2)
+
+
+def save_after_a_load_on_the_other_rank(rank, table, output_file):
+    from safetensors.torch import save_file
+
+    module = Embedding(table, freeze=False)
+    torch.nn.parallel.DistributedDataParallel(module)
+    torch.distributed.barrier()
+    if rank == 1:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    torch.distributed.barrier()
+    if rank == 0:
+        with contextlib.suppress(UnsupportedOperationError):
+            save_file(module.state_dict(), output_file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load also asks for the rows' address")
+def test_safetensors_does_not_save_the_rows_of_another_rank(create_table, tmp_path):
+    load_file = pytest.importorskip("safetensors.torch").load_file
+    run_ranks(tmp_path, save_after_a_load_on_the_other_rank, create_table(), path := tmp_path / "rows")
+    assert not (path.exists() and load_file(path)["weight"].any())
+
+
+def step_in_forked_child(_, table):
+    """Runs in a new process: autograd refuses to run in the fork of one that has used its threads."""
+    torch.set_num_threads(1)
+    module = Embedding(table, freeze=False)
+
+    def step_all_rows():
+        with contextlib.suppress(UnsupportedOperationError):
+            module(ALL_IDS).sum().backward()
+            SparseSGD(module, lr=1).step()
+
+    child = multiprocessing.get_context("fork").Process(target=step_all_rows)
+    child.start()
+    child.join()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every table acts as after share_memory()")
+def test_forked_child_does_not_train_the_rows_of_its_parent(create_table):
+    torch.multiprocessing.spawn(step_in_forked_child, (table := create_table(),))
+    assert not table.get(ALL_IDS).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="row_step follows training, but step does not")
+def test_adam_takes_the_step_count_of_an_uncopied_state_dict(create_table):
+    def load_twice(model):
+        optimizer = model.make_optimizer("SparseAdam")
+        run_steps(model, optimizer)
+        optimizer.load_state_dict(saved := optimizer.state_dict())
+        run_steps(model, optimizer)
+        optimizer.load_state_dict(copy.deepcopy(saved))
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(create_table(), load_twice)

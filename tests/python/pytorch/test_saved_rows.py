@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 import torch
-from batchstore import UnavailableError, UnsupportedOperationError
+from batchstore import Add, Put, UnavailableError, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, EmbeddingBag, SparseSGD
 from support.torch_models import ALL_IDS, IDS, compare_with_local_model, requires_torch_2, run_steps
 from torch.testing import assert_close
@@ -178,6 +178,25 @@ def test_raw_memory_follows_steps_and_loads(table, is_asynchronous):
         return observations + [torch.tensor(memory.tolist()) for memory in memories]
 
     compare_with_local_model(table, observe_memory)
+
+
+def test_raw_memory_follows_writes_through_the_handle_of_a_state(client, table):
+    module = Embedding(table, freeze=False)
+    sums = Adagrad(module).state[module.weight]["sum"].numpy()
+    state = table.open_optimizer_state("adagrad")
+    state.put(0, [1] * 4)
+    client.write_many([Put(state, 1, [2] * 4)])
+    client.enqueue_writes([Put(state, 2, [3] * 4)])
+    assert sums[:4, 0].tolist() == [1, 2, 3, 0]
+
+
+def test_raw_memory_follows_the_queued_write_of_another_client(local_cluster, client, create_table):
+    table = create_table(rows=20_000)
+    with local_cluster.connect(cache_bytes=0, timeout=120) as reader:
+        last_row = Embedding(reader.open_table(table.name)).weight.detach()[-1].numpy()
+        client.enqueue_writes([Add(table, range(len(table)), torch.ones(len(table), 4))])
+        client.flush()
+        assert last_row.tolist() == [1] * 4
 
 
 def test_failed_refresh_of_raw_memory_fails_the_next_lookup_and_not_the_write(table):
