@@ -20,11 +20,12 @@ Reading the snapshot in the groups that have not switched would avoid the wait. 
 group alone would return a discarded value again.
 
 The first version waited without a limit. Another tester found that this stopped nearly all lookups of the table while etcd was down, or one group's disks were full,
-which breaks the promise that lookups do not pause. Now an attempt that starts one settle timeout after its client first met that restore is not repeated.
+which breaks the promise that lookups do not pause. Now an attempt that starts 5 s after its client first met that restore is not repeated. A limit of 1 s was too short:
+a third tester found that a group which must first evict a crashed server switches over a second late.
 
-**Cost.** 16 bytes per plan. An overlapping lookup is read twice, and waits for up to a second while only some groups have switched.
+**Cost.** 16 bytes per plan. An overlapping lookup is read twice, and waits for up to 5 s while only some groups have switched.
 
-**Open.** After that second, lookups mix the sides again until all groups have switched. One group has discarded its rows, and the other cannot commit to the
+**Open.** After that, lookups mix the sides again until all groups have switched. One group has discarded its rows, and the other cannot commit to the
 snapshot's without etcd, so only waiting avoids that. `HalfSwitchedRestore.ReturnsRowsFromOneSide` expects the failure.
 
 **Tests.** tests/python/test_lookup_during_restore.py and tests/simulation/scenarios/restore_lookup_test.cpp.

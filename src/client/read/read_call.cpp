@@ -53,11 +53,13 @@ void ReadCall::start_parts() {
 
 void ReadCall::merge_generations(GenerationRange& range, const GenerationRange& other,
                                  Duration start_time) const {
+  // Covers the eviction of a server that has just failed, which load can delay by another eviction timeout.
+  const Timing& timing = context_.config.timing;
+  const Duration timeout = 2 * timing.eviction_timeout + timing.get_settle_timeout();
   GenerationRange intersection = range;
   intersection.intersect_with(other);
   if (!intersection.is_empty() ||
-      !context_.restore_wait.has_expired(intersection, start_time, context_.runtime.get_time(),
-                                         context_.config.timing.get_settle_timeout()))
+      !context_.restore_wait.has_expired(intersection, start_time, context_.runtime.get_time(), timeout))
     range = intersection;
 }
 

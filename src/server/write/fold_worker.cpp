@@ -89,7 +89,11 @@ bool FoldWorker::fold_symbol(const TableEntry& table, StripeKey stripe, Bytes st
   const DeltaLedger& ledger = context_.state.get_ledger();
   if (!ledger.has_deltas(stripe)) return true;
   copy_symbol(table, stored, symbol_);
-  if (ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
+  // The writes do not wait for a rebuild whose space a damaged store takes, so they would exhaust the log's.
+  const bool lacks_space = replica_.get_store().has_other_stores() && !replica_.has_caught_up(table) &&
+                           !replica_.has_space_for_copies();
+  if (!lacks_space &&
+      ledger.advance_to_stable(table, stripe.stripe, get_fold_horizon(has_short_retention_), symbol_)) {
     return snapshots_.install_folded_symbol(table, stripe.stripe, stored, symbol_);
   }
   BATCHSTORE_PROBE("server.fold_found_gap");

@@ -139,6 +139,28 @@ TEST_F(DamagedStore, IsReplacedOnALowDiskWhileWritesContinue) {
   disk.get_behavior() = {};
 }
 
+using GrowingReplacement = SnapshotScenario;
+
+TEST_F(GrowingReplacement, KeepsItsLogSpaceWhileNewRowsAreWrittenDuringTheCheck) {
+  start_cluster({});
+  create_source({.row_count = 4500, .dimension = 1024});
+  ASSERT_EQ(put_value(make_id_range(0, 2400), 1), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);
+  ServerNode& server = cluster_->servers[0];
+  edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
+  server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes() + (2U << 20U);
+  intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
+                   server.get_name());  // Stops the check.
+  server.start();
+  run_for(1s);
+  for (int64_t first_id = 2400; first_id < 4500; first_id += 30, run_for(100ms))
+    ASSERT_EQ(put_value(make_id_range(first_id, 30), 1), ErrorCode::kOk);
+  cluster_->set_frame_hook(nullptr);
+  wait_until([&] { return get_probe_count("catch_up.replaced_store_erased") != 0; });
+  server.get_disk().get_behavior() = {};
+}
+
 // The parameter says whether the symbol is a snapshot's.
 class LastCopyInDamagedStore : public SnapshotScenario, public testing::WithParamInterface<bool> {};
 

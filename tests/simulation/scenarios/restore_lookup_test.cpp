@@ -30,6 +30,23 @@ TEST_P(RestoreLookup, ReturnsRowsFromOneSide) {
   }
 }
 
+TEST_P(RestoreLookup, WaitsForAGroupThatMustFirstEvictACrashedServer) {
+  start_cluster({.code = "simplex15", .layout_server_count = 15 * GetParam()});
+  create_source({.row_count = 600, .dimension = 1});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  cluster_->servers[3].crash();
+  const PendingCall restore = std::make_shared<std::optional<Status>>();
+  cluster_->clients[0].start_restore(source_, "checkpoint", kCallTimeout,
+                                     [restore](const Status& status) { *restore = status; });
+  for (; !restore->has_value(); run_for(20ms)) {
+    const auto [min_value, max_value] = std::ranges::minmax(read_values(source_));
+    ASSERT_EQ(min_value, max_value);
+  }
+  EXPECT_EQ(wait_for_call(restore), ErrorCode::kOk);
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCounts, RestoreLookup, testing::Values(1, 3));
 
 // One group has switched to the snapshot, and the other cannot, since etcd is down.
