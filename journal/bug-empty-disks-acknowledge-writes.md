@@ -18,6 +18,9 @@ That cannot stop a server of 0.5.0, so the rollback still lost a row: more than 
 that had its write reported. A server now tells the leader if the replacement that it has left has deltas. It then covers no row that has a silent holder, and that holder is not
 evicted. With its single old disk, the model's rule `COVER_RESTARTED` is the same rule. Making 0.5.0 refuse such stores instead would have ended the rolling rollback.
 
+A leader of 0.5.0 ignores that field, and still loses the write if the servers are upgraded again before it. Withholding their reports from it would not help, since it could
+then evict the holders that have the write. So the manual requires a full stop for that upgrade.
+
 **Cost.** If a silent holder of such a row is lost for good, the operator must delete the replacements. A PREPARE that precedes the first heartbeat of a restarted server is sent again.
 
 **Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `CheckedDisk.*`, `DamagedStore.AWriteThatReplacementsAcknowledged*`, and the model instance `unmounted_disk`.

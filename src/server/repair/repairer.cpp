@@ -32,8 +32,14 @@ void Repairer::start_batches() {
     // Each heartbeat calls start_batches.
     if (replica_.is_write_buffer_full()) return;
     // The deltas that wait for a prioritized repair may be the cause of the pause.
-    const StoreSpace space = replica_.get_store().get_space();
-    if (space.needs_pause() && (space.writable_bytes == 0 || !repairs_.has_prioritized_repairs())) return;
+    SymbolStore& store = replica_.get_store();
+    const StoreSpace space = store.get_space();
+    // A restore keeps its snapshot's space until the repairs have ended. One batch fits the log's reserve.
+    const bool may_use_full_disk = !context_.state.get_unfinished_restores().empty() && batches_.empty() &&
+                                   store.get_buffered_bytes() == 0;
+    if (space.needs_pause() &&
+        !(space.writable_bytes == 0 ? may_use_full_disk : repairs_.has_prioritized_repairs()))
+      return;
     idle_count = start_batch(repairs_.select_next_table()) ? 0 : idle_count + 1;
   }
 }

@@ -129,21 +129,37 @@ TEST_F(FullDisk, FreesARestoredSnapshotAtItsDrop) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
-using SlowRestore = SnapshotScenario;
+// All disks are full, and the servers are copying a dropped snapshot over its table.
+class SlowRestore : public SnapshotScenario {
+ protected:
+  void SetUp() override {
+    start_cluster({.read_budget = 100});
+    create_source({.row_count = 1200, .dimension = 1024});
+    ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    const TableSpec snapshot = create_snapshot("checkpoint");
+    ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+    ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+    run_for(15s);
+    for (ServerNode& server : cluster_->servers)
+      server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
+    run_for(2s);
+    restore_snapshot(snapshot.name);
+    drop_table(snapshot);
+  }
+};
+
+TEST_F(SlowRestore, EndsOnAServerThatHasRejoinedAndNeedsRepairs) {
+  ServerNode& server = cluster_->servers[0];
+  const uint64_t allocated_bytes = server.get_disk().get_allocated_bytes();
+  server.crash();
+  run_for(3s);
+  server.start();
+  wait_until([&] { return server.get_disk().get_allocated_bytes() < allocated_bytes * 3 / 4; });
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  for (ServerNode& other : cluster_->servers) other.get_disk().get_behavior() = {};
+}
 
 TEST_F(SlowRestore, LeavesItsSnapshotsSpaceToAServerThatIsEvictedForAFullDisk) {
-  start_cluster({.read_budget = 100});
-  create_source({.row_count = 1200, .dimension = 1024});
-  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
-  const TableSpec snapshot = create_snapshot("checkpoint");
-  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
-  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
-  run_for(15s);
-  for (ServerNode& server : cluster_->servers)
-    server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
-  run_for(2s);
-  restore_snapshot(snapshot.name);
-  drop_table(snapshot);
   for (ServerNode& server : cluster_->servers | std::views::drop(1))
     server.get_disk().get_behavior().capacity_bytes = DiskBehavior{}.capacity_bytes;
   wait_until([&] { return cluster_->get_view(0).members[0].state == MemberState::kOut; });
