@@ -31,5 +31,7 @@ Two more testers found these, which version 0.5.0 has too.
 | `east-part-0 north-part-1 west-part-3` was accepted. | Numbers were compared only between otherwise equal names. | They are also compared if they follow the same word, or one is below twice the file count. |
 | `node0/gpu0 node1/gpu0 node1/gpu1` was accepted. | The last shard of a directory was missing. | If the shards have equal sizes, a directory must not have fewer than the next. |
 | `trainer-b2kmn-part-0 trainer-d5xj2-part-1 trainer-pt5hj-part-3` was accepted, and some complete lists with such names were refused. | Only hexadecimal words were masked, so the paths had differing counts of numbers. | If one number ascends through all paths, every word that differs by more than numbers is masked. `ShardNumbers.FindsEachGapAmongRandomNames` failed 2,052 expectations before. |
+| Another independent tester (a model), a regression of the last fix: `8tgjhpart0 t2cxzpart1 mrgzcpart3` was accepted. | The whole word was masked, with its counter. | A last number is a word of its own if it follows the same label in all paths. The label needs two letters, not all hexadecimal, since less could be part of the random name. |
+| The same tester: `a/part-0 b/part-0 b/part-1` was accepted. | Only numbered directories were compared. | Adjacent directories are also compared if their first files have the same numbered name. |
 
 With unequal sizes, such a list equals that of ranks which wrote different numbers of files. A single `part-1.npy` is still accepted: one file shows no sign of being a shard.

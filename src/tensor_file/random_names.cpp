@@ -13,6 +13,7 @@ namespace batchstore {
 namespace {
 
 constexpr size_t kMinRandomNameLength = 3;
+constexpr size_t kMinLabelLength = 2;
 
 // The runs of letters and digits in one path.
 using PathWords = std::vector<std::string_view>;
@@ -44,6 +45,27 @@ bool is_random_word(std::span<const PathWords> paths, size_t index) {
     has_other_form |= !std::ranges::equal(word, first_word, {}, absl::ascii_isdigit, absl::ascii_isdigit);
   }
   return first_word.size() >= kMinRandomNameLength && has_inner_letter && has_other_form;
+}
+
+// Splits the words at `index` before their last number and its label, as in 8tgjhpart0, if all have the same
+// label. A shorter or hexadecimal label could be a coincidence.
+void split_off_counter(std::span<PathWords> paths, size_t index) {
+  const auto get_stem = [&](const PathWords& words) {
+    return words[index].substr(0, words[index].find_last_not_of("0123456789") + 1);
+  };
+  std::string_view label = get_stem(paths.front());
+  label.remove_prefix(label.find_last_of("0123456789") + 1);
+  for (const PathWords& words : paths) {
+    if (get_stem(words) == words[index]) return;
+    while (!get_stem(words).ends_with(label)) label.remove_prefix(1);
+  }
+  if (label.size() < kMinLabelLength || std::ranges::all_of(label, absl::ascii_isxdigit)) return;
+  for (PathWords& words : paths) {
+    const std::string_view word = words[index];
+    const size_t offset = get_stem(words).size() - label.size();
+    words[index] = word.substr(offset);
+    words.insert(words.begin() + static_cast<ptrdiff_t>(index), word.substr(0, offset));
+  }
 }
 
 // Returns `word` with one 0 for each of its numbers.
@@ -142,8 +164,10 @@ std::vector<std::string> mask_random_names(std::vector<std::string> paths) {
   std::vector<PathWords> words(paths.size());
   std::ranges::transform(paths, words.begin(), split_into_words);
   std::vector<size_t> random_indices;
-  for (size_t index = 0; index < words.front().size(); ++index)
+  for (size_t index = 0; index < words.front().size(); ++index) {
+    if (is_random_word(words, index)) split_off_counter(words, index);
     if (is_random_word(words, index)) random_indices.push_back(index);
+  }
   const std::vector<WordColumn> columns = list_uniform_columns(words);
   const bool has_counter = has_counter_and_other_digits(words, columns);
   for (size_t index = 0; index < paths.size(); ++index) {

@@ -201,17 +201,12 @@ absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t dept
 }
 
 // Shards of equal size whose numbers restart in each of `runs` form a grid, such as nodes by GPUs.
-absl::Status check_grid(const std::vector<ShardRun>& runs, size_t depth) {
-  const auto get_later_components = [&](ShardRun run) {
-    return std::span(run.front().components).subspan(depth + 1);
-  };
+// `has_same_start` returns whether the first shards of two runs have the same numbers.
+absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_start) {
   for (size_t index = 1; index < runs.size(); ++index) {
     const ShardRun previous = runs[index - 1];
     const ShardRun run = runs[index];
-    if (previous.size() >= run.size() ||
-        !std::ranges::equal(get_later_components(previous), get_later_components(run), {},
-                            &PathComponent::number, &PathComponent::number))
-      continue;
+    if (previous.size() >= run.size() || !has_same_start(previous.front(), run.front())) continue;
     const auto [smallest, largest] = std::ranges::minmax_element(
         ShardRun(previous.data(), previous.size() + run.size()), {}, &ParsedShard::row_count);
     if (largest->row_count - smallest->row_count > 1) continue;
@@ -219,6 +214,19 @@ absl::Status check_grid(const std::vector<ShardRun>& runs, size_t depth) {
                                  run.back().path);
   }
   return absl::OkStatus();
+}
+
+// Also compares directories whose names have no number.
+absl::Status check_directory_grid(ShardRun shards) {
+  const auto get_directory = [](const ParsedShard& shard) {
+    return std::string_view(shard.path).substr(0, shard.path.rfind('/') + 1);
+  };
+  const auto has_same_name = [&](const ParsedShard& first, const ParsedShard& second) {
+    const std::string_view name = std::string_view(first.path).substr(get_directory(first).size());
+    return std::ranges::any_of(name, absl::ascii_isdigit) &&
+           name == std::string_view(second.path).substr(get_directory(second).size());
+  };
+  return check_grid(split_into_runs(shards, get_directory), has_same_name);
 }
 
 // The paths of `shards` are equal before the component `depth`. `is_one_shard` is set if that part of the
@@ -249,7 +257,12 @@ absl::Status check_components(ShardRun shards, size_t depth, bool is_one_shard) 
       BATCHSTORE_RETURN_IF_ERROR(
           check_components(run, depth + 1, is_in_file_name && (is_one_shard || is_counter)));
     }
-    BATCHSTORE_RETURN_IF_ERROR(check_grid(runs, depth));
+    const auto has_same_later_numbers = [&](const ParsedShard& first, const ParsedShard& second) {
+      return std::ranges::equal(std::span(first.components).subspan(depth + 1),
+                                std::span(second.components).subspan(depth + 1), {}, &PathComponent::number,
+                                &PathComponent::number);
+    };
+    BATCHSTORE_RETURN_IF_ERROR(check_grid(runs, has_same_later_numbers));
   }
   return absl::OkStatus();
 }
@@ -268,6 +281,7 @@ absl::Status check_shard_numbers(std::span<const ShardExtent> shards) {
     parsed_shards[index - 1].next = &parsed_shards[index];
   }
   absl::Status status = check_components(parsed_shards, 0, false);
+  status.Update(check_directory_grid(parsed_shards));
   if (status.ok()) return status;
   return make_invalid_argument(
       "{}; if the files are complete, pass --order given (in Python, order=\"given\")",
