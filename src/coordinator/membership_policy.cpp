@@ -231,6 +231,8 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
     BATCHSTORE_PROBE("membership.spare_assigned");
     member = {.server = *spare};
     view.roster_epoch = view.epoch;
+  } else if (input.reverted.contains(position)) {
+    member.rebuilt_epoch = view.epoch;
   }
   member = make_joiner(member.server, view.epoch, member.rebuilt_epoch);
   out_time.reset();

@@ -292,10 +292,12 @@ absl::Status Standby::check_view(const GroupView& view, const ServerEpochs& epoc
 
 // A Fence applies etcd's catalog, drops included, and its required indexes. If the disks are a cold copy that
 // etcd has missed, that would destroy the copy. The exception is for disks that were mounted late, whose
-// servers have been rebuilt without them.
+// servers have been rebuilt without them. A server that was a spare at the time of the copy has an empty disk
+// in it, so an empty disk does not count if another may be from such a copy.
 absl::Status Standby::check_disks_current(const GroupView& view) const {
   std::vector<std::string> old_names;
   size_t other_count = 0;
+  size_t emptied_count = 0;
   PositionSet current;
   bool may_be_cold_copy = false;
   for (Position position = 0; position < view.members.size(); ++position) {
@@ -307,11 +309,23 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
       may_be_cold_copy |=
           get_stamp_epoch(reply.complete_index) >= member.rebuilt_epoch ||
           has_table_change_since(context_.catalog.get_catalog(), reply.catalog_version.generation);
+    } else if (reply.epoch == 0 &&
+               get_stamp_epoch(member.required_index) >= std::max<Epoch>(member.joined_epoch, 1)) {
+      ++emptied_count;
     } else {
       ++other_count;
       if (reply.complete_index != 0) current.insert(position);
     }
   }
+  bool has_former_member = false;
+  for (const ServerId server : context_.links.get_servers()) {
+    if (emptied_count == 0 || std::ranges::count(view.members, server, &Member::server) != 0 ||
+        !has_recent_reply(server) || context_.links.get_link(server).probe_reply.complete_index == 0)
+      continue;
+    has_former_member = true;
+    old_names.push_back(context_.environment.config.servers[server].name);
+  }
+  if (!may_be_cold_copy && !has_former_member) other_count += emptied_count;
   const bool is_repairable = !may_be_cold_copy && can_decode_every_row(*context_.environment.layout, current);
   if (other_count >= context_.get_majority() || is_repairable) return absl::OkStatus();
   return absl::DataLossError(fmt::format(

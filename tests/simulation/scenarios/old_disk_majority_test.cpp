@@ -1,0 +1,108 @@
+// A group of three restarts, and the disks of a majority are older than etcd expects.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace batchstore::simulation {
+namespace {
+
+class OldDiskMajority : public Scenario {
+ protected:
+  // Writes kRow once, and copies all disks.
+  void start_group(uint32_t spare_count) {
+    ClusterOptions options{.code = "replica3", .spares_per_group = spare_count};
+    if (spare_count != 0) options.timing.replacement_delay = 1s;
+    start_cluster(options);
+    write_row(WriteKind::kPut, kRow);
+    run_for(5s);
+    for (ServerNode& server : cluster_->servers) disks_.push_back(server.get_disk().take_snapshot());
+  }
+
+  void evict_server(ServerId server) {
+    cluster_->servers[server].crash();
+    run_for(10s);
+  }
+
+  // Exchanges the disks of `servers` with their entries in disks_, and restarts all nodes. Returns whether a
+  // coordinator has stored a view since.
+  bool restart_with_exchanged_disks(const std::vector<ServerId>& servers) {
+    run_for(5s);
+    const Epoch epoch = cluster_->get_view(0).epoch;
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->servers, &Node::crash);
+    for (const ServerId server : servers) {
+      SimulatedDisk& disk = cluster_->servers[server].get_disk();
+      disk.restore_snapshot(std::exchange(disks_[server], disk.take_snapshot()));
+    }
+    std::ranges::for_each(cluster_->servers, &Node::start);
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+    run_for(10s);
+    return cluster_->get_view(0).epoch != epoch;
+  }
+
+  void expect_copy_refused(const std::vector<ServerId>& servers) {
+    write_row(WriteKind::kPut, kRow);
+    EXPECT_FALSE(restart_with_exchanged_disks(servers));
+    EXPECT_TRUE(restart_with_exchanged_disks(servers));
+    EXPECT_EQ(read_row(kRow).put, 2);
+  }
+
+  std::vector<DiskSnapshot> disks_;
+};
+
+TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookTwoPositions) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  ASSERT_EQ(cluster_->get_view(0).members[1].server, 4);
+  expect_copy_refused({0, 1, 2, 3, 4});
+}
+
+TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookAllPositions) {
+  start_group(/*spare_count=*/3);
+  for (const ServerId server : {0, 1, 2}) evict_server(server);
+  ASSERT_EQ(cluster_->get_view(0).members[2].server, 5);
+  expect_copy_refused({0, 1, 2, 3, 4, 5});
+}
+
+TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterItsServersWereEvictedWithTheirDisks) {
+  start_group(/*spare_count=*/0);
+  for (const ServerId server : {0, 1}) {
+    evict_server(server);
+    cluster_->servers[server].start();
+    ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  }
+  expect_copy_refused({0, 1});
+}
+
+TEST_F(OldDiskMajority, LateMountsCatchUpAfterTheirServersWereEvicted) {
+  start_group(/*spare_count=*/0);
+  for (const ServerId server : {0, 1}) {
+    evict_server(server);
+    cluster_->servers[server].get_disk().wipe();
+    cluster_->servers[server].start();
+    ASSERT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  }
+  write_row(WriteKind::kPut, kRow);
+  EXPECT_TRUE(restart_with_exchanged_disks({0, 1}));
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
+TEST_F(OldDiskMajority, OneOldDiskCatchesUpWhileAnotherServerIsEvicted) {
+  start_group(/*spare_count=*/0);
+  evict_server(0);
+  write_row(WriteKind::kPut, kRow);
+  EXPECT_TRUE(restart_with_exchanged_disks({1}));
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
+// Expected to fail. Server 0 has not run since the copy, so all disks equal those of the previous test.
+TEST_F(OldDiskMajority, ColdCopyIsRefusedIfOneOfItsServersHasNotRunSince) {
+  start_group(/*spare_count=*/0);
+  evict_server(0);
+  write_row(WriteKind::kPut, kRow);
+  const bool has_stored_view = restart_with_exchanged_disks({0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_stored_view), "has_stored_view");
+}
+
+}  // namespace
+}  // namespace batchstore::simulation
