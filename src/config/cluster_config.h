@@ -31,6 +31,7 @@ struct NodeConfig {
   bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.
   // Servers only. The address revision that has replaced a process which may resume, or 0.
   uint32_t replacement_revision = 0;
+  std::vector<std::string> unconfirmed_hosts;  // Servers only. The hosts of those processes.
 };
 
 struct EtcdConfig {

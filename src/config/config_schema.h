@@ -89,6 +89,7 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
   visitor.visit_value("removed", node.is_removed, Presence::kOptional);
   visitor.visit_number("replacement_revision", node.replacement_revision, {0, UINT32_MAX},
                        Presence::kOmittedIfZero);
+  visitor.visit_value("unconfirmed_hosts", node.unconfirmed_hosts, Presence::kOmittedIfZero);
 }
 
 }  // namespace batchstore

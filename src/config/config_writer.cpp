@@ -32,7 +32,8 @@ class TableWriter {
     visit_value(key, (is_below_base ? relative : path).string(), presence);
   }
 
-  void visit_value(std::string_view key, const std::vector<std::string>& values, Presence /*presence*/) {
+  void visit_value(std::string_view key, const std::vector<std::string>& values, Presence presence) {
+    if (values.empty() && presence == Presence::kOmittedIfZero) return;
     toml::array array;
     array.insert(array.end(), values.begin(), values.end());
     write_toml_value(key, array);

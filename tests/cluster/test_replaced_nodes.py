@@ -100,7 +100,32 @@ def test_a_moved_server_that_starts_early_deposes_no_leader(tmp_path, hosts, is_
             cluster.signal_node("server-1", signal.SIGCONT)
             cluster.run_command(*replace)
         assert "replacement_revision" not in cluster.cluster_file.read_text()
+        assert "unconfirmed_hosts" not in cluster.cluster_file.read_text()
         np.testing.assert_array_equal(table.get(IDS), ROWS)
+    finally:
+        cluster.destroy()
+
+
+@pytest.mark.parametrize("second_options", [(), ("--confirm-stopped",)])
+def test_a_confirmation_covers_only_the_named_host(tmp_path, hosts, second_options):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
+    first_host, second_host, third_host = hosts[2:5]
+    plan_options = ("--plan-only", "--ssh", "false")
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        names = [
+            node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{first_host}:")
+        ]
+        cluster.run_command("stop-node", *names)
+        cluster.run_command("replace-host", first_host, second_host, *plan_options)
+        cluster.run_command("replace-host", second_host, third_host, *second_options, *plan_options)
+        cluster.run_command("replace-host", second_host, third_host, "--confirm-stopped", *plan_options)
+        assert "replacement_revision" in cluster.cluster_file.read_text()
+
+        cluster.run_command("replace-host", first_host, third_host, "--confirm-stopped", *plan_options)
+        assert "replacement_revision" not in cluster.cluster_file.read_text()
+        assert "unconfirmed_hosts" not in cluster.cluster_file.read_text()
     finally:
         cluster.destroy()
 

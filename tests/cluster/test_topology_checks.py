@@ -147,6 +147,36 @@ def test_no_command_stops_a_leader_while_an_external_etcd_is_down(tmp_path, host
     assert cluster.list_nodes(state="leader")
 
 
+def test_remove_host_stops_no_leader_while_etcd_has_no_quorum(tmp_path, hosts, ssh_option):
+    host_list = "".join(f"{host} {int(index < 3)}\n" for index, host in enumerate(hosts[:6]))
+    cluster = plan_cluster(tmp_path, host_list, "--coordinators", 1, "--deploy", *ssh_option)
+    leader_host = cluster.get_node("coordinator-0")["address"].split(":")[0]
+    assert leader_host not in hosts[:3]
+    member_hosts = {node["address"].split(":")[0]: node["name"] for node in cluster.list_nodes(role="etcd")}
+    for host in [host for host in member_hosts if host != leader_host][:2]:
+        open_host(tmp_path, host).run_command("down")
+        (tmp_path / "hosts" / f"{host}.down").touch()
+    wait_until(lambda: not cluster.list_nodes(role="etcd", state="up"), "etcd has no quorum")
+    text = cluster.cluster_file.read_text()
+    error = cluster.get_error("remove-host", leader_host, "--timeout", 10, *ssh_option)
+    assert "nothing was changed" in error
+    assert "etcd is down" in error
+    assert cluster.cluster_file.read_text() == text
+    assert open_host(tmp_path, leader_host).get_node("coordinator-0")["pid"] is not None
+
+
+def test_remove_host_starts_a_stopped_etcd_member_before_it_drains(tmp_path, hosts, ssh_option):
+    host_list = "".join(f"{host} 1\n" for host in hosts[:5])
+    cluster = plan_cluster(tmp_path, host_list, "--code=simplex3", "--deploy", *ssh_option)
+    dead_host, other_host = (cluster.get_node(f"etcd-{index}")["address"].split(":")[0] for index in (0, 1))
+    open_host(tmp_path, dead_host).run_command("down")
+    (tmp_path / "hosts" / f"{dead_host}.down").touch()
+    open_host(tmp_path, other_host).run_command("stop-node", "etcd-1")
+    wait_until(lambda: not cluster.list_nodes(role="etcd", state="up"), "etcd has no quorum")
+    cluster.run_command("remove-host", dead_host, "--timeout", 60, *ssh_option)
+    assert cluster.get_status()["serving"]
+
+
 def test_remove_host_is_repeated_after_it_has_stopped_the_only_coordinator(tmp_path, hosts, ssh_option):
     host_list = "".join(f"{host} 1\n" for host in hosts[:5])
     cluster = plan_cluster(

@@ -157,20 +157,31 @@ absl::Status check_earlier_leader_deposable(ClusterSession& session, const Clust
     return make_failed_precondition(
         "{} of the {} members of group {} do not reply or are being replaced, enough to serve stale rows "
         "under an earlier leader if the replaced host resumes; start the others, or make sure that the "
-        "host's processes have ended and pass --confirm-stopped",
+        "host's processes have ended and pass --confirm-stopped; if cluster.toml lists other "
+        "unconfirmed_hosts, run the command with each of them as HOST",
         unfenced.size(), view.members.size(), group);
   }
   return absl::OkStatus();
 }
 
-// Returns whether it has changed any server of `host`.
-bool set_replacement_revision(const std::string& host, uint32_t revision, ClusterConfig& config) {
-  bool has_changed = false;
+void mark_replaced_servers(const std::string& host, ClusterConfig& config) {
   for (NodeConfig& server : config.servers) {
-    if (is_on_host(server, host))
-      has_changed |= std::exchange(server.replacement_revision, revision) != revision;
+    if (!is_on_host(server, host)) continue;
+    server.replacement_revision = config.address_revision;
+    server.unconfirmed_hosts.push_back(host);
   }
-  return has_changed;
+}
+
+// A server keeps its replacement_revision until all of its earlier hosts are confirmed as stopped. Returns
+// whether it has cleared that of any server.
+bool confirm_host_stopped(const std::string& host, ClusterConfig& config) {
+  bool has_cleared = false;
+  for (NodeConfig& server : config.servers) {
+    if (std::erase(server.unconfirmed_hosts, host) == 0 || !server.unconfirmed_hosts.empty()) continue;
+    server.replacement_revision = 0;
+    has_cleared = true;
+  }
+  return has_cleared;
 }
 
 }  // namespace
@@ -185,8 +196,7 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
   if (!has_host(config, host) && has_host(config, replacement.name) && is_recorded) {
     TopologyEdit edit{config};
     // The new revision makes the coordinators restart.
-    if (is_confirmed_stopped && set_replacement_revision(replacement.name, 0, edit.config))
-      ++edit.config.address_revision;
+    if (is_confirmed_stopped && confirm_host_stopped(host, edit.config)) ++edit.config.address_revision;
     BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
     return edit;
   }
@@ -202,7 +212,7 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
   TopologyEdit edit{config, std::move(nodes)};
   ++edit.config.address_revision;
   // The confirmation does not cover the host of an earlier replacement that is unfinished.
-  if (!is_confirmed_stopped) set_replacement_revision(host, edit.config.address_revision, edit.config);
+  if (!is_confirmed_stopped) mark_replaced_servers(host, edit.config);
   BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
   rename_host(host, replacement, edit.config);
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(edit.config));

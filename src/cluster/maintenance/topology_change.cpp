@@ -43,8 +43,11 @@ class TopologyChange {
     }
     if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
       return make_failed_precondition("group 0 has no leader; start the cluster first");
-    if (!options_.is_plan_only && options_.drains_departing_host)
+    if (!options_.is_plan_only && options_.drains_departing_host) {
+      BATCHSTORE_RETURN_IF_ERROR(
+          add_error_context("nothing was changed; start or repair etcd first", start_etcd_quorum(status)));
       BATCHSTORE_RETURN_IF_ERROR(start_missing_leaders(status));
+    }
     BATCHSTORE_ASSIGN_OR_RETURN(const TopologyEdit edit, edit_config(*session_, status));
     BATCHSTORE_RETURN_IF_ERROR(check_new_hosts(edit.config));
     BATCHSTORE_RETURN_IF_ERROR(check_new_addresses_free(edit.config));
@@ -98,6 +101,32 @@ class TopologyChange {
     return absl::OkStatus();
   }
 
+  // The caller has the directory's lock.
+  void start_nodes_under_lock(const std::vector<Node>& nodes) {
+    if (!runs_here_) return start_nodes(nodes);
+    for (const StartFailure& failure :
+         session_->get_supervisor().start_nodes(session_->get_client(), nodes, options_.timeout))
+      warn_on_error(failure.cause);
+  }
+
+  // The edit drains and stops the nodes of the departing host before repair_etcd runs. Updates `status`.
+  absl::Status start_etcd_quorum(ClusterStatus& status) {
+    const ClusterConfig& config = session_->get_config();
+    if (!is_etcd_down(status) || !find_host_nodes(config, options_.departing_host).ok())
+      return absl::OkStatus();
+    std::vector<Node> members = select_startable_nodes(list_nodes(config, NodeRole::kEtcd));
+    std::erase_if(members, [&](const Node& member) {
+      return status.get_node(member).is_running() || is_on_host(*member.config, options_.departing_host);
+    });
+    if (members.empty()) return check_etcd_writable(status);
+    start_nodes_under_lock(members);
+    return wait_until(options_.timeout, [&] {
+      status = session_->query_status();
+      BATCHSTORE_RETURN_IF_ERROR(check_etcd_writable(status));
+      return check_file_current(config, status);
+    });
+  }
+
   // An interrupted run may have stopped a group's only coordinator before it stored the edit. Updates
   // `status`.
   absl::Status start_missing_leaders(ClusterStatus& status) {
@@ -112,13 +141,7 @@ class TopologyChange {
              std::ranges::none_of(config.servers, is_departing);
     });
     if (coordinators.empty()) return absl::OkStatus();
-    if (runs_here_) {  // The caller has the directory's lock.
-      for (const StartFailure& failure :
-           session_->get_supervisor().start_nodes(session_->get_client(), coordinators, options_.timeout))
-        warn_on_error(failure.cause);
-    } else {
-      start_nodes(coordinators);
-    }
+    start_nodes_under_lock(coordinators);
     return wait_until(options_.timeout, [&] {
       status = session_->query_status();
       for (const Node& node : coordinators) {
@@ -333,7 +356,10 @@ class TopologyChange {
       }
       return absl::OkStatus();
     }));
-    for (NodeConfig& server : config.servers) server.replacement_revision = 0;
+    for (NodeConfig& server : config.servers) {
+      server.replacement_revision = 0;
+      server.unconfirmed_hosts.clear();
+    }
     BATCHSTORE_RETURN_IF_ERROR(write_files(config));
     installed_hosts_.clear();
     return install_files(list_deployed_nodes(config));
