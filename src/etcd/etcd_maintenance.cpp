@@ -245,21 +245,31 @@ absl::StatusOr<std::string> create_key_through_peers(const EtcdConfig& config, c
 
 absl::Status compact_etcd(const EtcdConfig& config) {
   BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson status, call_gateway(config, "/v3/maintenance/status"));
+  const auto warn_not_defragmented = [](const std::string& endpoint, const absl::Status& cause) {
+    fmt::print(stderr, "batchstore: warning: cannot defragment {}; repeat the command when it runs: {}\n",
+               endpoint, std::string(cause.message()));
+  };
+  // A silent member would use up kCompactionTimeout in each request.
+  EtcdConfig responsive = select_endpoints(config, {});
+  for (const std::string& endpoint : config.endpoints) {
+    const absl::Status result =
+        call_gateway(select_endpoints(config, {endpoint}), "/v3/maintenance/status").status();
+    result.ok() ? responsive.endpoints.push_back(endpoint) : warn_not_defragmented(endpoint, result);
+  }
+  if (responsive.endpoints.empty()) return absl::UnavailableError("no etcd member answers a status request");
   absl::Status compaction =
-      call_gateway(config, "/v3/kv/compaction",
+      call_gateway(responsive, "/v3/kv/compaction",
                    {{"revision", find_member(status, "/header/revision")}, {"physical", true}},
                    kCompactionTimeout)
           .status();
   if (!compaction.ok() && compaction.message().find("has been compacted") == std::string::npos)
     return compaction;
-  for (const std::string& endpoint : config.endpoints) {
+  for (const std::string& endpoint : responsive.endpoints) {
     const absl::Status result =
         call_gateway(select_endpoints(config, {endpoint}), "/v3/maintenance/defragment",
                      GatewayJson::object(), kCompactionTimeout)
             .status();
-    if (!result.ok())
-      fmt::print(stderr, "batchstore: warning: cannot defragment {}; repeat the command when it runs: {}\n",
-                 endpoint, std::string(result.message()));
+    if (!result.ok()) warn_not_defragmented(endpoint, result);
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const GatewayJson alarms, call_gateway(config, "/v3/maintenance/alarm"));
   for (GatewayJson alarm : find_member(alarms, "/alarms")) {

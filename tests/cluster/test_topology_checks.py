@@ -1,6 +1,8 @@
 """Topology commands that must refuse, and nodes that have missed a change."""
 
+import re
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -175,6 +177,32 @@ def test_remove_host_starts_a_stopped_etcd_member_before_it_drains(tmp_path, hos
     wait_until(lambda: not cluster.list_nodes(role="etcd", state="up"), "etcd has no quorum")
     cluster.run_command("remove-host", dead_host, "--timeout", 60, *ssh_option)
     assert cluster.get_status()["serving"]
+
+
+def test_a_change_without_ssh_finishes_after_the_coordinators_have_restarted(cluster, tmp_path, hosts):
+    cluster.run_command("set-read-budget", 4000, "--plan-only")
+    command = ("set-read-budget", 4000, "--timeout", 60, "--ssh", "sh -c 'exit 255'")
+    assert "must restart; nothing was changed" in cluster.get_error(*command)
+    for index, host in enumerate(hosts[:2]):
+        remote = open_host(tmp_path, host)
+        text = remote.cluster_file.read_text().replace("address_revision = 0", "address_revision = 1")
+        remote.cluster_file.write_text(re.sub(r"(?m)^read_budget = \d+", "read_budget = 4000", text))
+        remote.run_command("stop-node", f"coordinator-{index}")
+        remote.run_command("start-node", f"coordinator-{index}")
+    cluster.wait_until_healthy()
+    cluster.run_command(*command)
+
+
+def test_compact_etcd_skips_a_silent_member(cluster, tmp_path):
+    remote = open_host(tmp_path, cluster.get_node("etcd-0")["address"].split(":")[0])
+    remote.signal_node("etcd-0", signal.SIGSTOP)
+    try:
+        wait_until(lambda: len(cluster.list_nodes(role="etcd", state="up")) == 2, "etcd has a leader")
+        command = [EXECUTABLE, "cluster", "compact-etcd", "--dir", cluster.directory]
+        result = subprocess.run(command, capture_output=True, text=True, check=True, timeout=60)
+    finally:
+        remote.signal_node("etcd-0", signal.SIGCONT)
+    assert result.stderr.count("cannot defragment") == 1
 
 
 def test_remove_host_is_repeated_after_it_has_stopped_the_only_coordinator(tmp_path, hosts, ssh_option):

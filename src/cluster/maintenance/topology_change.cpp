@@ -154,10 +154,14 @@ class TopologyChange {
   // An etcd member that keeps its certificate would lose its peers, and a coordinator its servers.
   absl::Status check_restarts_possible(const ClusterConfig& config, const ClusterStatus& status) const {
     const bool restarts_etcd = config.etcd.endpoints != session_->get_config().etcd.endpoints;
+    const std::vector<Node> outdated = list_outdated_coordinators(config, status);
     for (const NodeStatus& node : status.nodes) {
       const std::string host = get_host(*node.node.config);
-      const bool needs_restart =
-          node.node.role == NodeRole::kCoordinator || (restarts_etcd && node.node.role == NodeRole::kEtcd);
+      // Without ssh, the operator restarts the coordinators before the last run.
+      const bool is_current = node.get_coordinator_status() != nullptr &&
+                              std::ranges::count(outdated, node.node.config, &Node::config) == 0;
+      const bool needs_restart = (node.node.role == NodeRole::kCoordinator && !is_current) ||
+                                 (restarts_etcd && node.node.role == NodeRole::kEtcd);
       if (needs_restart && node.is_running() && !hosts_.is_reachable(host) &&
           find_host_nodes(config, host).ok()) {
         return make_failed_precondition("ssh failed on {}, where {} must restart; nothing was changed", host,
