@@ -76,6 +76,7 @@ TEST_F(KnownIssue, AServerThatLacksCpuTimeIsNotEvicted) {
   measure_slowest_write(100ms, 10s);
   expect_failure(get_eviction_count() == 0);
   starvation.restore_servers();
+  run_for(2s);  // Its last events must not outlive `starvation`.
 }
 
 TEST_F(KnownIssue, RepeatedlyPausedLeadersAreReplacedWithinASecond) {
