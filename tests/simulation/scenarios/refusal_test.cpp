@@ -1,4 +1,6 @@
 // A write is reported as refused if, and only if, none of its attempts can apply.
+#include <gtest/gtest-spi.h>
+
 #include "placement/placement.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -115,6 +117,21 @@ TEST_F(RefusalsInTwoGroups, AMismatchDuringARestoreSettlesNoDelayedAttempt) {
   cluster_->world.links.heal_partitions();
   ASSERT_EQ(wait_for_call(restore), ErrorCode::kOk);
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOk);  // As the delayed attempt would.
+}
+
+// Expected to fail: the client cannot tell that the change which group 1 lacks is no restore.
+TEST_F(RefusalsInTwoGroups, AMismatchSettlesADelayedAttemptWhileItsGroupLacksAnotherTable) {
+  ids_ = {find_row_in_group(source_, 1)};
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  cluster_->world.links.block_link(cluster_->coordinators[2].get_name(), kMetadataHost);
+  cluster_->world.links.block_link(cluster_->coordinators[3].get_name(), kMetadataHost);
+  cluster_->clients[0].start_creation("other", {.row_count = 1, .dimension = 1}, kCallTimeout,
+                                      [](const Result<TableSpec>&) {});
+  run_for(1500ms);
+  write_row(WriteKind::kPut, find_row_in_group(table_->spec, 0), 1);
+  const ErrorCode code = run_delayed_compare_and_set(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kVersionMismatch), "kVersionMismatch");
+  EXPECT_EQ(code, ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(Refusals, ATakeoverLeavesARefusedWriteInNoDoubt) {
