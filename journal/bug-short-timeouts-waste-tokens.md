@@ -39,3 +39,17 @@
 **Cost.** In a mix of sizes, a large lookup can again start too late to finish. Of the test's six loads, only the fifth changed, from 0.87 to 0.81.
 
 **Test.** `MostlyCachedLookup`, whose lookups now take at most 0.7 s.
+
+## One small lookup made all large ones time out
+
+**Found by** an independent tester (a model). The second fix had caused it.
+
+**Symptom.** Beside one closed loop of 16 ids, 30 closed loops of 2,000 ids all timed out. The goodput fell from 97% to 5% of the budget.
+
+**Cause.** Any small lookup lifted the start limit of every large one, however few tokens it took.
+
+**Fix.** The limit is lifted only while the shorter lookups also got 75% of the recent grants. The tester's load is back at 97%.
+
+**Cost.** The mostly cached lookup of the second fix takes 0.2 to 1.6 s on real processes.
+
+**Test.** `MixedLookupSizes`, whose goodput was 0.08 and 0.40 without the fix.

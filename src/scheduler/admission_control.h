@@ -1,6 +1,8 @@
 // Decides how far ahead a job's grants may lie before the job is refused. See docs/scheduler.md.
 #pragma once
 
+#include <array>
+
 #include "scheduler/plan_job.h"
 
 namespace batchstore {
@@ -39,6 +41,8 @@ class AdmissionControl {
  private:
   uint32_t get_horizon(const PlanJob& job) const;
   uint32_t get_start_limit(const PlanJob& job) const;
+  // Returns whether lookups with up to about half of `plan_count` plans got most of the recent grants.
+  bool are_shorter_lookups_dominant(uint32_t plan_count) const;
 
   uint32_t position_count_;
   Round round_ = 0;
@@ -48,6 +52,8 @@ class AdmissionControl {
   // Until overtake_end_, the fewest plans of a lookup that has started despite a long backlog.
   uint32_t overtaker_plan_count_ = 0;
   Round overtake_end_ = 0;
+  // Indexed by the lookups' ceil(log2(plan_count)). Decays with a time constant of kHorizonRounds.
+  std::array<double, 33> recent_grant_counts_{};
   uint64_t jobs_since_oversized_ = 0;  // Admitted since the last job that passed the extended horizon.
   double background_credit_ = 0;       // In tokens.
 };

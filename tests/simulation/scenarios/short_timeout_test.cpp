@@ -52,6 +52,41 @@ INSTANTIATE_TEST_SUITE_P(Loads, ShortTimeouts,
 
 TEST_P(ShortTimeouts, KeepTheGoodputUnderOverload) { EXPECT_GT(measure_goodput(GetParam()), 0.52); }
 
+// The parameter is the number of clients that look up 16 ids.
+class MixedLookupSizes : public Scenario, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(SmallClientCount, MixedLookupSizes, testing::Values(1, 8));
+
+TEST_P(MixedLookupSizes, KeepTheGoodputUnderOverload) {
+  constexpr size_t kLargeClientCount = 30;
+  constexpr Duration kTimeout = 10s;
+  start_cluster({.read_budget = 500}, {.cache_bytes = 0}, {.row_count = kRowCount, .dimension = 16});
+  const size_t client_count = kLargeClientCount + GetParam();
+  while (cluster_->clients.size() < client_count) cluster_->add_client({.cache_bytes = 0});
+  Random random(1);
+  size_t row_count = 0;
+  bool is_running = true;
+  std::function<void(size_t)> repeat_lookup = [&](size_t client) {
+    const size_t id_count = client < kLargeClientCount ? 2000 : 16;
+    std::vector<int64_t> ids(id_count);
+    for (int64_t& id : ids) id = static_cast<int64_t>(random.draw_index(kRowCount));
+    cluster_->clients[client].start_read(*table_, std::move(ids), kTimeout,
+                                         [&, client, id_count](const Status& status) {
+                                           row_count += status.ok() ? id_count : 0;
+                                           if (is_running) repeat_lookup(client);
+                                         });
+  };
+  for (size_t client = 0; client < client_count; ++client) {
+    repeat_lookup(client);
+    run_for(150ms);
+  }
+  run_for(kTimeout);
+  row_count = 0;
+  run_for(20s);
+  EXPECT_GT(static_cast<double>(row_count) / (20.0 * 7 * 500), 0.55);
+  is_running = false;
+  run_for(kTimeout);
+}
+
 // The parameter is the number of ids of every fifth competitor. The others look up 32, which need one plan.
 class MostlyCachedLookup : public Scenario, public testing::WithParamInterface<size_t> {};
 INSTANTIATE_TEST_SUITE_P(CompetitorIds, MostlyCachedLookup, testing::Values(32, 200));
