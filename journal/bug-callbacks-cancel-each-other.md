@@ -13,3 +13,17 @@ because it would nest callbacks in programs that have no cycle.
 **Cost.** One process-wide mutex, which only a callback's `cancel` of another client's call takes.
 
 **Test.** `ClientExit.CallbacksOfTwoClientsCancelEachOthersCalls`.
+
+## A wait after the cancel
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The clients still deadlocked if each callback called `wait` after `cancel`.
+
+**Cause.** The released `cancel` returns while the call's callback still runs, and the result is published only after that.
+
+**Fix.** The release also publishes the result, to the callbacks of other clients only.
+
+**Cost.** One `Status` per call.
+
+**Test.** `ClientExit.CallbacksOfTwoClientsReadTheResultsOfTheCallsThatTheyCancel`.

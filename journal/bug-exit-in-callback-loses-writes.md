@@ -14,3 +14,20 @@ callbacks share, or raced with the main thread's `exit(0)` and crashed or ended 
 **Cost.** None.
 
 **Tests.** `ClientExit.InsideACallbackWaitsForTheQueuedWrites` and `ClientExit.InsideACallbackResumesNoOtherCodeOfTheApplication`.
+
+## With a second client
+
+**Found by** an independent tester (a model).
+
+**Symptom.** One client's callback called `exit(3)` while another client had queued writes. The process hung, crashed or ended with 0.
+
+**Cause.** Only the exiting client stopped its callbacks and waits. The exit waited for the other one, whose callbacks blocked on a shared mutex
+or in `cancel`, and whose `flush` let the main thread exit too.
+
+**Fix.** The exit handler marks the process. Other clients then skip the callbacks of all calls but the exiting thread's, and only that thread sees their results.
+A `cancel` of the exiting client's call returns. Blocking calls on other clients still end, so that a static destructor can join their threads.
+
+**Cost.** A callback that is already blocked on the exiting thread's mutex still blocks its client. The exit then waits until 1 s after that client's last
+write deadline, prints an error, and does not end with 0.
+
+**Tests.** `ClientExit.InsideACallbackFinishesTheWritesOfAnotherClient` and `ClientExit.InsideACallbackReportsTheWritesOfABlockedClient`.

@@ -34,8 +34,9 @@ struct CallOptions {
   // Empty, or one element per id: receives the version read or written. 0 means never written.
   std::span<uint64_t> versions;
   // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
-  // refused before it starts calls it on the calling thread. After exit() inside it, the client finishes its
-  // queued writes, but calls no further callback and ends no wait.
+  // refused before it starts calls it on the calling thread. After exit() inside it, all clients finish
+  // their queued writes, but call no further callback. No wait ends for a call of this client, or for another
+  // client's queued write or call with a callback.
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;

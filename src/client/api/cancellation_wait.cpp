@@ -9,7 +9,7 @@ std::mutex wait_graph_mutex;
 
 // Requires the operation's mutex.
 bool is_cancellation_complete(const Operation::State& operation) {
-  return operation.result.has_value() || operation.has_released_buffers;
+  return operation.result.has_value() || operation.early_result.has_value();
 }
 
 }  // namespace
@@ -28,9 +28,7 @@ ClientThread::OperationPointer ClientThread::register_cancellation_wait(const Op
 void ClientThread::wait_for_cancellation(const OperationPointer& operation) {
   while (const OperationPointer own_operation = register_cancellation_wait(operation)) {
     cancel_operation(own_operation);
-    const std::scoped_lock lock(own_operation->mutex);
-    own_operation->has_released_buffers = true;
-    own_operation->completion.notify_all();
+    own_operation->release_buffers(own_operation->status);
   }
   {
     std::unique_lock lock(operation->mutex);

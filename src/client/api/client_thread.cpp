@@ -1,6 +1,7 @@
 #include "client/api/client_thread.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
 
@@ -21,6 +22,14 @@ constexpr size_t kMaxComparedIds = size_t{1} << 20U;
 
 thread_local ClientThread* running_client = nullptr;  // Null except on an I/O thread.
 
+thread_local bool has_begun_exit = false;
+std::atomic<pid_t> exiting_process = 0;  // Set by an exit inside a callback. A forked child inherits it.
+
+bool is_process_exiting() {
+  const pid_t process = exiting_process;
+  return process != 0 && process == getpid();
+}
+
 // Returns how many fork() calls separate this process from the one that first called this function.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -40,6 +49,10 @@ bool has_outdated_binding(const CallParts& parts, uint64_t leader_loss_count) {
 }
 
 }  // namespace
+
+bool is_client_thread() { return running_client != nullptr; }
+
+bool is_exiting_thread() { return has_begun_exit; }
 
 void merge_status(Status& total, Status status) {
   if (total.ok() || status.code == ErrorCode::kOutcomeUnknown) total = std::move(status);
@@ -79,6 +92,7 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   if (!is_in_this_process()) return fail_operation(make_forked_client_status(), request.on_complete);
   auto operation = std::make_shared<Operation::State>();
   operation->thread = shared_from_this();
+  operation->is_submitted_at_exit = has_begun_exit;
   const Duration now = engine_->loop->get_time();
   for (CallPart& part : request.parts) {
     part.origin.call_time = now - CallTimeScope::get_elapsed_time();
@@ -250,19 +264,26 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   }
   operation->status = std::move(status);
   if (exit_status_) return end_operation_at_exit(*operation);
+  const bool is_abandoned =
+      operation->request.on_complete && !operation->is_submitted_at_exit && is_process_exiting();
   completing_operations_.push_back(operation);
-  if (operation->request.on_complete)
+  if (is_abandoned) {
+    abandoned_operations_.push_back(operation);
+  } else if (operation->request.on_complete) {
     std::exchange(operation->request.on_complete, nullptr)(operation->status);
+  }
   completing_operations_.pop_back();
   {
     const std::scoped_lock lock(operation->mutex);
     operation->result = std::move(operation->status);
+    operation->is_abandoned = is_abandoned;
   }
   operation->completion.notify_all();
   if (operation->request.is_queued_write) release_dependents(*operation);
 }
 
-void ClientThread::end_operation_at_exit(const Operation::State& operation) {
+void ClientThread::end_operation_at_exit(Operation::State& operation) {
+  operation.release_buffers(operation.status);
   if (!operation.request.is_queued_write) return;
   if (exit_status_) merge_status(*exit_status_, operation.status);
   release_dependents(operation);
@@ -311,11 +332,19 @@ void ClientThread::stop() {
       engine_->loop->stop();
     });
   }
-  if (is_current_thread()) {
+  // At an exit, the thread may be blocked in a callback, on a mutex that the exiting thread holds.
+  if (is_current_thread() || has_begun_exit) {
     thread_.detach();
   } else {
     thread_.join();
   }
+}
+
+void ClientThread::begin_exit() {
+  if (running_client == nullptr || !running_client->is_in_this_process()) return;
+  has_begun_exit = true;
+  exiting_process = getpid();
+  std::ignore = running_client->finish_queued_writes();
 }
 
 Status ClientThread::finish_queued_writes() {
@@ -337,6 +366,9 @@ Status ClientThread::finish_queued_writes() {
   });
   timer->set_deadline(Duration{});
   loop.run();
+  for (const OperationPointer& operation : operations_)
+    operation->release_buffers(
+        {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted the call"});
   if (!queued_writes_.empty())
     merge_status(status,
                  {ErrorCode::kOutcomeUnknown, "exit() inside on_complete interrupted a queued write"});

@@ -50,6 +50,11 @@ Status make_forked_client_status();
 // Returns a completed operation, having called `on_complete` if it is set.
 Operation fail_operation(Status status, const std::function<void(const Status&)>& on_complete);
 
+// Returns whether this is a client's thread on which ClientThread::begin_exit has run.
+bool is_exiting_thread();
+// Returns whether this is the I/O thread of any client.
+bool is_client_thread();
+
 class ClientThread : public std::enable_shared_from_this<ClientThread> {
  public:
   static std::shared_ptr<ClientThread> start(std::unique_ptr<ClientEngine> engine);
@@ -65,6 +70,9 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // work until the queued writes have ended, or are past their deadlines, and returns their error. From now
   // on no callback runs and no wait ends, since the application has decided to exit and may hold its mutexes.
   Status finish_queued_writes();
+  // For an exit handler. Does nothing unless it runs inside a callback. Then it finishes that client's queued
+  // writes, and the other clients abandon the callbacks of all calls that this thread does not submit later.
+  static void begin_exit();
 
   ClientStatistics get_statistics() const;
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
@@ -100,7 +108,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // operation.
   OperationPointer register_cancellation_wait(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
-  void end_operation_at_exit(const Operation::State& operation);
+  void end_operation_at_exit(Operation::State& operation);
   void release_dependents(const Operation::State& write);
 
   std::unique_ptr<ClientEngine> engine_;
@@ -110,6 +118,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   absl::flat_hash_set<OperationPointer> operations_;     // In progress. I/O thread only.
   std::vector<QueuedWrite> queued_writes_;               // In progress. I/O thread only.
   std::vector<OperationPointer> completing_operations_;  // Their callbacks are running. I/O thread only.
+  std::vector<OperationPointer> abandoned_operations_;   // Keeps their callbacks alive. I/O thread only.
   std::optional<Status> exit_status_;  // Of the queued writes since finish_queued_writes. I/O thread only.
   OperationPointer awaited_cancellation_;  // Guarded by a mutex that all clients share.
 
@@ -128,6 +137,7 @@ struct Operation::State {
   Phase phase = Phase::kWaiting;
   client::OperationRequest request;
   Duration deadline{};
+  bool is_submitted_at_exit = false;  // By the exiting thread.
   // kWaiting: the queued writes and restore generations that it awaits. kRunning: its calls in progress.
   size_t pending_count = 0;
   std::unique_ptr<Timer> waiting_timer;
@@ -139,7 +149,15 @@ struct Operation::State {
   std::mutex mutex;
   std::condition_variable completion;
   std::optional<Status> result;
-  bool has_released_buffers = false;  // Ends a wait_for_cancellation although the callback may still run.
+  bool is_abandoned = false;  // Its callback was skipped, and only the exiting thread sees `result`.
+  // Ends the waits in other clients' callbacks although this call's callback may still run.
+  std::optional<Status> early_result;
+
+  void release_buffers(Status final_status) {
+    const std::scoped_lock lock(mutex);
+    early_result = std::move(final_status);
+    completion.notify_all();
+  }
 };
 
 }  // namespace batchstore

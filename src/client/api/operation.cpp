@@ -21,11 +21,17 @@ std::optional<Status> Operation::wait_for(std::chrono::nanoseconds timeout) cons
                   "the call was started before fork() and continues in the parent only"};
   }
   std::unique_lock lock(state_->mutex);
+  const bool is_own_thread = state_->thread && state_->thread->is_current_thread();
+  const auto get_result = [&]() -> std::optional<Status> {
+    if (state_->result && (!state_->is_abandoned || client::is_exiting_thread())) return state_->result;
+    return client::is_client_thread() && !is_own_thread ? state_->early_result : std::nullopt;
+  };
   // No call can complete while the I/O thread waits.
-  if (timeout <= Duration{} || (state_->thread && state_->thread->is_current_thread())) return state_->result;
-  state_->completion.wait_for(lock, std::min(timeout, client::kMaxTimeout),
-                              [this] { return state_->result.has_value(); });
-  return state_->result;
+  if (timeout > Duration{} && !is_own_thread) {
+    state_->completion.wait_for(lock, std::min(timeout, client::kMaxTimeout),
+                                [&] { return get_result().has_value(); });
+  }
+  return get_result();
 }
 
 void Operation::cancel() const {

@@ -23,6 +23,10 @@ void fail_process_at_exit() {
 
 namespace {
 
+Status make_blocked_client_status() {
+  return {ErrorCode::kOutcomeUnknown, "a blocked on_complete kept queued writes from completing at exit()"};
+}
+
 void report_unreceived_error(const Status& status) {
   if (status.ok()) return;
   std::ignore = std::fputs(fmt::format("batchstore: {}\n", status.message).c_str(), stderr);
@@ -68,6 +72,8 @@ Result<Operation> WriteQueue::enqueue_writes(OperationRequest request) {
     queue->mark_ended(sequence);
   };
   request.is_queued_write = true;
+  last_deadline_ = std::max(last_deadline_, std::chrono::steady_clock::now() +
+                                                std::clamp(request.timeout, Duration{}, kMaxTimeout));
   std::vector<TableId> tables;
   for (const CallPart& part : request.parts) tables.push_back(part.table);
   operations_.push_back({thread_->submit_operation(std::move(request)), std::move(tables), last_sequence_});
@@ -102,6 +108,14 @@ bool WriteQueue::wait_for_writes(size_t max_count, Duration timeout) const {
   });
 }
 
+bool WriteQueue::wait_for_all_writes() const {
+  if (!is_exiting_thread() || !thread_->is_in_this_process()) return wait_for_writes(0, kMaxTimeout);
+  std::unique_lock lock(mutex_);
+  const Duration timeout = last_deadline_ + std::chrono::seconds(1) - std::chrono::steady_clock::now();
+  lock.unlock();
+  return wait_for_writes(0, timeout);
+}
+
 Status WriteQueue::flush() {
   if (Status status = check_calling_thread(); !status.ok()) return status;
   wait_for_writes(0, kMaxTimeout);
@@ -121,14 +135,14 @@ Status WriteQueue::find_error(TableId table) const {
 
 void WriteQueue::drain() {
   if (!check_calling_thread().ok()) return;
-  wait_for_writes(0, kMaxTimeout);
+  if (!wait_for_all_writes()) report_unreceived_error(make_blocked_client_status());
   const std::scoped_lock lock(mutex_);  // An exit on another thread waits for the report.
   report_unreceived_error(collect_results());
 }
 
 Status WriteQueue::wait_at_exit() {
-  if (wait_for_writes(0, kMaxTimeout) || !thread_->is_current_thread()) return {};
-  return thread_->finish_queued_writes();
+  if (wait_for_all_writes()) return {};
+  return thread_->is_current_thread() ? thread_->finish_queued_writes() : make_blocked_client_status();
 }
 
 void WriteQueue::report_at_exit() {

@@ -40,6 +40,9 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
     bool has_ended = false;  // Its on_complete has returned, so its result is about to be set.
   };
 
+  // Returns whether all writes have completed. The exiting thread waits only until they are past their
+  // deadlines, because a callback of this client may be blocked on a mutex that it holds.
+  bool wait_for_all_writes() const;
   // Requires mutex_.
   bool has_capacity() const;
   void mark_ended(uint64_t sequence);
@@ -51,7 +54,8 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   mutable std::mutex mutex_;
   std::condition_variable write_ended_;
   uint64_t last_sequence_ = 0;
-  std::vector<Entry> operations_;  // Oldest first.
+  std::chrono::steady_clock::time_point last_deadline_;  // The maximum over all writes.
+  std::vector<Entry> operations_;                        // Oldest first.
 };
 
 }  // namespace batchstore::client

@@ -125,6 +125,57 @@ TEST_F(ClientExit, InsideACallbackResumesNoOtherCodeOfTheApplication) {
   EXPECT_EXIT(exit_process(read_add_count("frozen")), ExitedWithCode(2), "");
 }
 
+TEST_F(ClientExit, InsideACallbackFinishesTheWritesOfAnotherClient) {
+  const auto run_program = [] {
+    alarm(100);
+    static const Client writer = connect_client();
+    const Table table = *writer.create_table("second_client", {2, 1});
+    const Table read_table = *connect_client().open_table("second_client");
+    std::promise<void> submission;
+    const auto exit_after_submission = [&](const Status&) {
+      submission.get_future().wait();
+      exit_process(3);
+    };
+    std::array<float, 2> rows{};
+    const Operation lookup = read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)),
+                                                  {.on_complete = exit_after_submission});
+    // The cancellation returns only after the exit has begun.
+    std::promise<void> second_submission;
+    const auto cancel_lookup = [&](const Status&) {
+      second_submission.get_future().wait();
+      submission.set_value();
+      lookup.cancel();
+    };
+    std::ignore = enqueue_add(writer, table, {.on_complete = cancel_lookup});
+    std::ignore = enqueue_add(writer, table, {.on_complete = [](const Status&) { std::_Exit(4); }});
+    second_submission.set_value();
+    std::ignore = writer.flush();
+    std::_Exit(5);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("second_client")), ExitedWithCode(2), "");
+}
+
+TEST_F(ClientExit, InsideACallbackReportsTheWritesOfABlockedClient) {
+  const auto run_program = [] {
+    alarm(100);
+    static const Client writer = connect_client();
+    const Table table = *writer.create_table("blocked_client", {2, 1});
+    const Table read_table = *connect_client().open_table("blocked_client");
+    std::promise<void> callback_start;
+    const auto block_thread = [&](const Status&) {
+      callback_start.set_value();
+      std::this_thread::sleep_for(1h);
+    };
+    std::ignore = enqueue_add(writer, table, {.timeout = 100ms, .on_complete = block_thread});
+    callback_start.get_future().wait();
+    std::array<float, 2> rows{};
+    std::ignore = read_table.get(kIds, std::as_writable_bytes(std::span(rows)),
+                                 {.on_complete = [](const Status&) { exit_process(0); }});
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(1), "a blocked on_complete");
+}
+
 TEST_F(ClientExit, ReleasingTheLastHandleInACallbackCancelsNoQueuedWrite) {
   EXPECT_EXIT(
       exit_process(enqueue_with_captured_handle("continue", UnwrittenRows::kZeros).wait().ok() ? 0 : 1),
@@ -203,6 +254,31 @@ TEST_F(ClientExit, CallbacksOfTwoClientsCancelEachOthersCalls) {
     return are_cancelled[0] && are_cancelled[1];
   };
   EXPECT_EXIT(exit_process(run_program("hedged") ? 0 : 1), ExitedWithCode(0), "");
+}
+
+TEST_F(ClientExit, CallbacksOfTwoClientsReadTheResultsOfTheCallsThatTheyCancel) {
+  const auto run_program = [] {
+    alarm(100);
+    const std::array tables = {*connect_client().create_table("results", {2, 1}),
+                               *connect_client().open_table("results")};
+    std::array<std::array<float, 2>, 2> rows{};
+    std::vector<Operation> calls;
+    std::array<bool, 2> have_succeeded{};
+    std::barrier barrier(3);
+    for (const size_t index : {0, 1}) {
+      const auto on_complete = [&, index](const Status&) {
+        barrier.arrive_and_wait();
+        calls[1 - index].cancel();
+        have_succeeded[index] = calls[1 - index].wait().ok();
+      };
+      calls.push_back(tables[index].get_async(kIds, std::as_writable_bytes(std::span(rows[index])),
+                                              {.on_complete = on_complete}));
+    }
+    barrier.arrive_and_wait();
+    for (const Operation& call : calls) std::ignore = call.wait();
+    return have_succeeded[0] && have_succeeded[1];
+  };
+  EXPECT_EXIT(exit_process(run_program() ? 0 : 1), ExitedWithCode(0), "");
 }
 
 TEST_F(ClientExit, AWriteToAnotherClientsTableReportsNoVersion) {
