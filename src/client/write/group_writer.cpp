@@ -20,6 +20,11 @@ constexpr Duration kMaxCommitIndexAge = std::chrono::seconds(1);
 constexpr uint32_t kMaxDatagramAttempts = 2;
 // A write that waited for the end of an outage must not delay the recovery from the next loss as long.
 constexpr Duration kMaxPeakLatency = std::chrono::seconds(1);
+// A server answers only whole frames, and a probe waits behind them. On a saturated link a full frame can
+// take longer than the silence timeouts, so a silence is followed by small frames, whose replies show
+// progress.
+constexpr size_t kSmallWriteMessageBytes = size_t{8} << 10U;
+constexpr Duration kSmallMessagePeriod = std::chrono::seconds(30);
 
 WriteRequest make_request(const WriteSource& source, Duration now, std::vector<RowWrite> writes) {
   return {.operation = source.get_operation(),
@@ -198,6 +203,7 @@ void GroupWriter::process_due_writes() {
     } else if (write.server && write.loss_time == Duration::max() &&
                relays_.is_stream_silent(*write.server, now) &&
                relays_.choose_server(write.primary, write.retry_count, now) != write.server) {
+      small_message_end_time_ = now + kSmallMessagePeriod;
       schedule_retry(write, ReplyCode::kUnavailable);
     } else if (write.server) {
       has_late_reply = true;
@@ -257,7 +263,9 @@ void GroupWriter::add_attempt(uint64_t request_id, Write& write, Duration now) {
     write.loss_time = Duration::max();
     std::vector<RowWrite>& attempts = unsent_attempts_[{server, *primary}];
     attempts.push_back(attempt);
-    if (attempts.size() * wire::get_encoded_size(attempt) >= kFullWriteMessageBytes)
+    const size_t full_bytes =
+        now < small_message_end_time_ ? kSmallWriteMessageBytes : kFullWriteMessageBytes;
+    if (attempts.size() * wire::get_encoded_size(attempt) >= full_bytes)
       send_attempts({server, *primary}, attempts);
   }
   if (write.attempt_count++ != 0) ++context_.statistics.write_retries;
@@ -396,6 +404,8 @@ void GroupWriter::on_server_failure(ServerId server) {
   for (auto& [request_id, write] : writes_) {
     if (write.server != server) continue;
     if (write.loss_time == Duration::max()) relays_.expect_stream_reply(server, context_.runtime.get_time());
+    if (absl::IsDeadlineExceeded(servers_.get_server_link(server).get_last_error()))
+      small_message_end_time_ = context_.runtime.get_time() + kSmallMessagePeriod;
     schedule_retry(write, ReplyCode::kUnavailable);
   }
 }

@@ -95,6 +95,7 @@ class GroupWriter {
   absl::btree_map<ServerId, Duration> probe_times_;
   Duration peak_latency_{};  // Of single-row calls. It decays with each.
   Duration next_refresh_time_ = Duration::min();
+  Duration small_message_end_time_ = Duration::min();
   Duration timer_deadline_ = Duration::max();
   std::unique_ptr<Timer> timer_;
 };

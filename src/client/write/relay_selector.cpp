@@ -10,6 +10,8 @@ namespace {
 // A leader replaces a primary that has failed sooner.
 constexpr Duration kMinOutageDuration = std::chrono::seconds(1);
 constexpr Duration kStreamSilenceTimeout = std::chrono::seconds(3);
+// If the client's own link is saturated, all streams are late, and a relay only adds a copy of each write.
+constexpr Duration kMaxRelayProbeDelay = std::chrono::seconds(1);
 
 // An empty write precedes the request, so that a link which loses only large packets brings no reply.
 void send_probe(PeerLink& link, ServerId primary) {
@@ -45,9 +47,10 @@ ServerId RelaySelector::choose_server(ServerId primary, uint32_t retry_count, Du
   if (!is_silent && outage.last_failure_time - outage.first_failure_time < kMinOutageDuration) return primary;
   std::vector<ServerId> relays;
   for (const Member& member : leader_.get_view().members) {
+    const auto wait = stream_wait_times_.find(member.server);
+    const bool is_late = wait != stream_wait_times_.end() && now - wait->second >= kMaxRelayProbeDelay;
     if (member.state == MemberState::kInSync && !member.is_lagging &&
-        servers_.get_server_link(member.server).get_failure_count() == 0 &&
-        !is_stream_silent(member.server, now))
+        servers_.get_server_link(member.server).get_failure_count() == 0 && !is_late)
       relays.push_back(member.server);
   }
   if (relays.empty()) return primary;

@@ -142,6 +142,18 @@ TEST_F(WriteWithoutView, FollowsARestoreAfterAllCoordinatorsRestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
 }
 
+// Expected to fail. See the README's known issues.
+TEST_F(WriteWithoutView, FollowsARestoreAfterALongWait) {
+  run_for(2s);  // The writer's view expires.
+  intercept_frames(MessageType::kViewRequest, FrameAction::kHold, "client1");
+  restore_snapshot("first");
+  const PendingCall write = start_put(ids_, 3);
+  run_for(18s);
+  cluster_->set_frame_hook(nullptr);
+  const ErrorCode code = wait_for_call(write);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kCancelled), "");
+}
+
 // The parameter says whether the write is called before the restore or after it.
 class WriteAwaitingATakeover : public WriteWithoutView, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteAwaitingATakeover, testing::Bool());
