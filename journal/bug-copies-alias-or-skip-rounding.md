@@ -10,3 +10,6 @@
 - **Test:** `tests/python/pytorch/test_random_programs.py`: `run_coalesced_gradient_edit`, `run_view_copy` and `run_dtype_round_trip`.
 - **Related:** Another tester (a model) found that `copy.copy(entry)` and `Tensor.set_(entry)` did not follow training, and that a load skipped rows which differed only in the sign of zero.
   The first is now an alias, the second raises, and the load writes those rows. Tests: the last three in `test_view_identity.py`.
+- **Regression:** An independent tester (a model) found that `coalesce` copied after `all_reduce`, `copy_` or an assignment to `.data`, where torch's does not, so an edit of the result was lost. These now update the record, and a gradient of one row is never copied.
+  Tests: `test_gradient_edits.py` and `check_gradient_edit_after_all_reduce`.
+- **Open:** Other in-place operations, such as `mul_`, do not update it, so an edit can reach the gradient where torch loses it. Test: `test_edit_after_scaling_matches_torch`.

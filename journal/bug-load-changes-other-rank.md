@@ -27,6 +27,17 @@
 - **Further races:** The same tester showed that a late rank found an in-place write done, and so kept a prefetched row or did not expect Adam's reset count; that safetensors saved rows which another
   rank was loading; and that simultaneous loads of different rows passed the log. The third fix removes these for synchronous ranks. If the ranks' loads before `DistributedDataParallel` differ,
   rank 0 now reads all its rows back once. Tests: `check_late_in_place_writes`, `check_load_during_a_save` and `check_mixed_initial_rows`.
+- **Hangs from the third fix:** An independent tester (a model) found that one permitted load on a single rank misaligned the ranks' counts of writes, so a later load on all hung or raised. A write without a
+  synchronous trainer now disables the pairing, and the next step or join resets the counts. In between, differing loads raise only after the write (expected to fail in `test_remaining_differences.py`). Not counting such writes was
+  rejected, because the ranks free their wrappers at different times. Each poll now checks all keys, so a rank does not write on the key of one that has timed out.
+  Tests: `check_loads_after_a_load_on_one_rank` and `test_write_barrier.py`.
+- **Identifying a collective:** The same tester found that loads hung after a `monitored_barrier`, which advances the ranks' sequence numbers differently and has no entry in the recorder, and that they did not wait after a `gather`
+  on a second group or without a named backend. The wait now uses the recorder's own id, and counts the entries since the time of the read. Tests: `check_second_rooted_collective` and `check_load_after_a_monitored_barrier`.
+- **Retries and rounding:** The same tester found that a rank hung when it alone repeated a failed load, and that the check of the initial rows raised on a bfloat16 table under `.float()`. A failed write now disables
+  the pairing too, and the checksums cover the rounded rows. Tests: `check_repeated_load_on_one_rank` and `check_rounded_initial_rows`.
+- **Open:** The same tester showed four more, for which no fix was tried. After a restart by `torchrun`, the earlier run's keys end the wait that follows a rooted collective; its restart count cannot name the keys, because the hosts need not agree on it.
+  An optimizer's `process_group` guards writes only from its first step, at which the ranks are known to meet. The wait has the default group's timeout. Lightning's `test` does not compare the ranks' earlier loads, as `DistributedDataParallel`
+  does, so it is a case of ranks without a synchronous trainer. Tests: `test_remaining_differences.py` and `test_write_barrier.py`.
 - **A gap in the log:** An independent tester (a model) noticed that a writer reserved an index and then stored the entry. Its death in between would hide all later entries in a store that outlives
   a restart. One `compare_set` now does both. Test: `check_loads_after_a_restart`, which plants the reservation.
 - **Open:** Without a synchronous trainer, safetensors saves rows that only another rank has loaded. It reads them through `data_ptr()`, which `safetensors.torch.load_model` also calls before it loads.

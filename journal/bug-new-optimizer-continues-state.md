@@ -22,5 +22,8 @@
   That also refuses an optimizer whose successor loaded an equal state and never stepped. Loading the state dict of a frozen module's new optimizer, which has no rows and reset only `step`, raises too.
   Test: `test_optimizer_ownership.py`.
 - **In place:** The same tester found that `mul_` of a new optimizer's entry adopted the stored state, and that a cleared optimizer raised even after the drop that its error advises. The former now raises,
-  and a drop initializes the latter. Tests: the last two in that file.
+  and a drop initializes the latter. Tests: `test_scaled_entry_*` and `test_cleared_optimizer_*` in that file.
+- **Partial writes and drops:** An independent tester (a model) found that `zero_()` on a second optimizer's entry reset the first's state silently unless every row had one. Any write that changes a row now supersedes the others.
+  A drop had also detached a program's reference to `optimizer.state[weight]`, so resetting `step` through it was lost. The next step or state dict now applies that assignment. Tests: the last two in that file.
+- **Open:** A superseded optimizer cannot be loaded in place, as by `torch.distributed.checkpoint`, because its `state_dict` raises. At that call, a load cannot be told from a save of the other's state. Test: `test_remaining_differences.py`.
 - **Open:** Raising a new optimizer's `step` adopts the stored state. A loader that works in place does only that with `save_rows=False`, so an error would refuse its resume. Test: `test_remaining_differences.py`.

@@ -24,24 +24,42 @@ def _list_collectives(only_active: bool) -> list[dict[str, Any]]:
     return list(pickle.loads(trace).get("entries", ()))
 
 
-def wait_for_readers(table_name: str, collective_count: int) -> None:
+def _identify_last_collective(entries: list[dict[str, Any]]) -> str:
+    """Considers the groups of all ranks. Their sequence numbers, unlike this id, differ between ranks."""
+    names = {
+        name
+        for group, name in distributed.distributed_c10d._world.pg_names.items()
+        if group.size() == distributed.get_world_size()
+    }
+    for entry in reversed(entries):
+        if (name := entry["process_group"][0]) in names:
+            return f"{name}/{entry['collective_seq_id']}"
+    return "none"
+
+
+def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) -> None:
     """Precedes a write. `collective_count` is that since this rank's last read, or 0 if it has not read.
 
     If none of those collectives was a barrier, the write waits until all ranks have started one.
     """
     world = distributed.group.WORLD
-    if not _HAS_FLIGHT_RECORDER or world in _inherited_groups or distributed.get_backend() != "gloo":
+    if not _HAS_FLIGHT_RECORDER or world in _inherited_groups:
+        return
+    if not all(backend.endswith(":gloo") for backend in distributed.get_backend_config().split(",")):
         return
     store = distributed.distributed_c10d._get_default_store()
-    are_rooted = [entry["profiling_name"] in _ROOTED_COLLECTIVES for entry in _list_collectives(False)]
+    entries = _list_collectives(False)
+    are_rooted = [entry["profiling_name"] in _ROOTED_COLLECTIVES for entry in entries]
     if are_rooted and are_rooted[-1]:
-        prefix = f"batchstore/writers/{world._get_sequence_number_for_group()}"
+        prefix = f"batchstore/writers/{_identify_last_collective(entries)}"
         keys = [f"{prefix}/{rank}" for rank in range(world.size())]
         try:
             store.set(keys[world.rank()], "1")
         except distributed.DistNetworkError:  # The store's rank has exited.
             return
-        if collective_count and all(are_rooted[-collective_count:]):
+        # monitored_barrier is counted, but not recorded.
+        recorded_count = sum(entry["time_created_ns"] >= read_time_ns for entry in entries)
+        if 0 < collective_count <= recorded_count and all(are_rooted[-collective_count:]):
             wait_until(
                 lambda: store.check(keys),
                 store,

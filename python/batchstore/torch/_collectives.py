@@ -1,5 +1,7 @@
 """Tells whether this rank has communicated since it read a table."""
 
+import time
+
 from torch import distributed
 
 from batchstore.torch._version import HAS_EXTENSION_API, count_ranks, get_backward_id
@@ -21,6 +23,7 @@ class CollectiveCounts:
         self._at_last_use: int | None = None  # A lookup or the end of a step.
         self._is_independent = False  # This rank has stepped alone.
         self._at_view_reads: dict[str, int] = {}  # The last read of a view, by the name of its part.
+        self._read_times_ns: dict[str | None, int] = {}  # Of those reads, and under None of the last use.
         self._at_gradient = 0  # The first lookup that contributed to `grad`.
         # Since the last step: the first lookup, and the first for which autograd computed a gradient.
         self._at_first_lookup: int | None = None
@@ -29,6 +32,7 @@ class CollectiveCounts:
     def record_lookup(self, count: int) -> None:
         if HAS_EXTENSION_API and get_backward_id() is None:  # Activation checkpointing repeats a lookup.
             self.at_last_lookup = self._at_last_use = count
+            self._read_times_ns[None] = time.time_ns()
             if self._at_first_lookup is None:
                 self._at_first_lookup = count
 
@@ -48,10 +52,12 @@ class CollectiveCounts:
         self._is_independent = not self.is_synchronous
         if self.is_synchronous and HAS_EXTENSION_API:
             self._at_last_use = count_collectives()
+            self._read_times_ns[None] = time.time_ns()
 
     def record_view_read(self, part_name: str) -> None:
         if HAS_EXTENSION_API and count_ranks() > 1 and not self._is_independent:
             self._at_view_reads[part_name] = count_collectives()
+            self._read_times_ns[part_name] = time.time_ns()
 
     def has_read_since_collective(self, part_name: str) -> bool:
         """If so, a slower rank would compute its values from the ones that this rank is about to store."""
@@ -69,6 +75,10 @@ class CollectiveCounts:
             each for each in (self._at_last_use, self._at_view_reads.get(part_name)) if each is not None
         ]
         return max(0, count_collectives() - max(counts)) if counts and not self._is_independent else 0
+
+    def get_read_time_ns(self, part_name: str) -> int:
+        """Returns the time from which count_since_read counts, on the clock of torch's flight recorder."""
+        return max(self._read_times_ns.get(key, 0) for key in (None, part_name))
 
     def has_collective_since_gradient_began(self) -> bool:
         return count_collectives() not in (0, self._at_gradient)

@@ -56,6 +56,10 @@ def _extract_values(gradient: Any) -> Any:
     return values if gradient._nnz() else values.new_zeros(1)
 
 
+def _is_coalesced_in_torch(tensor: torch.Tensor) -> bool:
+    return bool(tensor.is_sparse and getattr(tensor, "is_coalesced_in_torch", tensor.is_coalesced()))
+
+
 class RowGradient(torch.Tensor):
     """A coalesced sparse gradient. Unlike torch's sparse tensors, it can be clipped."""
 
@@ -96,12 +100,22 @@ class RowGradient(torch.Tensor):
             result = func(*args, **kwargs)
             gradients = [each for each in args if isinstance(each, cls)]
             if not all(gradient.is_coalesced_in_torch for gradient in gradients):
-                if name == "coalesce" and result is args[0]:
+                if (
+                    name == "coalesce" and result is args[0] and result._nnz() > 1
+                ):  # One id is coalesced in torch.
                     return result.clone()
                 if name in _UNCOALESCED_RESULTS and isinstance(result, torch.Tensor) and result.is_sparse:
                     result.is_coalesced_in_torch = False
             elif name == "detach" or func == torch.Tensor.data.__get__:
                 result.is_coalesced_in_torch = True
+            if name == "all_reduce" and args:
+                args[0].is_coalesced_in_torch = True
+            elif (
+                (name == "copy_" or func == torch.Tensor.data.__set__)
+                and args[1:]
+                and isinstance(args[0], cls)
+            ):
+                args[0].is_coalesced_in_torch = _is_coalesced_in_torch(args[1])
             if name in ("add_", "sub_", "copy_"):
                 result.has_added_tensor = True
             if name == "detach" or func == torch.Tensor.data.__get__:

@@ -11,7 +11,7 @@ import torch
 from batchstore._arrays import get_torch_dtype
 from batchstore._call_time import share_call_time
 from batchstore._row_changes import get_state_observers
-from batchstore.errors import UnsupportedOperationError, UnwrittenRowError
+from batchstore.errors import Error, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table import Table
 from batchstore.torch._collective_trace import wait_for_readers
 from batchstore.torch._inherited_state import InheritedState, make_foreign_state_error
@@ -129,9 +129,14 @@ class TableMatrix:
         self.check_not_replaced()
         if len(ids):
             _begin_write(ids, {self: rows})
-            for chunk_ids, chunk in _split_rows(ids, rows):
-                self._put_chunk(chunk_ids, chunk.cpu())
+            with _report_failed_write(self.weight):
+                for chunk_ids, chunk in _split_rows(ids, rows):
+                    self._put_chunk(chunk_ids, chunk.cpu())
             self.expect_rows(ids, rows)
+
+    def round_rows(self, rows: torch.Tensor) -> torch.Tensor:
+        """Returns what read_rows gives after a write of `rows`."""
+        return rows.to(get_torch_dtype(self._table.dtype)).to(self.dtype)
 
     def expect_rows(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         self.weight.replica.expect_rows(self, _split_rows(ids, rows))
@@ -161,8 +166,7 @@ class TableMatrix:
     def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         table = self.weight.table
         with contextlib.suppress(UnwrittenRowError):
-            rounded_rows = rows.to(get_torch_dtype(table.dtype)).to(self.dtype)
-            is_changed = find_changed_rows(old_rows := self._get_chunk(ids), rounded_rows)
+            is_changed = find_changed_rows(old_rows := self._get_chunk(ids), self.round_rows(rows))
             self.weight.record_write(ids[~is_changed].numpy())  # Another rank may have stored them.
             ids, rows = ids[is_changed], rows[is_changed]
             if self.weight.requires_grad:
@@ -197,9 +201,20 @@ def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
             )
             weight.replica.log.wait_for_writers(write, weight.has_synchronous_trainer)
         if count_ranks() > 1 and not weight.has_synchronous_trainer():
-            wait_for_readers(weight.table.name, weight.collective_counts.count_since_read(first.part_name))
+            counts, name = weight.collective_counts, first.part_name
+            wait_for_readers(weight.table.name, counts.count_since_read(name), counts.get_read_time_ns(name))
     for matrix in parts:
         weight.replica.begin_write(matrix)
+
+
+@contextlib.contextmanager
+def _report_failed_write(weight: "TableWeight") -> Iterator[None]:
+    try:
+        yield
+    except Error:
+        if weight.replica.log:
+            weight.replica.log.record_failed_write()
+        raise
 
 
 class ReinterpretedMatrix(TableMatrix):
@@ -214,6 +229,9 @@ class ReinterpretedMatrix(TableMatrix):
 
     def open_table(self) -> Table:
         return self._source.open_table()
+
+    def round_rows(self, rows: torch.Tensor) -> torch.Tensor:
+        return rows.to(self.dtype)
 
     def copy_without_weight(self) -> TableMatrix:
         duplicate = copy.copy(self)
@@ -243,6 +261,9 @@ class StateMatrix(TableMatrix):
         self._observers = get_state_observers(weight.table.creation_id, kind)
         self._observers[id(self)] = self
 
+    def round_rows(self, rows: torch.Tensor) -> torch.Tensor:
+        return rows.to(self.dtype)
+
     def record_drop(self, creation_id: int) -> None:
         self.replacement.set()
 
@@ -262,6 +283,10 @@ class StateMatrix(TableMatrix):
         super().write_rows(ids, rows)
         if len(ids) == self.shape[0]:
             self._record_load()
+        elif len(ids):
+            for optimizer in self.weight.optimizers:
+                if optimizer.kind == self._kind:
+                    optimizer.record_written_state(self.weight, self)
 
     def check_not_inherited(self, first_id: int, rows: torch.Tensor) -> None:
         if self.inherited_state and self.inherited_state.state is not None:
@@ -298,10 +323,11 @@ def overwrite_state_parts(parts: dict[StateMatrix, torch.Tensor]) -> None:
     """Stores all rows of several `parts` of one optimizer state, with one put per row."""
     widest = max(parts, key=lambda matrix: matrix.shape[1])
     _begin_write(all_ids := torch.arange(widest.shape[0], device="cpu"), parts)
-    for ids, _ in _split_rows(all_ids, parts[widest]):
-        id_range = slice(int(ids[0]), int(ids[-1]) + 1)
-        chunks = {matrix: rows[id_range].to("cpu", copy=True) for matrix, rows in parts.items()}
-        _put_state_parts(widest.open_table(), ids, chunks)
+    with _report_failed_write(widest.weight):
+        for ids, _ in _split_rows(all_ids, parts[widest]):
+            id_range = slice(int(ids[0]), int(ids[-1]) + 1)
+            chunks = {matrix: rows[id_range].to("cpu", copy=True) for matrix, rows in parts.items()}
+            _put_state_parts(widest.open_table(), ids, chunks)
     for matrix, rows in parts.items():
         matrix.expect_rows(all_ids, rows)
         matrix._record_load()

@@ -164,13 +164,28 @@ class _StatefulOptimizer(TableOptimizer):
         for group, weight in list_weights(self):
             if weight.table.creation_id == creation_id:
                 self._superseded_weights.discard(weight)
-                state = self.state[weight] = dict(self.state.get(weight, {}))
+                self._apply_assigned_step(weight)
+                old_state = self.state.get(weight, {})
+                state = self.state[weight] = dict(old_state)
+                self._dropped_states[weight] = old_state, state, int(old_state.get("step", 0))
                 if "step" not in state:  # The program has cleared it.
                     self._initialize_state(group, weight)
                 views = self._make_views(group, weight).items()
                 self._set_views(
                     weight, {name: view for name, view in views if isinstance(state.get(name), TableView)}
                 )
+
+    @cached_property
+    def _dropped_states(self) -> dict[TableWeight, tuple[Group, Group, int]]:
+        """The dicts of a weight's entries before and after record_drop, and "step" at that time."""
+        return {}
+
+    def _apply_assigned_step(self, weight: TableWeight) -> None:
+        """After a drop, a program may reset "step" in the dict that it took from `state` earlier."""
+        if weight in self._dropped_states:
+            old_state, state, step = self._dropped_states.pop(weight)
+            if old_state.get("step", step) != step:
+                state["step"] = old_state["step"]
 
     @cached_property
     def _superseded_weights(self) -> set[TableWeight]:
@@ -201,6 +216,7 @@ class _StatefulOptimizer(TableOptimizer):
 
     def _validate_state(self) -> None:
         for group, weight in list_weights(self):
+            self._apply_assigned_step(weight)
             state = self.state[weight]
             for entry in state.values():
                 self._take_inherited_state(weight, entry)
@@ -360,6 +376,9 @@ class _StatefulOptimizer(TableOptimizer):
     def record_loaded_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         """Called when all rows of an entry were overwritten, which libraries also do in place."""
         self._adopt_stored_state(weight)
+        self.record_written_state(weight, matrix)
+
+    def record_written_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         if matrix in self._exported_matrices:
             self._claim_state(weight)
 

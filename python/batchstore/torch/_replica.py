@@ -60,6 +60,12 @@ class _ChangeLog:
         if (store := self._find_store()) is not None:
             self.write_barrier.wait_for_ranks(store, write, is_synchronous)
 
+    def record_failed_write(self) -> None:
+        """This rank alone may repeat the write."""
+        self.fetch_changes()  # Closes the log if its store has stopped.
+        if (store := self._find_store()) is not None:
+            self.write_barrier.disable_pairing(store)
+
     def append_change(self, change: _RowChange) -> None:
         """Takes the first free index atomically, so a rank that dies leaves no gap in the log."""
         if (store := self._find_store()) is not None:
@@ -82,6 +88,12 @@ class _ChangeLog:
 
 
 _logs: weakref.WeakKeyDictionary[Any, _ChangeLog] = weakref.WeakKeyDictionary()
+
+
+def record_group_step(group: Any) -> None:
+    """All ranks of `group` call it after the same collective."""
+    if log := _logs.get(group):
+        log.write_barrier.record_step()
 
 
 def _merge_writes(writes: list[tuple[NDArray[np.int64], NDArray[np.uint32]]]) -> NDArray[np.int64]:
@@ -156,7 +168,7 @@ class Replica:
         if count_ranks() < 2:
             return
         writes = [
-            (ids.numpy(), compute_row_checksums(rows.to(matrix.dtype))) for ids, rows in chunks if len(ids)
+            (ids.numpy(), compute_row_checksums(matrix.round_rows(rows))) for ids, rows in chunks if len(ids)
         ]
         if sum(len(ids) for ids, _ in writes) == matrix.shape[0]:
             self._own_writes[matrix.part_name].clear()
@@ -170,7 +182,7 @@ class Replica:
         if self.log and len(ids) and matrix.part_name in self._unlogged_parts:
             self._unlogged_parts.remove(matrix.part_name)
             old, new = (
-                int(compute_row_checksums(rows[:1].to(matrix.dtype))[0]) for rows in (old_rows, new_rows)
+                int(compute_row_checksums(matrix.round_rows(rows[:1]))[0]) for rows in (old_rows, new_rows)
             )
             counts = self.log.write_barrier.join_count, self._step_count
             self.log.append_change(

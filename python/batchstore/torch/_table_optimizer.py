@@ -27,7 +27,7 @@ from batchstore.torch._distributed import (
     find_process_group,
     wait_for_all_writes,
 )
-from batchstore.torch._replica import fetch_changes
+from batchstore.torch._replica import fetch_changes, record_group_step
 from batchstore.torch._version import disable_compilation
 from batchstore.torch._weight import TableWeight, check_replicas
 
@@ -258,6 +258,7 @@ class TableOptimizer(torch.optim.Optimizer):
             shared = [entry for entry in entries if process_groups.get(entry[1]) is process_group]
             options = "; ".join(self._describe_next_step(*entry) for entry in shared)
             agree_on_gradients([weight for _, weight in shared], process_group, options)
+            record_group_step(process_group)
         gradients = _copy_gradients_to_host(_collect_gradients(weights) if devices else sparse_gradients)
         calls: dict[tuple[Any, bool], list[Gradient]] = {}
         with contextlib.ExitStack() as stack:

@@ -62,7 +62,8 @@ class WriteBarrier:
 
     def __init__(self, group: Any, store: Any) -> None:
         self._rank, self._rank_count = group.rank(), group.size()
-        self.join_count = self._write_count = 0  # The latter counts from the last join.
+        self.join_count = self._step_count = 0
+        self._write_count = 0  # Since the last join or step.
         if self._rank == 0:  # The store outlives a restart of the ranks.
             store.set(_SESSION_KEY, secrets.token_hex(8))
 
@@ -74,30 +75,44 @@ class WriteBarrier:
         """This rank adopts the rows of rank 0, whose writes therefore need not wait for it."""
         if self.join_count:
             store.set(self._list_keys(store, "join")[self._rank], "1")
-        self.join_count, self._write_count = self.join_count + 1, 0
+        self.join_count, self._step_count, self._write_count = self.join_count + 1, 0, 0
+
+    def record_step(self) -> None:
+        """All ranks call it after the same collective, which realigns their counts of writes."""
+        self._step_count, self._write_count = self._step_count + 1, 0
+
+    def disable_pairing(self, store: Any) -> None:
+        """The ranks' counts of writes may differ from now on, so none waits until the next step or join."""
+        store.set(self._get_unpaired_key(store), "1")
+
+    def _get_unpaired_key(self, store: Any) -> str:
+        return self._list_keys(store, f"unpaired{self._step_count}")[0]
 
     def wait_for_ranks(self, store: Any, write: RankWrite, is_synchronous: Callable[[], bool]) -> None:
         """Raises unless all ranks start a write, and those with equal targets have equal checksums.
 
-        A rank whose synchronous training has ended only announces its write.
+        A rank whose synchronous training has ended may write alone.
         """
-        keys, join_keys = (self._list_keys(store, each) for each in (f"write{self._write_count}", "join"))
-        pending_ranks, collection_time = list(range(self._rank_count)), time.monotonic() + _COLLECTION_SECONDS
-        checksums: dict[str, set[int]] = defaultdict(set)
+        if not is_synchronous():
+            self.disable_pairing(store)
+            return
+        keys = self._list_keys(store, f"write{self._step_count}/{self._write_count}")
+        join_keys, unpaired_key = self._list_keys(store, "join"), self._get_unpaired_key(store)
+        collection_time = time.monotonic() + _COLLECTION_SECONDS
 
         def have_all_arrived() -> bool:
             nonlocal collection_time
             if time.monotonic() > collection_time:
                 gc.collect()  # Frees an unreachable DistributedDataParallel.
                 collection_time = math.inf
-            while pending_ranks and is_synchronous():
-                if store.check([key := keys[pending_ranks[-1]]]):
-                    target, checksum = json.loads(store.get(key))
-                    checksums[target].add(checksum)
-                elif self._rank != 0 or not store.check([join_keys[pending_ranks[-1]]]):
-                    return False
-                pending_ranks.pop()
-            return True
+            if not is_synchronous():
+                self.disable_pairing(store)
+            if store.check(keys) or store.check([unpaired_key]):
+                return True
+            return self._rank == 0 and all(
+                store.check([key]) or store.check([join_key])
+                for key, join_key in zip(keys, join_keys, strict=True)
+            )
 
         store.set(keys[self._rank], json.dumps([write.target, write.checksum]))
         try:
@@ -106,7 +121,10 @@ class WriteBarrier:
             store.delete_key(keys[self._rank])  # A late rank must not write alone.
             raise
         self._write_count += 1
-        if any(len(each) > 1 for each in checksums.values()):
+        checksums: dict[str, set[int]] = defaultdict(set)
+        for target, checksum in (json.loads(store.get(key)) for key in keys if store.check([key])):
+            checksums[target].add(checksum)
+        if any(len(each) > 1 for each in checksums.values()) and not store.check([unpaired_key]):
             raise UnsupportedOperationError(
                 f"the ranks have different values for {write.description}, and wrote none. {_WRITE_RULE}"
             )

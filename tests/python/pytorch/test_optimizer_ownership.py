@@ -95,3 +95,29 @@ def test_scaled_entry_of_a_new_optimizer_does_not_adopt_the_stored_state(table):
     with pytest.raises(UnsupportedOperationError, match="another optimizer"):
         Adagrad(module).state[module.weight]["sum"].mul_(0.5)
     assert (table.open_optimizer_state("adagrad").get(ALL_IDS) == 1).all()
+
+
+@for_each_type
+def test_partial_write_of_a_second_optimizer_supersedes_the_first(create_table, optimizer_type):
+    module = Embedding(create_table(), freeze=False)
+    module(ALL_IDS[:4]).sum().backward()
+    (first := optimizer_type(module)).step()
+    second = optimizer_type(module)
+    second.state[module.weight][first.state_names[0]].zero_()
+    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+        first.step()
+
+
+def test_step_can_be_reset_through_entries_from_before_a_drop(table):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer("SparseAdam"))
+        state = optimizer.state[model.embedding.weight]
+        if model.has_table():
+            table.drop_optimizer_state("adam")
+        else:
+            state["exp_avg"].zero_()
+            state["exp_avg_sq"].zero_()
+        state["step"] = 0
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(table, train_model)

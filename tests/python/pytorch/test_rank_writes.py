@@ -2,12 +2,13 @@
 
 import copy
 import datetime
+import gc
 import time
 from unittest import mock
 
 import pytest
 import torch
-from batchstore import UnsupportedOperationError
+from batchstore import UnavailableError, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD
 from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
@@ -116,13 +117,14 @@ def delay_second_rank(rank, has_written):
         wait_until(lambda: store.check(["is_waiting"]) or has_written(), "rank 0 waits or has written")
 
 
-def check_rooted_collective(rank, table):
+def check_rooted_collective(rank, table, group=None):
     """Of three ranks, the first finishes the gather without the second."""
     module = Embedding(table, freeze=False)
     if rank < 2:
         delay_second_rank(rank, lambda: table.get(ALL_IDS).all())
     output = module(ALL_IDS).detach()
-    distributed.gather(output, [torch.empty_like(output) for _ in range(3)] if rank == 2 else None, dst=2)
+    outputs = [torch.empty_like(output) for _ in range(3)] if rank == 2 else None
+    distributed.gather(output, outputs, dst=2, group=group)
     module.load_state_dict({"weight": torch.ones(100, 4)})
     assert not output.any()
     assert module(ALL_IDS).eq(1).all()
@@ -130,6 +132,54 @@ def check_rooted_collective(rank, table):
 
 def test_load_after_a_gather_waits_for_all_ranks(create_table, tmp_path):
     run_ranks(tmp_path, check_rooted_collective, create_table(), rank_count=3)
+
+
+def check_second_rooted_collective(rank, table, directory):
+    """The ranks name no backend, count a monitored_barrier differently, and gather on a second group."""
+    distributed.barrier()
+    distributed.destroy_process_group()
+    distributed.init_process_group(init_method=(directory / "second").as_uri(), rank=rank, world_size=3)
+    set_store_timeout(60)
+    distributed.monitored_barrier()
+    group, module = distributed.new_group(backend="gloo"), Embedding(table, freeze=False)
+    module(ALL_IDS)
+    distributed.broadcast(torch.ones(1), 0, group)
+    module.load_state_dict({"weight": torch.zeros(100, 4)})
+    del module
+    check_rooted_collective(rank, table, group)
+
+
+def test_load_after_a_gather_on_a_second_group_waits_for_all_ranks(create_table, tmp_path):
+    run_ranks(tmp_path, check_second_rooted_collective, create_table(), tmp_path, rank_count=3)
+
+
+def check_load_after_a_monitored_barrier(rank, table):
+    module = Embedding(table, freeze=False)
+    set_store_timeout(60)
+    distributed.broadcast_object_list(["configuration"])
+    module(ALL_IDS)
+    distributed.monitored_barrier()
+    if rank == 0:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert DistributedDataParallel(module)(ALL_IDS).eq(1).all()
+
+
+def check_loads_after_a_load_on_one_rank(rank, table):
+    module, options = Embedding(table, freeze=False), {"process_group": distributed.group.WORLD}
+    step_all_rows(module, SparseSGD(module, **options))
+    gc.collect()
+    set_store_timeout(60)
+    distributed.barrier()
+    if rank == 0:
+        module.load_state_dict({"weight": torch.full((100, 4), 5.0)})
+    optimizer = SparseSGD(module, lr=1, **options)
+    distributed.barrier()
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    step_all_rows(module, optimizer)
+    distributed.barrier()
+    with pytest.raises(UnsupportedOperationError, match="different values"):
+        module.load_state_dict({"weight": torch.full((100, 4), 2.0 + rank)})
+    assert not table.get(ALL_IDS).any()
 
 
 def check_unfinished_collective(rank, table):
@@ -181,6 +231,42 @@ def check_load_during_a_save(rank, table):
     module.load_state_dict({"weight": torch.full((100, 4), 5.0)})
 
 
+def check_gradient_edit_after_all_reduce(rank, table):
+    module = Embedding(table, freeze=False)
+    module(torch.tensor([0, 0, 2 + rank])).sum().backward()
+    distributed.all_reduce(module.weight.grad)
+    module.weight.grad.coalesce().values().div_(2)
+    SparseSGD(module, lr=1, process_group=distributed.group.WORLD).step()
+    assert table.get(0)[0] == -2
+
+
+def check_repeated_load_on_one_rank(rank, table):
+    model = DistributedDataParallel(module := Embedding(table, freeze=False))
+    set_store_timeout(60)
+    if rank == 1:
+        with (
+            mock.patch.object(table, "get", side_effect=UnavailableError("no server replied")),
+            pytest.raises(UnavailableError),
+        ):
+            module.load_state_dict({"weight": torch.ones(100, 4)})
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    step_all_rows(model, SparseSGD(module, lr=2))
+    assert module(ALL_IDS).eq(-1).all()
+
+
+def check_rounded_initial_rows(rank, table):
+    module = Embedding(table, freeze=False).float()
+    for writing_rank in (1, 0):
+        if rank == writing_rank:
+            module.load_state_dict({"weight": torch.full((100, 4), [0.3, 0.1][rank])})
+        distributed.barrier()
+    assert DistributedDataParallel(module)(ALL_IDS).eq(torch.tensor(0.3).bfloat16().float()).all()
+
+
+def test_first_rank_loads_values_that_the_table_rounds(create_table, tmp_path):
+    run_ranks(tmp_path, check_rounded_initial_rows, create_table(dtype="bfloat16"))
+
+
 def check_state_broadcast(rank, table):
     """Lightning makes this call in validate, test and predict."""
     from torch.distributed.utils import _sync_module_states
@@ -205,6 +291,10 @@ def check_state_broadcast(rank, table):
         check_late_in_place_writes,
         check_load_during_a_save,
         check_state_broadcast,
+        check_repeated_load_on_one_rank,
+        check_load_after_a_monitored_barrier,
+        check_loads_after_a_load_on_one_rank,
+        check_gradient_edit_after_all_reduce,
     ],
 )
 def test_two_ranks(create_table, tmp_path, check_rank):

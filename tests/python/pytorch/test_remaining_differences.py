@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import datetime
+import gc
 import multiprocessing
 
 import pytest
@@ -112,3 +114,62 @@ def test_adam_takes_the_step_count_of_an_uncopied_state_dict(create_table):
         return run_steps(model, optimizer)
 
     compare_with_local_model(create_table(), load_twice)
+
+
+@pytest.mark.xfail(strict=True, raises=UnsupportedOperationError, reason="state_dict may also precede a save")
+def test_superseded_optimizer_can_be_loaded_in_place(create_table):
+    module = Embedding(create_table(), freeze=False)
+    module(ALL_IDS).sum().backward()
+    (first := Adagrad(module)).step()
+    (second := Adagrad(module)).load_state_dict(saved := copy.deepcopy(first.state_dict()))
+    second.step()
+    first.state_dict()["state"][0]["sum"].copy_(saved["state"][0]["sum"])
+
+
+def load_different_values_after_a_load_on_one_rank(rank, table):
+    module, group = Embedding(table, freeze=False), torch.distributed.group.WORLD
+    torch.nn.parallel.DistributedDataParallel(module)
+    gc.collect()
+    if rank == 0:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    _optimizer = SparseSGD(module, process_group=group)
+    torch.distributed.barrier()
+    with contextlib.suppress(UnsupportedOperationError):
+        module.load_state_dict({"weight": torch.full((100, 4), 2.0 + rank)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a step realigns the ranks' writes")
+def test_different_loads_write_nothing_after_a_load_on_one_rank(create_table, tmp_path):
+    run_ranks(tmp_path, load_different_values_after_a_load_on_one_rank, table := create_table())
+    assert table.get(ALL_IDS).eq(1).all()
+
+
+def load_different_values_before_the_first_step(rank, table):
+    module = Embedding(table, freeze=False)
+    _optimizer = SparseSGD(module, process_group=torch.distributed.group.WORLD)
+    with contextlib.suppress(UnsupportedOperationError):
+        module.load_state_dict({"weight": torch.full((100, 4), 1.0 + rank)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first step joins the group")
+def test_different_loads_write_nothing_before_the_first_step(create_table, tmp_path):
+    run_ranks(tmp_path, load_different_values_before_the_first_step, table := create_table())
+    assert not table.get(ALL_IDS).any()
+
+
+def load_after_a_restart(rank, table):
+    """The store has the key that rank 1 set after the same broadcast of an earlier run."""
+    module, store = Embedding(table, freeze=False), torch.distributed.distributed_c10d._get_default_store()
+    store.set("batchstore/writers/0/1/1", "1")
+    module(ALL_IDS)
+    torch.distributed.broadcast(torch.ones(1), 0)
+    if rank == 0:
+        store.set_timeout(datetime.timedelta(seconds=1))
+        with contextlib.suppress(UnsupportedOperationError):
+            module.load_state_dict({"weight": torch.ones(100, 4)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keys do not identify the run")
+def test_load_after_a_restart_waits_for_the_other_rank(create_table, tmp_path):
+    run_ranks(tmp_path, load_after_a_restart, table := create_table())
+    assert not table.get(ALL_IDS).any()
