@@ -10,9 +10,9 @@ overwrites slots.
 **Fix.** On a full disk the pass continues with 64 KiB at a time, which fits the log's reserve. Compactions free that again.
 
 A second tester found that the slowest server was then evicted for its full disk, and kept the snapshot for good, since its pass had stopped. An evicted server now abandons
-its restores, as it already did at the next change of the catalog. Its catch-up repairs those symbols. One that missed its eviction keeps them, and its pass then waited for repairs that waited for space. So during a restore,
-repairs run on a full disk too, one batch at a time.
+the restore of a dropped snapshot, as it already did at the next change of the catalog. Its catch-up repairs those symbols. One that missed its eviction keeps them, and its pass then waited for repairs that waited for space. So during a restore,
+that table's repairs run on a full disk too, one batch at a time. A third tester showed that those of other tables would take the headroom.
 
 **Cost.** None. On a full disk, the pass copies only about that much per heartbeat.
 
-**Tests.** `FullDisk.FreesARestoredSnapshotAtItsDrop` and `SlowRestore.*`.
+**Tests.** `FullDisk.FreesARestoredSnapshotAtItsDrop`, `FullDisk.KeepsItsHeadroom*` and `SlowRestore.*`.

@@ -38,8 +38,9 @@ class TopologyChange {
     BATCHSTORE_RETURN_IF_ERROR(check_file_current(config, status));
     BATCHSTORE_RETURN_IF_ERROR(check_wire_versions(status));
     if (!options_.is_plan_only) {
-      BATCHSTORE_RETURN_IF_ERROR(add_error_context("nothing was changed; start the cluster first, or repair etcd",
-                                                   check_etcd_writable(status, options_.repairs_cluster)));
+      BATCHSTORE_RETURN_IF_ERROR(
+          add_error_context("nothing was changed; start the cluster first, or repair etcd",
+                            check_etcd_writable(status, options_.repairs_cluster)));
     }
     if (!options_.is_plan_only && !options_.repairs_cluster && !status.groups.front().leader)
       return make_failed_precondition("group 0 has no leader; start the cluster first");

@@ -169,8 +169,12 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     }
     context_.send(connection, report);
   }
-  // A restore's source would otherwise keep its space, which the server may need for its return.
-  if (member.state == MemberState::kOut && !state.get_unfinished_restores().empty())
+  // A dropped source of a restore would otherwise keep its space, which the server may need for its return.
+  const auto has_dropped_source = [&](const RestoreCut& cut) {
+    return fence.catalog.find_table(cut.snapshot) == nullptr;
+  };
+  if (member.state == MemberState::kOut &&
+      std::ranges::any_of(state.get_unfinished_restores(), has_dropped_source))
     leave_group(fence.catalog);
   return true;
 }

@@ -37,10 +37,11 @@ void Repairer::start_batches() {
     // A restore keeps its snapshot's space until the repairs have ended. One batch fits the log's reserve.
     const bool may_use_full_disk = !context_.state.get_unfinished_restores().empty() && batches_.empty() &&
                                    store.get_buffered_bytes() == 0;
-    if (space.needs_pause() &&
-        !(space.writable_bytes == 0 ? may_use_full_disk : repairs_.has_prioritized_repairs()))
-      return;
-    idle_count = start_batch(repairs_.select_next_table()) ? 0 : idle_count + 1;
+    const bool is_full = space.needs_pause() && space.writable_bytes == 0;
+    if (space.needs_pause() && !(is_full ? may_use_full_disk : repairs_.has_prioritized_repairs())) return;
+    const TableId table = repairs_.select_next_table();
+    const bool may_start = !is_full || context_.state.has_unfinished_restore(table);
+    idle_count = may_start && start_batch(table) ? 0 : idle_count + 1;
   }
 }
 

@@ -91,7 +91,12 @@ void Replica::adopt_view(const GroupView& view, const Catalog& catalog) {
 
 void Replica::adopt_catalog(const Catalog& catalog) {
   log_record(ViewRecord{state_->get_view(), catalog});
-  // Nothing would finish them. The next catch-up repairs the symbols that they have rolled back.
+  // Nothing would finish them. The next catch-up repairs the symbols that they have rolled back. Until then,
+  // no fold may copy such a symbol to a snapshot.
+  if (!state_->get_unfinished_restores().empty()) {
+    log_record(CaughtUpRecord{std::numeric_limits<Epoch>::max()});
+    compared_end_stripes_.clear();
+  }
   log_record(RestoresRecord{});
   reconcile_tables();
 }

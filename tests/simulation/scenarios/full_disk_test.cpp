@@ -167,6 +167,33 @@ TEST_F(SlowRestore, LeavesItsSnapshotsSpaceToAServerThatIsEvictedForAFullDisk) {
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
+TEST_F(FullDisk, KeepsItsHeadroomFromTheRepairsOfATableThatIsNotRestored) {
+  create_source({.row_count = 3, .dimension = 1});
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  const TableSpec restored = source_;
+  ServerNode& server = cluster_->servers[0];
+  server.crash();
+  source_ = run_command(CreateTable{"large", {.row_count = 2400, .dimension = 1024}})->tables.back();
+  ASSERT_EQ(put_value(make_id_range(0, 2400), 1), ErrorCode::kOk);
+  intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
+                   server.get_name());  // Stops the repairs.
+  server.start();
+  run_for(20s);
+  for (ServerNode& other : cluster_->servers)
+    other.get_disk().get_behavior().capacity_bytes = other.get_disk().get_allocated_bytes() + (700U << 10U);
+  run_for(5s);
+  cluster_->set_frame_hook(nullptr);
+  run_for(3s);
+  const uint64_t repaired_count = server.get_status().symbols_repaired;
+  ASSERT_GT(server.get_status().pending_repairs, 0);
+  source_ = restored;
+  restore_snapshot("checkpoint");
+  run_for(5s);
+  EXPECT_EQ(server.get_status().symbols_repaired, repaired_count);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
 TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {
   create_source({.row_count = 300, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);

@@ -34,8 +34,12 @@ class OldDiskMajority : public Scenario {
       SimulatedDisk& disk = cluster_->servers[server].get_disk();
       disk.restore_snapshot(std::exchange(disks_[server], disk.take_snapshot()));
     }
-    std::ranges::for_each(cluster_->servers, &Node::start);
     std::ranges::for_each(cluster_->coordinators, &Node::start);
+    if (!early_servers_.empty()) {
+      for (const ServerId server : early_servers_) cluster_->servers[server].start();
+      run_for(3s);
+    }
+    std::ranges::for_each(cluster_->servers, &Node::start);
     run_for(10s);
     return cluster_->get_view(0).epoch != epoch;
   }
@@ -48,12 +52,20 @@ class OldDiskMajority : public Scenario {
   }
 
   std::vector<DiskSnapshot> disks_;
+  std::vector<ServerId> early_servers_;  // They restart 3 s before the others.
 };
 
 TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookTwoPositions) {
   start_group(/*spare_count=*/2);
   for (const ServerId server : {0, 1}) evict_server(server);
   ASSERT_EQ(cluster_->get_view(0).members[1].server, 4);
+  expect_copy_refused({0, 1, 2, 3, 4});
+}
+
+TEST_F(OldDiskMajority, ColdCopyIsRefusedIfTheFormerSparesStartFirst) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  early_servers_ = {3, 4};
   expect_copy_refused({0, 1, 2, 3, 4});
 }
 
