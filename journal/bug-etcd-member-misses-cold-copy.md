@@ -14,6 +14,7 @@
 | Another independent tester (a model): with `replica3`, one unrestored server can decode every row, so it overwrote the two restored ones. | The last condition above. A view records in `rebuilt_epoch` when a leader last found a server's disk empty or old. That is true of a disk that was mounted late, and not of a cold copy. |
 | A third independent tester (a model): spares had taken a majority of the positions since the copy. Their restored directories were empty, and passed for current. | An empty disk of a member that has had data does not count if another member may have a cold copy, or a former member has data. |
 | A fourth independent tester (a model): those former spares started first, and were a majority by themselves. | While no member that answers has any data, a standby waits for all servers of the group. `OldDiskMajority.ColdCopyIsRefusedIfTheFormerSparesStartFirst` tests it. |
+| The same tester: one current replica made the group repairable, and the former members deleted the copy's table. | A former member with data rules that out too. The test is `OldDiskMajority.ColdCopyOnFormerMembers*`. |
 | The same tester, a regression: late mounts got no leader if their servers had been evicted first, as in a reboot. | The leader also sets `rebuilt_epoch` when an evicted server returns with an epoch below that of its required index. A return with the current disk does not set it. |
 | A server sent its lineage once per connection, so a standby kept one from before the new branch. | It sends it again after each new branch. |
 | By reading: the discarded catalog descends from the copy's, so a running leader would have adopted it, with its drops. | The leader of group 0 adds an empty generation to the catalog when it begins a branch. |

@@ -35,3 +35,6 @@ Two more testers found these, which version 0.5.0 has too.
 | The same tester: `a/part-0 b/part-0 b/part-1` was accepted. | Only numbered directories were compared. | Adjacent directories are also compared if their first files have the same numbered name. |
 
 With unequal sizes, such a list equals that of ranks which wrote different numbers of files. A single `part-1.npy` is still accepted: one file shows no sign of being a shard.
+
+Masking words that are no hashes also hid the counters in `part0t2cxz` and `8tgjhp0`. Such a word is now masked only if another number varies. The complete list
+`3fa5/p0 3fa5/p1 7ca9/p0 7ca9/p1` is still refused, which `ShardNumbers.AcceptsHashesOfOneForm` expects.

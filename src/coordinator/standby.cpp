@@ -332,7 +332,8 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
         "the members that answer have lost their data; start or replace the group's other servers");
   }
   if (!may_be_cold_copy && !has_former_member) other_count += emptied_count;
-  const bool is_repairable = !may_be_cold_copy && can_decode_every_row(*context_.environment.layout, current);
+  const bool is_repairable =
+      !may_be_cold_copy && !has_former_member && can_decode_every_row(*context_.environment.layout, current);
   if (other_count >= context_.get_majority() || is_repairable) return absl::OkStatus();
   return absl::DataLossError(fmt::format(
       "the data of {} is older than etcd's; start them with their current data, or without data if the other "

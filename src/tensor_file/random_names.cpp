@@ -169,6 +169,18 @@ std::vector<std::string> mask_random_names(std::vector<std::string> paths) {
     if (is_random_word(words, index)) random_indices.push_back(index);
   }
   const std::vector<WordColumn> columns = list_uniform_columns(words);
+  // If no other number varies, a word that is no hash may contain the shard's.
+  const auto is_varying = [&](WordColumn column) {
+    return std::ranges::any_of(words, [&](const PathWords& other) {
+      return column.get_word(other) != column.get_word(words.front());
+    });
+  };
+  const auto is_no_hash = [&](size_t index) {
+    return std::ranges::any_of(words, [&](const PathWords& other) {
+      return !std::ranges::all_of(other[index], absl::ascii_isxdigit);
+    });
+  };
+  if (std::ranges::none_of(columns, is_varying)) std::erase_if(random_indices, is_no_hash);
   const bool has_counter = has_counter_and_other_digits(words, columns);
   for (size_t index = 0; index < paths.size(); ++index) {
     paths[index] = mask_words(paths[index], words[index],

@@ -32,6 +32,28 @@ def test_load_without_a_wrapper_leaves_the_rows_of_the_other_rank(create_table, 
     assert not torch.load(tmp_path / "output.pt").any()
 
 
+def evaluate_after_different_loads(rank, table, output_file):
+    """Lightning calls _sync_module_states in validate, test and predict."""
+    from torch.distributed.utils import _sync_module_states
+
+    model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    for loading_rank in (0, 1):
+        if rank == loading_rank:
+            model[0].load_state_dict({"weight": torch.full((100, 4), 7.0 + rank)})
+        torch.distributed.barrier()
+    with contextlib.suppress(UnsupportedOperationError):
+        _sync_module_states(model, torch.distributed.group.WORLD, 2**20, 0, set())
+        if rank == 0:
+            torch.save(model[0](ALL_IDS).detach(), output_file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the skipped broadcast compares no loads")
+def test_a_state_broadcast_yields_the_rows_of_the_first_rank(create_table, tmp_path):
+    output_file = tmp_path / "output.pt"
+    run_ranks(tmp_path, evaluate_after_different_loads, create_table(), output_file)
+    assert not output_file.exists() or (torch.load(output_file) == 7).all()
+
+
 def increment_rows(rank, table):
     entry = Embedding(table, freeze=False).state_dict()["weight"]
     if rank == 1:

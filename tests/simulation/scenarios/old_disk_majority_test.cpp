@@ -69,6 +69,12 @@ TEST_F(OldDiskMajority, ColdCopyIsRefusedIfTheFormerSparesStartFirst) {
   expect_copy_refused({0, 1, 2, 3, 4});
 }
 
+TEST_F(OldDiskMajority, ColdCopyOnFormerMembersIsRefusedAlthoughOneReplicaIsCurrent) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  expect_copy_refused({0, 1, 3, 4});
+}
+
 TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookAllPositions) {
   start_group(/*spare_count=*/3);
   for (const ServerId server : {0, 1, 2}) evict_server(server);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <ranges>
@@ -82,6 +83,8 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"8tgjhpart1", "t2cxzpart2", "mrgzcpart3"}, "shard 0 is missing"},
       {{"8tgjh/p0", "8tgjh/p1", "t2cxz/p0", "mrgzc/p0", "mrgzc/p1"}, "a shard is missing after t2cxz/p0"},
       {{"a/p0", "b/p0", "b/p1"}, "a shard is missing after a/p0"},
+      {{"part0t2cxz", "part1mrg7c", "part3vvwjn"}, "is missing"},
+      {{"8tgjhp0", "t2cxzp1", "mrgzcp3"}, "is missing"},
       {{"gpu-a100x-p-0", "cpu-p-2"}, "shard 1 is missing before cpu-p-2"},
       {{"p-0-gpu-a100x", "p-2-cpu"}, "shard 1 is missing between"},
       {{"b2kmn-p-0", "b2kmn-p-1", "d5xj2-p-1"}, "are the same shard"},
@@ -120,6 +123,12 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"a.npy", "a.npy", "b.npy"}, "a.npy and a.npy are the same shard"}};
   for (const auto& [paths, expected_message] : cases)
     EXPECT_THAT(check_paths(paths).ToString(), testing::HasSubstr(expected_message));
+}
+
+// Expected to fail: 3fa5 and 7ca9 have the form of names with counters, like 08a and 10a.
+TEST(ShardNumbers, AcceptsHashesOfOneForm) {
+  const absl::Status status = check_paths({"3fa5/p0", "3fa5/p1", "7ca9/p0", "7ca9/p1"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
 // Replaces each # with a hexadecimal digit, and each ? with a character of a Kubernetes pod's suffix.
