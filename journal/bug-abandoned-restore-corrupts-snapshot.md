@@ -6,7 +6,7 @@
 values which the restore had discarded, and status was healthy.
 
 **Cause.** The server abandoned the restore, but still counted as caught up until it rejoined. Its folds in flight read the rolled-back symbols, and copied them to
-the snapshot, which no catch-up compares. The abandonment at a change of the catalog had the same gap, with a smaller window.
+the snapshot, which no catch-up compares. The abandonment at a change of the catalog had the same gap, also in 0.5.0.
 
 **Fix.** Abandoning a restore first logs that no catch-up has finished. An eviction abandons a restore only if its snapshot has been dropped.
 
