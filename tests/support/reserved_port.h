@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <random>
 #include <string>
 
 #include "common/check.h"
@@ -38,17 +39,24 @@ class ReservedPort {
   }
 
  private:
-  // Returns false if the UDP port with the same number is in use.
+  // Above Linux's default ephemeral range, from which any UDP socket could take the port before a node binds
+  // it. Local clusters use the ports below that range.
+  static constexpr uint16_t kFirstPort = 61000;
+
+  // Returns false if the TCP or the UDP port with a random number is in use.
   bool try_reserve_port() {
+    std::random_device random_device;
+    address_.sin_port = htons(std::uniform_int_distribution<uint16_t>(kFirstPort)(random_device));
     socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    address_.sin_port = 0;
-    const int enabled = 1;
-    socklen_t size = sizeof address_;
-    BATCHSTORE_CHECK(setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0);
-    BATCHSTORE_CHECK(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0);
-    BATCHSTORE_CHECK(getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address_), &size) == 0);
     const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    return bind(probe.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0;
+    BATCHSTORE_CHECK(socket_.is_open() && probe.is_open());
+    const auto* address = reinterpret_cast<const sockaddr*>(&address_);
+    if (bind(socket_.get(), address, sizeof address_) != 0) return false;
+    if (bind(probe.get(), address, sizeof address_) != 0) return false;
+    // Set after bind(), which could otherwise share the port with another ReservedPort.
+    const int enabled = 1;
+    BATCHSTORE_CHECK(setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0);
+    return true;
   }
 
   FileDescriptor socket_;
