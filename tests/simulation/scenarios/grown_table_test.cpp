@@ -1,5 +1,6 @@
 // Trap: a table that was created with one row has buckets of one stripe, however large it grows.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -17,19 +18,33 @@ class GrownTable : public SnapshotScenario {
     ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
     run_for(20s);
   }
+
+  // The checkpoint has one entry for each summary that the store keeps in memory.
+  double measure_checkpoint_bytes_per_symbol() {
+    ServerNode& server = cluster_->servers[0];
+    const uint64_t symbol_count = server.get_status().symbol_count;
+    server.crash();
+    server.start();  // Writes a checkpoint.
+    server.crash();
+    const auto files = server.get_disk().open_file_system(cluster_->clients[0].get_process()->get_runtime());
+    const uint64_t checkpoint_bytes =
+        *files->open_file("checkpoint", OpenMode::kExisting).value()->get_size();
+    return static_cast<double>(checkpoint_bytes) / static_cast<double>(symbol_count);
+  }
 };
 
-// The checkpoint has one entry for each summary that the store keeps in memory.
 TEST_F(GrownTable, NeedsNoBucketSummaryForEachSymbol) {
   start_cluster({.limits = {.deduplication_capacity = 16}});
   write_grown_table(60000);
-  ServerNode& server = cluster_->servers[0];
-  const uint64_t symbol_count = server.get_status().symbol_count;
-  server.crash();
-  server.start();  // Writes a checkpoint.
-  server.crash();
-  const auto files = server.get_disk().open_file_system(cluster_->clients[0].get_process()->get_runtime());
-  EXPECT_LT(*files->open_file("checkpoint", OpenMode::kExisting).value()->get_size(), 2 * symbol_count);
+  EXPECT_LT(measure_checkpoint_bytes_per_symbol(), 2);
+}
+
+// Expected to fail: a server holds only 3 of every 60 stripes of an extension's bucket.
+TEST_F(GrownTable, NeedsFewBucketSummariesOnManyReplicas) {
+  start_cluster({.code = "replica3", .layout_server_count = 60, .limits = {.deduplication_capacity = 16}});
+  write_grown_table(140000);
+  const double bytes_per_symbol = measure_checkpoint_bytes_per_symbol();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_per_symbol, 2), "bytes_per_symbol");
 }
 
 TEST_F(GrownTable, ACatchUpRepairsOnlyTheChangedSymbols) {
