@@ -135,3 +135,27 @@ Again an independent reviewer (a model) who wrote none of the reviewed tests, fo
 | `test_remove_host_relies_on_no_unreachable_host` | without `check_moves_possible`, and if silent hosts can receive nodes |
 | `test_an_unrestored_member_that_was_silent_during_the_start_is_stopped` | if the monitor does not stop the member |
 | `test_a_current_member_keeps_its_data` | in each case, if that fault counts as a discarded history |
+
+## Fourth review
+
+Another independent reviewer (a model), for commit 5fd04dd and the changes from 0b423da to 002d5f5. No changed test hides a regression. A verdict without a run is from reading.
+
+| test | verdict |
+|---|---|
+| `FullDisk.KeepsItsHeadroom*` (21f3eac) | The old test was wrong twice. With 700 KiB free, all repairs end before the restore, so its precondition fails with and without the fix. With 100 KiB, no symbol is repaired before the restore and 2 during it, which the fix permits for the restored table's 3 rows. If all tables may use the full disk, 805 are, and the new test fails. Its limit has a slack of one symbol. |
+| The start order of `OldDiskMajority` (8d39c93) | The old order was not wrong; the new one lets some servers start late. No simulated time passes between the two starts, and the other cases also pass in the old order. Without the standby's wait for all servers, `ColdCopyIsRefusedIfTheFormerSparesStartFirst` fails. |
+| `SlowRestore` (0b423da) | The setup moved into the fixture unchanged. |
+| `check_rooted_collective` (f64015d) | A new parameter, whose default is the old call. |
+| `KnownIssue.AServerThatLacksCpuTimeIsNotEvicted` (a4caed2) | The old test let events outlive their owner. The added wait follows the assertion. |
+| `test_a_moved_server_that_starts_early_deposes_no_leader`, `test_two_ranks`, the lists of `ShardNumbers` | Only added assertions and cases |
+| `ReservedPort` (002d5f5) | Other port numbers; no assertion changed. |
+| `test_the_start_of_a_large_lookup_delays_no_timeout` (5fd04dd) | Stricter: it keeps the limit on the median CPU time, and adds two. The wall time subtracts the waits of all threads, so on a loaded machine the added limits can miss a long turn. |
+| `IsDeletedEarlyOnlyIfItsReplacementNeedsTheSpace`, `ShardNumbers.AcceptsCompleteSets` (5fd04dd) | One more assertion and one more case. The list that is still refused has its expected failure, `AcceptsHashesOfOneForm`. |
+
+Each test in the README's known issues exists and is a strict expected failure, and each expected failure has a row. Two are wider than their rows:
+
+- `test_a_directory_without_a_port_owner_keeps_its_ports_when_it_is_put_back` accepts any exception, also one of its setup.
+- `ExportSnapshot.ACreationSucceedsWithASlowEtcd` delays etcd by up to 700 ms, so it would not notice a fix for the README's 150 ms.
+
+No test runs a client on a CPU without AES-NI; `datagram_format_test.cpp` only compares the fallback cipher with the main one. Under `qemu-x86_64 -cpu Nehalem`, a client
+of commit 122199b reads from an encrypted cluster, and one of 0.4.0 aborts.
