@@ -137,6 +137,11 @@ std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) con
   }
   if (write.last_code == ReplyCode::kDiskFull)
     return source.describe_rejection(write.index, {.code = write.last_code});
+  if (write.last_code == ReplyCode::kVersionMismatch) {
+    return Status{ErrorCode::kUnavailable, fmt::format("row {} has another version than expected_version, "
+                                                       "but the view of group {} does not rule out a restore",
+                                                       row, write.location.group)};
+  }
   if (write.last_code == ReplyCode::kBusy) {
     return Status{ErrorCode::kBusy,
                   fmt::format("the primary of row {} is overloaded and answered BUSY{}", row, cause)};
@@ -386,8 +391,11 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
     return;
   }
   if (result.code == ReplyCode::kBusy) return retry_after_busy(write, retry_time);
-  // Once the disk has space, a retry settles an attempt that is in doubt.
-  if (status.ok() ||
+  // A retry settles an attempt that is in doubt once the disk has space, or once the group's view rules out a
+  // restore.
+  const bool awaits_view = result.code == ReplyCode::kVersionMismatch && write.doubt_count > 0 &&
+                           write.source->get_operation().expected_version < result.version;
+  if (status.ok() || awaits_view ||
       result.code == (write.doubt_count == 0 ? ReplyCode::kHistoryTooShort : ReplyCode::kDiskFull)) {
     return schedule_retry(write, result.code);
   }

@@ -65,6 +65,10 @@ class Refusals : public SnapshotScenario {
     return call;
   }
 
+  void heal_partitions_after(Duration delay) {
+    cluster_->world.events.schedule_after(delay, [this] { cluster_->world.links.heal_partitions(); });
+  }
+
   void set_disk_capacities(uint64_t capacity_bytes) {
     for (ServerNode& server : cluster_->servers)
       server.get_disk().get_behavior().capacity_bytes = capacity_bytes;
@@ -77,6 +81,20 @@ TEST_F(Refusals, AMismatchSettlesADelayedAttempt) {
   create_snapshot("empty");
   restore_snapshot("empty");
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kVersionMismatch);
+}
+
+TEST_F(Refusals, AMismatchSettlesADelayedAttemptAfterTheClientHasLostItsLeader) {
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  cluster_->world.events.schedule_after(1ms, [this] {
+    CoordinatorNode* const leader = cluster_->find_leader(0);
+    for (CoordinatorNode& coordinator : cluster_->coordinators) {
+      if (&coordinator != leader)
+        cluster_->world.links.block_link(cluster_->clients[1].get_name(), coordinator.get_name());
+    }
+    leader->crash();
+  });
+  heal_partitions_after(3s);
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kVersionMismatch);
 }
 
@@ -100,35 +118,63 @@ class RefusalsInTwoGroups : public Refusals {
     while (placement.locate_row(id).group != group) ++id;
     return id;
   }
+
+  void isolate_second_group_from_etcd() {
+    for (const size_t index : {2, 3})
+      cluster_->world.links.block_link(cluster_->coordinators[index].get_name(), kMetadataHost);
+  }
+  // The client's views expire, and it gets the newest generation from group 0.
+  void learn_generation_from_first_group() {
+    run_for(1500ms);
+    write_row(WriteKind::kPut, find_row_in_group(table_->spec, 0), 1);
+  }
+  void create_table_without_second_group() {
+    ids_ = {find_row_in_group(source_, 1)};
+    ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    isolate_second_group_from_etcd();
+    cluster_->clients[0].start_creation("other", {.row_count = 1, .dimension = 1}, kCallTimeout,
+                                        [](const Result<TableSpec>&) {});
+    learn_generation_from_first_group();
+  }
+  PendingCall start_restore_without_second_group() {
+    ids_ = {find_row_in_group(source_, 1)};
+    create_snapshot("empty");
+    EXPECT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    isolate_second_group_from_etcd();
+    const auto restore = std::make_shared<std::optional<Status>>();
+    // The restore call outlasts a compare-and-set that retries until its timeout.
+    cluster_->clients[0].start_restore(source_, "empty", 2 * kCallTimeout,
+                                       [restore](const Status& status) { *restore = status; });
+    learn_generation_from_first_group();
+    return restore;
+  }
 };
 
 TEST_F(RefusalsInTwoGroups, AMismatchDuringARestoreSettlesNoDelayedAttempt) {
-  ids_ = {find_row_in_group(source_, 1)};
-  create_snapshot("empty");
-  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
-  cluster_->world.links.block_link(cluster_->coordinators[2].get_name(), kMetadataHost);
-  cluster_->world.links.block_link(cluster_->coordinators[3].get_name(), kMetadataHost);
-  const auto restore = std::make_shared<std::optional<Status>>();
-  cluster_->clients[0].start_restore(source_, "empty", kCallTimeout,
-                                     [restore](const Status& status) { *restore = status; });
-  run_for(1500ms);  // The client's views expire, and it gets the restore's generation from group 0.
-  write_row(WriteKind::kPut, find_row_in_group(table_->spec, 0), 1);
+  const PendingCall restore = start_restore_without_second_group();
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOutcomeUnknown);
   cluster_->world.links.heal_partitions();
   ASSERT_EQ(wait_for_call(restore), ErrorCode::kOk);
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOk);  // As the delayed attempt would.
 }
 
+TEST_F(RefusalsInTwoGroups, ARetryAfterAMismatchAppliesOnceItsGroupHasTheRestore) {
+  const PendingCall restore = start_restore_without_second_group();
+  heal_partitions_after(3s);
+  EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOk);
+  EXPECT_EQ(wait_for_call(restore), ErrorCode::kOk);
+  EXPECT_EQ(read_values(source_), row_);
+}
+
+TEST_F(RefusalsInTwoGroups, AMismatchSettlesADelayedAttemptOnceItsGroupHasAnotherTable) {
+  create_table_without_second_group();
+  heal_partitions_after(3s);
+  EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kVersionMismatch);
+}
+
 // Expected to fail: the client cannot tell that the change which group 1 lacks is no restore.
 TEST_F(RefusalsInTwoGroups, AMismatchSettlesADelayedAttemptWhileItsGroupLacksAnotherTable) {
-  ids_ = {find_row_in_group(source_, 1)};
-  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
-  cluster_->world.links.block_link(cluster_->coordinators[2].get_name(), kMetadataHost);
-  cluster_->world.links.block_link(cluster_->coordinators[3].get_name(), kMetadataHost);
-  cluster_->clients[0].start_creation("other", {.row_count = 1, .dimension = 1}, kCallTimeout,
-                                      [](const Result<TableSpec>&) {});
-  run_for(1500ms);
-  write_row(WriteKind::kPut, find_row_in_group(table_->spec, 0), 1);
+  create_table_without_second_group();
   const ErrorCode code = run_delayed_compare_and_set(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kVersionMismatch), "kVersionMismatch");
   EXPECT_EQ(code, ErrorCode::kOutcomeUnknown);
