@@ -30,4 +30,8 @@ A `cancel` of the exiting client's call returns. Blocking calls on other clients
 **Cost.** A callback that is already blocked on the exiting thread's mutex still blocks its client. The exit then waits until 1 s after that client's last
 write deadline, prints an error, and does not end with 0.
 
+**Open.** That delay remains. The exit cannot tell a blocked callback from a slow one, so a shorter wait would lose the writes that are queued behind a slow one.
+The exiting thread cannot run the other client's loop either, because the callback may return into it at any time.
+
 **Tests.** `ClientExit.InsideACallbackFinishesTheWritesOfAnotherClient` and `ClientExit.InsideACallbackReportsTheWritesOfABlockedClient`.
+`ClientExit.InsideACallbackIsNotDelayedByABlockedClient` expects the delay.

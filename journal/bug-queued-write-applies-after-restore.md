@@ -31,4 +31,11 @@ A view now also has the ages of 32 earlier restores, in up to about 400 bytes. S
 write that waits over 0.5 s for such a leader's view is cancelled if its client had not learned of an earlier restore. A clock that
 stops between a write's call and its view can still order it after the restore.
 
-**Tests.** tests/python/test_queued_writes.py, tests/python/pytorch/test_overlapping_restores.py, and the scenarios `UnsentWrite`, `WriteWithoutView`, `WriteDuringAnotherRestore` and `WriteAwaitingATakeover`.
+**Open.** The client discounts a restore's age by 10% for clock drift. After about 16 s that exceeds the margin, so a write that was called just after the restore is cancelled.
+
+**Failed attempt.** Without the discount, `WriteWithoutView.FollowsARestoreAfterALongWait` succeeds. But if the leader's clock is 5% fast, a write that was called before the restore and waits 16 s
+then overwrites the restored rows, as `WriteWithoutView.IsCancelledByALaterRestoreAfterALongWaitForAFastLeaderClock` shows. Any discount only moves the limit: to a client without a view from that time, the two orders look the same.
+For a slow generator, a view request at the entry of the call would help. It needs a new native call before the tables are known, and was not tried.
+
+**Tests.** `ClientExit.ARestoreCancelsAWriteThatIsStillValidatingItsIds`, which fails without the `CallTimeScope` in `submit_writes`,
+tests/python/test_queued_writes.py, tests/python/pytorch/test_overlapping_restores.py, and the scenarios `UnsentWrite`, `WriteWithoutView`, `WriteDuringAnotherRestore` and `WriteAwaitingATakeover`.

@@ -26,3 +26,4 @@ of a group was silent, which then had no leader without them.
 **Cost.** The command needs the node secret, and one more option for a host that holds a quorum. It installs the files twice, and 0.5.0 cannot read `cluster.toml` in between. A new address revision costs one more view.
 
 **Tests.** `tests/cluster/test_replaced_nodes.py`, and the scenario `ReplacedServer.DeposesNoLeaderUntilATermHasOpenedWithoutIt`.
+If `TermQuorum` ignores the marks, that scenario fails with both codes, and so do `TermQuorumTest.AReplacedWitnessDeposesNoPredecessor` and `TermQuorumTest.HalfOfThePositionsDeposeAPredecessorTogetherWithAReplacedServer`.

@@ -20,4 +20,5 @@ Until the eviction, `cluster status` and the error of a write that times out nam
 
 **Limit.** A member whose pauses are all shorter slows the group's writes, and stays.
 
-**Tests.** `SlowDisk.*`.
+**Tests.** `SlowDisk.*` and `ClusterStatusTest.TheErrorNamesTheServersWhoseBacklogPausesWrites`. The latter fails with the status message reverted, and
+`SlowDisk.TheStatusAndATimeoutNameTheMemberBeforeItsEviction` fails if the client ignores the positions in the view reply.

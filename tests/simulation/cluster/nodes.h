@@ -36,6 +36,8 @@ class Node {
   // Restarts the node with another file than the cluster's. A client without servers learns the layout from
   // the cluster.
   void restart_with_config(const ClusterConfig& config);
+  // Until then, the node draws its own clock, with a new offset at each start.
+  void set_fixed_clock(const ClockOptions& clock) { fixed_clock_ = clock; }
 
   const std::string& get_name() const { return name_; }
   // Null unless the node is running or paused.
@@ -47,8 +49,6 @@ class Node {
 
   const NodeContext& get_context() const { return context_; }
   const ClusterConfig& get_config() const { return own_config_ ? *own_config_ : context_.config; }
-  // Until then, the node draws its own clock, with a new offset at each start.
-  void set_fixed_clock(const ClockOptions& clock) { fixed_clock_ = clock; }
   const ClockOptions& get_clock() const { return clock_; }
   Duration get_clock_offset() const { return clock_.offset; }
 

@@ -142,6 +142,23 @@ TEST_F(WriteWithoutView, FollowsARestoreAfterAllCoordinatorsRestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
 }
 
+// The leader overstates the restore's age by more than the time from the write's call to the restore.
+TEST_F(WriteWithoutView, IsCancelledByALaterRestoreAfterALongWaitForAFastLeaderClock) {
+  for (auto& coordinator : cluster_->coordinators) {
+    coordinator.crash();
+    coordinator.set_fixed_clock({.drift_ppm = 50'000});
+    coordinator.start();
+  }
+  run_for(5s);
+  const PendingCall write = start_put_without_view();
+  run_for(client::kMaxViewDelay * 10 / 9);  // As Client::restore_snapshots does.
+  restore_snapshot("first");
+  run_for(16s);
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
+  expect_value(1);
+}
+
 // Expected to fail. See the README's known issues.
 TEST_F(WriteWithoutView, FollowsARestoreAfterALongWait) {
   run_for(2s);  // The writer's view expires.

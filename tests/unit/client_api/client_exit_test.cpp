@@ -1,12 +1,16 @@
 // Queued writes in programs that run to their exit. Only the forked children use a client or OpenSSL.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <openssl/sha.h>
 
 #include <barrier>
+#include <csignal>
 #include <future>
+#include <thread>
 
 #include "batchstore/client.h"
+#include "pausing_page.h"
 
 namespace batchstore {
 namespace {
@@ -176,6 +180,38 @@ TEST_F(ClientExit, InsideACallbackReportsTheWritesOfABlockedClient) {
   EXPECT_EXIT(run_program(), ExitedWithCode(1), "a blocked on_complete");
 }
 
+// Expected to fail: the exit waits for the blocked client until the timeout of its write, which is 120 s.
+TEST_F(ClientExit, InsideACallbackIsNotDelayedByABlockedClient) {
+  const auto run_program = [] {
+    alarm(100);
+    static const Client writer = connect_client();
+    const Table table = *writer.create_table("delayed_exit", {2, 1});
+    const Table read_table = *connect_client().open_table("delayed_exit");
+    std::mutex mutex;
+    std::promise<void> callback_start;
+    const auto lock_mutex = [&](const Status&) {
+      callback_start.set_value();
+      const std::scoped_lock lock(mutex);
+    };
+    std::promise<void> lock_acquisition;
+    const auto exit_with_mutex = [&](const Status&) {
+      const std::scoped_lock lock(mutex);
+      lock_acquisition.set_value();
+      callback_start.get_future().wait();
+      alarm(2);
+      exit_process(3);
+    };
+    std::array<float, 2> rows{};
+    const Operation lookup =
+        read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)), {.on_complete = exit_with_mutex});
+    lock_acquisition.get_future().wait();
+    std::ignore = enqueue_add(writer, table, {.on_complete = lock_mutex});
+    std::ignore = lookup.wait();
+  };
+  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+}
+
 TEST_F(ClientExit, ReleasingTheLastHandleInACallbackCancelsNoQueuedWrite) {
   EXPECT_EXIT(
       exit_process(enqueue_with_captured_handle("continue", UnwrittenRows::kZeros).wait().ok() ? 0 : 1),
@@ -279,6 +315,27 @@ TEST_F(ClientExit, CallbacksOfTwoClientsReadTheResultsOfTheCallsThatTheyCancel) 
     return have_succeeded[0] && have_succeeded[1];
   };
   EXPECT_EXIT(exit_process(run_program() ? 0 : 1), ExitedWithCode(0), "");
+}
+
+TEST_F(ClientExit, ARestoreCancelsAWriteThatIsStillValidatingItsIds) {
+  const auto run_program = [] {
+    alarm(100);
+    const Table table = *connect_client().create_table("validation", {2, 1});
+    const Table other_handle = *connect_client().open_table("validation");
+    std::ignore = table.create_snapshot("validation-empty");
+    const PausingPage page(std::as_bytes(std::span(kIds)));
+    const std::jthread restorer([&] {
+      PausingPage::wait_for_access();
+      if (!other_handle.restore_snapshot("validation-empty").ok()) std::_Exit(2);
+      PausingPage::resume_access();
+    });
+    return table
+        .add({static_cast<const int64_t*>(PausingPage::get_address()), kIds.size()},
+             std::as_bytes(std::span(kOnes)))
+        .code;
+  };
+  EXPECT_EXIT(exit_process(run_program() == ErrorCode::kCancelled ? 0 : 1), ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_process(read_add_count("validation")), ExitedWithCode(0), "");
 }
 
 TEST_F(ClientExit, AWriteToAnotherClientsTableReportsNoVersion) {
