@@ -1,5 +1,6 @@
 """Runs one training program on a table and on a local weight, and compares the results."""
 
+import atexit
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -92,6 +93,10 @@ def _run_rank(
     function(rank, *arguments)
     torch.distributed.barrier()
     torch.distributed.destroy_process_group()
+    # Skips the interpreter's finalization, during which a Gloo thread that frees a tensor aborts the process.
+    # Those threads outlive destroy_process_group if torch.distributed.nn was imported after the group's
+    # creation. os._exit is resolved late, because batchstore wraps it to report a failed queued write.
+    atexit.register(lambda: os._exit(0))
 
 
 def run_ranks(directory: Path, function: Callable[..., None], *arguments: Any, rank_count: int = 2) -> None:

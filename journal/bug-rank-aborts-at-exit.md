@@ -1,0 +1,10 @@
+# A test's rank aborted at exit
+
+- **Found by:** CI, once, on a loaded machine.
+- **Symptom:** After `check_optimizer_load_on_one_rank` had passed, rank 0 died of SIGABRT with "terminate called without an active exception".
+- **Cause:** It is in torch 2.14. An optimizer or `DistributedDataParallel` imports `torch.distributed.nn`, whose default arguments then hold the default group, so `destroy_process_group` does not join
+  Gloo's threads. One of them frees a collective's tensor, and waits for the GIL in `decref_pyobject`. If the interpreter's finalization begins meanwhile, Python calls `pthread_exit` inside a destructor.
+- **Reproduction:** A preloaded library delayed those threads after each collective and before they took the GIL. The test then aborted, and so did a program without batchstore that only
+  creates `torch.optim.SGD` and calls `all_reduce`. If `torch._dynamo` is imported before `init_process_group`, the threads end, also while a table's module and optimizer are alive: batchstore does not keep the group.
+- **Fix:** The ranks of all tests exit through `os._exit` after `multiprocessing`'s finalizers, as forked workers do. Importing early would cover only the references that are known today.
+- **Test:** `tests/python/pytorch/test_rank_exit.py`.
