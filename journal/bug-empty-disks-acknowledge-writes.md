@@ -14,13 +14,8 @@ shortened the window, since a PREPARE can be acknowledged before the report arri
 The first version had the leader defer commits that named an unchecked holder. A second tester found that a running server which only a new leader could not reach
 then stalled its rows' writes for 2 s, or until etcd returned: the primary names its holders once. Only the server knows that an earlier leader has checked it.
 
-That cannot stop a server of 0.5.0, so the rollback still lost a row: more than f servers returned to their original stores, and covered it before the holders
-that had its write reported. A server now tells the leader if the replacement that it has left has deltas. It then covers no row that has a silent holder, and that holder is not
-evicted. With its single old disk, the model's rule `COVER_RESTARTED` is the same rule. Making 0.5.0 refuse such stores instead would have ended the rolling rollback.
+That cannot stop a server of 0.5.0, so [the rollback needed its own fix](bug-reverted-stores-cover-rows.md).
 
-A leader of 0.5.0 ignores that field, and still loses the write if the servers are upgraded again before it. Withholding their reports from it would not help, since it could
-then evict the holders that have the write. So the manual requires a full stop for that upgrade.
+**Cost.** A PREPARE that precedes the first heartbeat of a restarted server is sent again.
 
-**Cost.** If a silent holder of such a row is lost for good, the operator must delete the replacements. A PREPARE that precedes the first heartbeat of a restarted server is sent again.
-
-**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `CheckedDisk.*`, `DamagedStore.AWriteThatReplacementsAcknowledged*`, and the model instance `unmounted_disk`.
+**Tests.** `LateMount.LosesNoWriteThatWasSentMeanwhile`, `CheckedDisk.*`, and the model instance `unmounted_disk`.

@@ -225,12 +225,12 @@ void Leader::install_view(const ViewProposal& proposal) {
   for (const Position position : group_.active | group_.unreachable)
     positions_[view.members[position].server] = position;
 
-  const Buffer fence =
-      wire::encode(Fence::kType, Fence{.cluster_id = group_.config.cluster_id,
-                                       .view = view,
-                                       .catalog = proposal.catalog,
-                                       .new_sessions = new_sessions,
-                                       .has_closed_rows = group_.recovery.has_closed_rows()});
+  const Buffer fence = wire::encode(Fence::kType, Fence{.cluster_id = group_.config.cluster_id,
+                                                        .view = view,
+                                                        .catalog = proposal.catalog,
+                                                        .new_sessions = new_sessions,
+                                                        .has_closed_rows = group_.recovery.has_closed_rows(),
+                                                        .checks_reverted_stores = true});
   for (const Position position : recipients | new_sessions) {
     const ConnectionId connection = context_.links.get_link(view.members[position].server).connection;
     std::ranges::copy(fence, context_.environment.network.append_frame(connection, fence.size()));

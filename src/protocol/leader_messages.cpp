@@ -9,7 +9,8 @@ BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, 
                            leader_stamp, has_leader_closed, disk_state, catalog_version, lineage,
                            complete_index)
 
-BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows)
+BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows,
+                           checks_reverted_stores)
 
 BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, epoch, catalog)
 

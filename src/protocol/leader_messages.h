@@ -61,6 +61,7 @@ struct Fence {
   Catalog catalog;
   PositionSet new_sessions;      // These members send a FenceReply. The others have had the previous view.
   bool has_closed_rows = false;  // If not, a FenceReply lists no deltas.
+  bool checks_reverted_stores = false;  // The leader reads FenceReply::has_reverted_store, unlike 0.5.0.
 };
 BATCHSTORE_DECLARE_PROTOBUF(Fence);
 

@@ -160,6 +160,12 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   if (begins_session) {
     fetcher_.clear_attempts();
     FenceReply report = make_report(fence.has_closed_rows);
+    // A leader of 0.5.0 would cover rows with this store. It gets the indexes of the empty replacement, so
+    // the disk stays old and counts as out for the eviction limit.
+    if (report.has_reverted_store && !fence.checks_reverted_stores) {
+      report.complete_index = 0;
+      report.caught_up_epoch = 0;
+    }
     if (replica_.get_store().lacks_log_space()) {
       // Their rows would stay closed until this server has space for the roll-forward.
       const absl::btree_set<DeltaId> refused = receiver_.refuse_unsynced_prepares();

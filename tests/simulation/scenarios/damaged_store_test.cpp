@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "protocol/leader_messages.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 #include "support/simulated_directory.h"
 
@@ -57,26 +58,64 @@ TEST_F(DamagedStore, OldSymbolsUnderANewCheckpointAreNeitherServedNorBuiltUpon) 
   wait_until([&] { return server.get_status().symbols_repaired >= server.get_status().symbol_count; });
 }
 
+// Clears the flag `field`, the last one in the encoding of `Message`, as if one end did not know it.
+template <typename Message>
+void clear_last_flag(Bytes frame, bool Message::*field) {
+  Message message;
+  if (!decode_message(frame, message) || !(message.*field)) return;
+  const_cast<std::byte&>(frame.back()) = std::byte{0};
+  ASSERT_TRUE(decode_message(frame, message));
+  ASSERT_FALSE(message.*field);
+}
+
 // A leader of version 0.5.0 commits on the empty stores that its servers open after a rollback.
-TEST_F(DamagedStore, AWriteThatReplacementsAcknowledgedSurvivesTheReturnOfTheOriginals) {
-  constexpr int64_t kRow = 5;
-  const ServerId current_holder = get_plain_server(kRow);
-  std::vector<DiskSnapshot> originals;
-  for (ServerNode& server : cluster_->servers) originals.push_back(server.get_disk().take_snapshot());
-  write_row(WriteKind::kPut, kRow);
-  std::ranges::for_each(cluster_->coordinators, &Node::crash);
-  cluster_->servers[current_holder].crash();
-  for (ServerId id = 0; id < cluster_->servers.size(); ++id) {
-    if (id == current_holder) continue;
-    edit_disk(cluster_->servers[id], [&](auto& entries) {
-      for (const auto& [name, file] : std::exchange(entries, originals[id]->entries))
-        entries[name + ".store1"] = file;
-    });
-    cluster_->servers[id].start();
+class RevertedStores : public DamagedStore {
+ protected:
+  // Leaves a write of kRow in the store of one server, which stays down, and in the replacements of all
+  // others. Stops the coordinators. Returns that server.
+  ServerNode& revert_other_stores() {
+    const ServerId current_holder = get_plain_server(kRow);
+    std::vector<DiskSnapshot> originals;
+    for (ServerNode& server : cluster_->servers) originals.push_back(server.get_disk().take_snapshot());
+    write_row(WriteKind::kPut, kRow);
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    cluster_->servers[current_holder].crash();
+    for (ServerId id = 0; id < cluster_->servers.size(); ++id) {
+      if (id == current_holder) continue;
+      edit_disk(cluster_->servers[id], [&](auto& entries) {
+        for (const auto& [name, file] : std::exchange(entries, originals[id]->entries))
+          entries[name + ".store1"] = file;
+      });
+      cluster_->servers[id].start();
+    }
+    return cluster_->servers[current_holder];
   }
+
+  static constexpr int64_t kRow = 5;
+};
+
+TEST_F(RevertedStores, LoseNoWriteThatTheirReplacementsAcknowledged) {
+  ServerNode& current_holder = revert_other_stores();
   std::ranges::for_each(cluster_->coordinators, &Node::start);
   run_for(5s);
-  cluster_->servers[current_holder].start();
+  current_holder.start();
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
+TEST_F(RevertedStores, LoseNoWriteUnderALeaderOfTheEarlierRelease) {
+  ServerNode& current_holder = revert_other_stores();
+  cluster_->set_frame_hook([](const FrameInfo& info) {
+    clear_last_flag(info.frame, &Fence::checks_reverted_stores);
+    clear_last_flag(info.frame, &FenceReply::has_reverted_store);
+    return FrameAction::kDeliver;
+  });
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
+  run_for(5s);
+  current_holder.start();
+  run_for(5s);
+  std::ranges::for_each(cluster_->coordinators, &Node::crash);
+  cluster_->set_frame_hook(nullptr);
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
   EXPECT_EQ(read_row(kRow).put, 2);
 }
 
