@@ -326,7 +326,7 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
     old_names.push_back(context_.environment.config.servers[server].name);
   }
   const auto has_replied = [&](ServerId server) { return has_recent_reply(server); };
-  if (old_names.empty() && current.empty() && emptied_count != 0 &&
+  if (!may_be_cold_copy && !has_former_member && current.empty() && emptied_count != 0 &&
       !std::ranges::all_of(context_.links.get_servers(), has_replied)) {
     return absl::DataLossError(
         "the members that answer have lost their data; start or replace the group's other servers");

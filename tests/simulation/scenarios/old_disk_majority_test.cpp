@@ -69,6 +69,18 @@ TEST_F(OldDiskMajority, ColdCopyIsRefusedIfTheFormerSparesStartFirst) {
   expect_copy_refused({0, 1, 2, 3, 4});
 }
 
+TEST_F(OldDiskMajority, ColdCopyIsRefusedIfTheFormerSparesStartFirstWithARebuiltMember) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  cluster_->servers[2].crash();
+  cluster_->servers[2].get_disk().wipe();
+  cluster_->servers[2].start();
+  run_for(10s);
+  ASSERT_NE(cluster_->get_view(0).members[2].rebuilt_epoch, 0);
+  early_servers_ = {2, 3, 4};
+  expect_copy_refused({0, 1, 2, 3, 4});
+}
+
 TEST_F(OldDiskMajority, ColdCopyOnFormerMembersIsRefusedAlthoughOneReplicaIsCurrent) {
   start_group(/*spare_count=*/2);
   for (const ServerId server : {0, 1}) evict_server(server);
