@@ -12,4 +12,6 @@
   The first is now an alias, the second raises, and the load writes those rows. Tests: the last three in `test_view_identity.py`.
 - **Regression:** An independent tester (a model) found that `coalesce` copied after `all_reduce`, `copy_` or an assignment to `.data`, where torch's does not, so an edit of the result was lost. These now update the record, and a gradient of one row is never copied.
   Tests: `test_gradient_edits.py` and `check_gradient_edit_after_all_reduce`.
-- **Open:** Other in-place operations, such as `mul_`, do not update it, so an edit can reach the gradient where torch loses it. Test: `test_edit_after_scaling_matches_torch`.
+- **Scaling:** torch's `mul_` leaves a gradient uncoalesced, unlike `div_` and `neg_`. It now updates the record too. Test: `test_edit_after_scaling_matches_torch`.
+- **Open:** The lookup merges repeated ids, so the gradient of one id does not show whether torch's would have one entry. Always copying it fixed the repeated id, and lost the edit in four tests of a single id.
+  Test: `test_edit_of_the_gradient_of_one_repeated_id_matches_torch`.

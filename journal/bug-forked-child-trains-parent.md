@@ -3,5 +3,8 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** Without `share_memory()`, a forked child's steps change only its own copy of a local weight. On a table, the parent sees them, and nothing raises.
 - **Cause:** The child inherits a handle of the one table.
-- **Open:** A child's step could raise unless `share_memory()` was called. That would refuse forked independent trainers and forked ranks, which work in 0.5.0, so it was not tried.
-- **Test:** `test_forked_child_does_not_train_the_rows_of_its_parent`, expected to fail.
+- **Fix:** A step or write raises in a process that has inherited the weight, unless `share_memory()` was called or that process has created a module of the table.
+- **Cost:** Forked independent trainers need `share_memory()`, as they do on a local weight.
+- **Test:** `test_forked_trainers.py`.
+- **Open:** The ranks of a process group are exempt. Without the exemption, `test_forked_ranks_train_an_inherited_module` failed, which is how Lightning trains in a notebook. That launcher later loads the ranks'
+  rows into the parent, but at the write it cannot be told from one that does not. Test: `test_forked_ranks_do_not_train_the_rows_of_their_parent`, expected to fail.

@@ -35,14 +35,17 @@
   on a second group or without a named backend. The wait now uses the recorder's own id, and counts the entries since the time of the read. Tests: `check_second_rooted_collective` and `check_load_after_a_monitored_barrier`.
 - **Retries and rounding:** The same tester found that a rank hung when it alone repeated a failed load, and that the check of the initial rows raised on a bfloat16 table under `.float()`. A failed write now disables
   the pairing too, and the checksums cover the rounded rows. Tests: `check_repeated_load_on_one_rank` and `check_rounded_initial_rows`.
-- **Open:** The same tester showed four more, for which no fix was tried. After a restart by `torchrun`, the earlier run's keys end the wait that follows a rooted collective; its restart count cannot name the keys, because the hosts need not agree on it.
-  An optimizer's `process_group` guards writes only from its first step, at which the ranks are known to meet. The wait has the default group's timeout. Lightning's `test` does not compare the ranks' earlier loads, as `DistributedDataParallel`
-  does, so it is a case of ranks without a synchronous trainer. Tests: `test_remaining_differences.py` and `test_write_barrier.py`.
+- **Restarts, timeouts and Lightning:** The same tester showed three more. After a restart by `torchrun`, the earlier run's keys ended the wait that follows a rooted collective. They now include a checksum of the address that Gloo
+  stores for rank 0; the restart count cannot serve, because the hosts need not agree on it. The wait had the default group's timeout, and now has its own group's. Lightning's `test` did not compare the ranks' earlier loads, and now does so
+  like `DistributedDataParallel`. Tests: `check_load_after_a_restart`, `check_timeout_of_a_second_group` and `test_a_state_broadcast_yields_the_rows_of_the_first_rank`.
 - **A gap in the log:** An independent tester (a model) noticed that a writer reserved an index and then stored the entry. Its death in between would hide all later entries in a store that outlives
   a restart. One `compare_set` now does both. Test: `check_loads_after_a_restart`, which plants the reservation.
-- **Open:** Without a synchronous trainer, safetensors saves rows that only another rank has loaded. It reads them through `data_ptr()`, which `safetensors.torch.load_model` also calls before it loads.
-  A check there would fail the slower of two ranks that load the same file. Test: `test_remaining_differences.py`.
+- **safetensors:** It saved rows that only another rank had loaded. It reads them through `data_ptr()`, where a check would fail the slower of two ranks in `load_model`, so the check runs only within `save` and `save_file`.
+  Test: `test_safetensors_does_not_save_the_rows_of_another_rank`.
 - **Open:** Without a synchronous trainer, a load on one rank changes the rows of all. At that load, the program cannot be told from one that goes on to create `DistributedDataParallel`, or
   from independent trainers, and both need the write. An error before the write would therefore refuse the standard way to resume. Test: `test_remaining_differences.py`.
 - **Open:** Without the flight recorder, such ranks take any started collective for a barrier. Python cannot list a group's pending work otherwise. Waiting for all ranks after every read would block
   a load on rank 0 that follows a real barrier. NCCL has its own recorder, which was not tried for lack of a GPU. Test: the same file.
+- **Open:** An optimizer's `process_group` guards writes only from its first step. Until then, the first of two differing loads cannot be told from a permitted load on rank 0 alone. Test: the same file.
+- **Failed attempt at the open cases:** Every write of a rank waited for one of each other rank, and compared their checksums, whatever held the table. That fixed the load on one rank and the differing loads before the first step.
+  It timed out in programs that resume on rank 0 before they create `DistributedDataParallel`, such as `check_load_after_a_monitored_barrier` and `check_optimizer_load_on_one_rank`.

@@ -26,4 +26,6 @@
 - **Partial writes and drops:** An independent tester (a model) found that `zero_()` on a second optimizer's entry reset the first's state silently unless every row had one. Any write that changes a row now supersedes the others.
   A drop had also detached a program's reference to `optimizer.state[weight]`, so resetting `step` through it was lost. The next step or state dict now applies that assignment. Tests: the last two in that file.
 - **Open:** A superseded optimizer cannot be loaded in place, as by `torch.distributed.checkpoint`, because its `state_dict` raises. At that call, a load cannot be told from a save of the other's state. Test: `test_remaining_differences.py`.
-- **Open:** Raising a new optimizer's `step` adopts the stored state. A loader that works in place does only that with `save_rows=False`, so an error would refuse its resume. Test: `test_remaining_differences.py`.
+- **An assigned step:** Raising a new optimizer's `step` adopted the stored state. That now also needs a write of one of its entries, as every load in place makes. A program that resumes by assigning `step` alone needs `continue_state=True`.
+  Tests: `test_assigned_step_does_not_adopt_the_stored_state` and the next one.
+- **Open:** With `save_rows=False`, a loader that works in place assigns only `step`. Refusing that too failed such a resume, in `test_training_continues_after_the_conversion`. Test: `test_remaining_differences.py`.

@@ -99,6 +99,14 @@ def _run_rank(
     atexit.register(lambda: os._exit(0))
 
 
-def run_ranks(directory: Path, function: Callable[..., None], *arguments: Any, rank_count: int = 2) -> None:
+def run_ranks(
+    directory: Path,
+    function: Callable[..., None],
+    *arguments: Any,
+    rank_count: int = 2,
+    start_method: str = "spawn",
+) -> None:
     """Calls function(rank, *arguments) in each of the processes that form a process group."""
-    torch.multiprocessing.spawn(_run_rank, (rank_count, directory, function, *arguments), nprocs=rank_count)
+    torch.multiprocessing.start_processes(
+        _run_rank, (rank_count, directory, function, *arguments), rank_count, start_method=start_method
+    )

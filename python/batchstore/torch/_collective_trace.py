@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import zlib
 from typing import Any
 
 import torch
@@ -12,6 +13,7 @@ from batchstore.torch._write_barrier import wait_until
 _HAS_FLIGHT_RECORDER = hasattr(getattr(torch._C, "_distributed_c10d", None), "_dump_fr_trace")
 # Some ranks can finish these before others have started them.
 _ROOTED_COLLECTIVES = frozenset({"gloo:broadcast", "gloo:gather", "gloo:reduce", "gloo:scatter"})
+_GLOO_ADDRESS_KEY = "cpu//0/0"  # In the default group's store. Its value has the port of rank 0.
 
 _inherited_groups: list[Any] = []  # A forked child shares the socket of their store.
 if _HAS_FLIGHT_RECORDER:
@@ -37,6 +39,11 @@ def _identify_last_collective(entries: list[dict[str, Any]]) -> str:
     return "none"
 
 
+def _identify_run(store: Any) -> int:
+    """The store outlives a restart of the ranks, after which the ids of the collectives repeat."""
+    return zlib.crc32(store.get(_GLOO_ADDRESS_KEY)) if store.check([_GLOO_ADDRESS_KEY]) else 0
+
+
 def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) -> None:
     """Precedes a write. `collective_count` is that since this rank's last read, or 0 if it has not read.
 
@@ -51,9 +58,9 @@ def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) 
     entries = _list_collectives(False)
     are_rooted = [entry["profiling_name"] in _ROOTED_COLLECTIVES for entry in entries]
     if are_rooted and are_rooted[-1]:
-        prefix = f"batchstore/writers/{_identify_last_collective(entries)}"
-        keys = [f"{prefix}/{rank}" for rank in range(world.size())]
         try:
+            prefix = f"batchstore/writers/{_identify_run(store)}/{_identify_last_collective(entries)}"
+            keys = [f"{prefix}/{rank}" for rank in range(world.size())]
             store.set(keys[world.rank()], "1")
         except distributed.DistNetworkError:  # The store's rank has exited.
             return
@@ -62,13 +69,13 @@ def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) 
         if 0 < collective_count <= recorded_count and all(are_rooted[-collective_count:]):
             wait_until(
                 lambda: store.check(keys),
-                store,
+                store.timeout,
                 f"other ranks may still be reading table {table_name!r}, because broadcast, gather, reduce "
                 "and scatter are no barriers; call torch.distributed.barrier() on all ranks before the write",
             )
     if collective_count:
         wait_until(
             lambda: all(entry["retired"] for entry in _list_collectives(True)),
-            store,
+            store.timeout,
             f"a collective before a write of table {table_name!r} is unfinished",
         )

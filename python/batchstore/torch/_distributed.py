@@ -275,11 +275,16 @@ def join_data_parallel() -> None:
         module.get_submodule(name.rpartition(".")[0]).reducer_placeholder = _Placeholder(weight.device)
 
 
-def skip_state_broadcast(weight_name: str) -> None:
+def skip_state_broadcast(weight: TableWeight, weight_name: str) -> None:
     """Lightning broadcasts the parameters before it evaluates. The ranks share a table's rows already."""
     call = find_function_call("torch.distributed.utils", "_sync_module_states") if count_ranks() else None
-    if call is not None and isinstance(ignored_names := call.get("params_and_buffers_to_ignore"), set):
-        ignored_names.add(weight_name)
+    if call is None or not isinstance(ignored_names := call.get("params_and_buffers_to_ignore"), set):
+        return
+    is_first_name = weight_name not in ignored_names and weight.broadcast_names is not ignored_names
+    ignored_names.add(weight_name)
+    if is_first_name and call.get("src") == 0 and not find_method_call(DistributedDataParallel, "__init__"):
+        weight.broadcast_names = ignored_names
+        weight.reset_replica(call["process_group"])
 
 
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:

@@ -10,6 +10,8 @@ from batchstore.torch._version import disable_compilation
 _UNCOALESCED_RESULTS = frozenset(
     {"add", "sub", "mul", "div", "neg", "clone", "detach", "to", "float", "double", "cpu", "cuda", "__get__"}
 )
+# In torch, these leave a gradient uncoalesced unless the factor is sparse.
+_MULTIPLICATIONS = frozenset({"mul_", "__imul__", "_foreach_mul_"})
 
 
 def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:
@@ -94,6 +96,10 @@ class RowGradient(torch.Tensor):
     def __torch_function__(cls, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
         name, kwargs = func.__name__, kwargs or {}
         with torch._C.DisableTorchFunction():
+            if name in _MULTIPLICATIONS and args[1:] and not getattr(args[1], "is_sparse", False):
+                for gradient in args[0] if isinstance(args[0], list | tuple) else args[:1]:
+                    if isinstance(gradient, cls):
+                        gradient.is_coalesced_in_torch = False
             if args and _needs_only_values(name, args[1:], kwargs):
                 result = func(_extract_values(args[0]), *args[1:], **kwargs)
                 return args[0] if name.endswith("_") and result is not None else result

@@ -15,6 +15,7 @@ class InheritedState:
 
     def __init__(self, state: Table | None) -> None:
         self.state = state  # None if the optimizer may use all that is stored.
+        self.has_written_entry = False  # As by a load in place, even one that changed no row.
         self._stepped_bitmaps: dict[int, int] = defaultdict(int)  # By id // _BITMAP_SIZE.
 
     def record_step(self, ids: list[int]) -> None:

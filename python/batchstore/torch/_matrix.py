@@ -189,6 +189,7 @@ def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
     for matrix in parts:
         matrix._check_no_pending_read()
     if first.is_written_by_all_ranks and (weight.requires_grad or isinstance(first, StateMatrix)):
+        weight.ownership.check_writer(weight.table.name)
         if weight.replica.log:
             checksum = compute_write_checksum(
                 tensor

@@ -64,7 +64,7 @@ class TableModule(torch.nn.Module):
     ) -> Iterator[tuple[str, torch.nn.Module]]:
         if not is_compiling():
             join_data_parallel()
-            skip_state_broadcast(f"{prefix}.weight" if prefix else "weight")
+            skip_state_broadcast(self.weight, f"{prefix}.weight" if prefix else "weight")
         modules: Iterator[tuple[str, torch.nn.Module]] = super().named_modules(memo, prefix, remove_duplicate)
         return modules
 
@@ -154,6 +154,8 @@ class TableModule(torch.nn.Module):
         weight = self.weight
         converted = fn(torch.empty(0, dtype=weight.dtype, device=weight.device))
         weight.convert_to(converted.dtype, converted.device)
+        if converted.is_shared() and not converted.is_cuda:  # Every CUDA tensor counts as shared.
+            weight.share_memory_()
         self._bind_weight()
         self._parameters["weight"] = None  # A subclass may have more to convert.
         try:

@@ -25,7 +25,7 @@ from batchstore.torch._matrix import (
     overwrite_state_parts,
 )
 from batchstore.torch._table_optimizer import Group, TableOptimizer, list_weights
-from batchstore.torch._version import HAS_EXTENSION_API
+from batchstore.torch._version import COPIES_LOADED_STATE, HAS_EXTENSION_API
 from batchstore.torch._view import TableView
 from batchstore.torch._weight import TableWeight
 
@@ -274,11 +274,25 @@ class _StatefulOptimizer(TableOptimizer):
         state = self._inherited_states.get(weight)
         return state is not None and state.has_inherited_rows(_list_gradient_ids(weight))
 
+    def _has_untouched_entries(self, weight: TableWeight) -> bool:
+        """If so, no load has taken place. With save_rows=False, there are no entries to show that."""
+        entry, inherited_state = (
+            self.state[weight].get(self.state_names[0]),
+            self._inherited_states.get(weight),
+        )
+        return (
+            isinstance(entry, TableView)
+            and inherited_state is not None
+            and entry._matrix.inherited_state is inherited_state
+            and not inherited_state.has_written_entry
+        )
+
     def _check_stored_state(self, group: Group, weight: TableWeight) -> None:
         self._check_not_superseded(weight)
         for name in self.state_names if weight.replica.has_changes() else ():
             weight.replica.check_rows(self._make_views(group, weight)[name]._matrix)
-        if self._empty_step_counts[weight] not in (None, int(self.state[weight]["step"])):
+        has_assigned_step = self._empty_step_counts[weight] not in (None, int(self.state[weight]["step"]))
+        if has_assigned_step and not self._has_untouched_entries(weight):
             self._adopt_stored_state(weight)  # The step count was loaded in place.
         if not self._continues_state and self._would_use_foreign_state(group, weight):
             raise make_foreign_state_error(weight.table, self.kind)
@@ -354,6 +368,8 @@ class _StatefulOptimizer(TableOptimizer):
             for view, entry in copies:
                 if not view.is_alias_of(entry):
                     self._claim_state(view._matrix.weight)
+                elif COPIES_LOADED_STATE and entry._matrix in old_matrices:
+                    view._matrix.weight.detach_view(entry._matrix.replacement)
             for _group, weight in list_weights(self):
                 self._superseded_weights.discard(weight)
                 self._record_loaded_step(weight)
@@ -554,8 +570,16 @@ class SparseAdam(_StatefulOptimizer):
                     matrix.replacement.set()
         super()._record_step(weight, ids)
         state[_COUNTED_STEP] = _convert_count(max(state["step"], state.get(_COUNTED_STEP, 0)))
+        for count in self._earlier_counts[weight].values():
+            with torch.inference_mode():  # It may be an inference tensor.
+                count.clamp_(min=state["step"])
         if len(ids):
             self._last_counts[weight] = int(ids[0]), state["step"]
+
+    @cached_property
+    def _earlier_counts(self) -> dict[TableWeight, weakref.WeakValueDictionary[int, torch.Tensor]]:
+        """_COUNTED_STEP of its own state dicts that it has loaded, whose _ROW_STEP follows training."""
+        return defaultdict(weakref.WeakValueDictionary)
 
     @cached_property
     def _overwritten_types(self) -> dict[TableWeight, set[type]]:
@@ -631,6 +655,10 @@ class SparseAdam(_StatefulOptimizer):
     def _list_copies(
         self, group: Group, weight: TableWeight, state: Group
     ) -> list[tuple[TableView, torch.Tensor]]:
+        row_steps, count = state.get(_ROW_STEP), state.get(_COUNTED_STEP)
+        is_own_view = isinstance(row_steps, TableView) and row_steps._matrix in self._exported_matrices
+        if is_own_view and isinstance(count, torch.Tensor):
+            self._earlier_counts[weight][id(count)] = count
         has_counts = _ROW_STEP in state and state.get("step", 0) >= float(state.get(_COUNTED_STEP, 0))
         if "exp_avg" in state and not has_counts:  # _record_loaded_step resets the counts.
             state = state | {_ROW_STEP: TableView(StepCountMatrix(weight), weight.device)}

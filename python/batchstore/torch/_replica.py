@@ -11,6 +11,7 @@ import weakref
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from datetime import timedelta
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -40,12 +41,20 @@ class _RowChange(NamedTuple):
     total_checksum: int = 0  # Of all rows that the rank wrote before join_group.
 
 
+def _find_own_timeout(group: Any) -> timedelta | None:
+    """Returns None for the default group, and for a backend without options."""
+    if group is distributed.group.WORLD or not group._device_types:
+        return None
+    options = getattr(group._get_backend(group._device_types[0]), "options", None)
+    return getattr(options, "_timeout", None)
+
+
 class _ChangeLog:
     def __init__(self, group: Any) -> None:
         self.replicas: weakref.WeakSet[Replica] = weakref.WeakSet()
         self._group, self._process_id = weakref.ref(group), os.getpid()
         self._next_index, self._is_closed = 1, False
-        self.write_barrier = WriteBarrier(group, self._find_store())
+        self.write_barrier = WriteBarrier(group, self._find_store(), _find_own_timeout(group))
 
     def _find_store(self) -> Any:
         """Returns None after the group's destruction, and in a forked child, which shares the socket."""

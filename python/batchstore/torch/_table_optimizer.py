@@ -249,6 +249,7 @@ class TableOptimizer(torch.optim.Optimizer):
                 if weight.deferred_zero_grad:
                     weight.deferred_zero_grad.begin_step(weight)
                 if weight in sparse_gradients:
+                    weight.ownership.check_writer(weight.table.name)
                     self._check_stored_state(group, weight)
         except Exception:
             if devices:  # The other ranks raise in the first group's collective.

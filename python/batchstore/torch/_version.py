@@ -13,6 +13,9 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 HAS_EXTENSION_API: bool = torch.__version__ >= "2.4"
 """Custom operators, and hooks on optimizers and on accumulated gradients."""
 
+COPIES_LOADED_STATE: bool = torch.__version__ < "2"
+"""Optimizer.load_state_dict makes a deepcopy, so the loaded dict does not follow training."""
+
 _HAS_DATA_ACCESS_ERRORS = hasattr(torch._C, "_set_storage_data_ptr_access_error_msg")
 _libraries: list[Any] = []  # The destruction of a library removes its kernels.
 
@@ -42,6 +45,11 @@ def find_function_call(module_name: str, name: str) -> dict[str, Any] | None:
 def is_in_torch_save() -> bool:
     """Tells a checkpoint from other uses of pickle, such as the arguments of a worker process."""
     return find_function_call("torch.serialization", "save") is not None
+
+
+def is_in_safetensors_save() -> bool:
+    """Its load_model also asks for the address of each entry."""
+    return any(find_function_call("safetensors.torch", name) is not None for name in ("save", "save_file"))
 
 
 def get_storage(tensor: torch.Tensor) -> Any:

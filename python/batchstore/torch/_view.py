@@ -11,7 +11,12 @@ from batchstore.errors import UnsupportedOperationError
 from batchstore.torch._matrix import ReinterpretedMatrix, StateMatrix, TableMatrix, find_changed_rows
 from batchstore.torch._raw_copy import RawCopy
 from batchstore.torch._replica import fetch_changes
-from batchstore.torch._version import count_ranks, find_method_call, forbid_data_access
+from batchstore.torch._version import (
+    count_ranks,
+    find_method_call,
+    forbid_data_access,
+    is_in_safetensors_save,
+)
 
 _OVERWRITING_OPERATORS = ("copy_", "fill_", "zero_")  # Their results do not depend on the old elements.
 
@@ -192,12 +197,15 @@ class TableView(torch.Tensor):
         if is_operand:
             self._matrix.weight.collective_counts.record_view_read(self._matrix.part_name)
         ids = self._get_id_range()
-        rows, replica = self._matrix.read_rows(ids.start, len(ids)), self._matrix.weight.replica
+        rows = self._matrix.read_rows(ids.start, len(ids))
         if is_operand:
             self._matrix.check_not_inherited(ids.start, rows)
-            fetch_changes([replica])
-            replica.check_rows(self._matrix)
+            self._check_replica()
         return rows
+
+    def _check_replica(self) -> None:
+        fetch_changes([replica := self._matrix.weight.replica])
+        replica.check_rows(self._matrix)
 
     def _select_elements(self, rows: torch.Tensor) -> torch.Tensor:
         return rows.as_strided(self.shape, self.stride(), self.storage_offset() % self._matrix.shape[1])
@@ -218,6 +226,8 @@ class TableView(torch.Tensor):
                 copy.refresh_rows()
                 self._matrix.weight.raw_copies.check_unmodified()
                 copy.is_verified = False
+        if self._matrix.weight.replica.log and is_in_safetensors_save():
+            self._check_replica()
         return self._select_elements(self._buffer[0])
 
     @classmethod
@@ -257,6 +267,9 @@ class TableView(torch.Tensor):
                 f"each rank would apply {func} to the one table {table.name!r}; "
                 "compute the new rows on a clone, and store them with copy_ after a barrier"
             )
+        for view in written_views:
+            if view._matrix.inherited_state:
+                view._matrix.inherited_state.has_written_entry = True
         if name == "copy_" and written_views and first._is_whole():
             return first._overwrite_rows(args[1])
         return cls._run_on_copies(func, args, kwargs, written_views)

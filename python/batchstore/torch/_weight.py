@@ -19,6 +19,7 @@ from batchstore.errors import UnsupportedOperationError
 from batchstore.table import Table
 from batchstore.torch._collectives import CollectiveCounts
 from batchstore.torch._dense_optimizer import DeferredZeroGrad, leave_dense_optimizer
+from batchstore.torch._fork import ForkOwnership
 from batchstore.torch._gradient import RowGradient, make_sparse_rows
 from batchstore.torch._matrix import TableMatrix
 from batchstore.torch._raw_copy import RawCopies
@@ -73,6 +74,8 @@ class TableWeight(torch.nn.Parameter):
         self.parallel_model: weakref.ref[Any] | None = None  # The newest DistributedDataParallel around it.
         self.collective_counts = CollectiveCounts()
         self.replica = Replica(table.creation_id)
+        self.ownership = ForkOwnership()
+        self.broadcast_names: set[str] | None = None  # The ignored names of the last state broadcast.
         self.replacement = threading.Event()  # That of new views. See TableMatrix.
         self._pending_replacements: list[threading.Event] = []
         _weights[id(self)] = self
@@ -142,6 +145,10 @@ class TableWeight(torch.nn.Parameter):
         self.requires_grad = requires_grad
         return self
 
+    def share_memory_(self) -> "TableWeight":
+        self.ownership.is_shared = True
+        return self
+
     @contextlib.contextmanager
     def require_gradient(self) -> Iterator[None]:
         """Lets graph nodes and hooks be attached to a frozen weight, which may be trained later."""
@@ -182,8 +189,12 @@ class TableWeight(torch.nn.Parameter):
 
     def detach_views(self) -> None:
         """A local weight would get new memory, so the existing views are valid only until the next write."""
-        self._pending_replacements.append(self.replacement)
+        self.detach_view(self.replacement)
         self.replacement = threading.Event()
+
+    def detach_view(self, replacement: threading.Event) -> None:
+        """The next step or write of the rows sets `replacement`."""
+        self._pending_replacements.append(replacement)
 
     def invalidate_detached_views(self) -> None:
         replacements, self._pending_replacements = self._pending_replacements, []
@@ -234,6 +245,10 @@ class TableWeight(torch.nn.Parameter):
     def join_group(self, group: Any) -> None:
         """From now on, the ranks of `group` train this weight as replicas of one model."""
         self.collective_counts.is_synchronous = True
+        self.reset_replica(group)
+
+    def reset_replica(self, group: Any) -> None:
+        """All ranks of `group` call it where they would adopt the rows of rank 0."""
         previous, self.replica = self.replica, Replica(self.table.creation_id)
         self.replica.join_group(group, previous)
 
@@ -267,7 +282,7 @@ class TableWeight(torch.nn.Parameter):
 def _rebuild_weight(was_trainable: bool, *arguments: Any) -> TableWeight:
     weight = TableWeight(*arguments)
     weight._was_trainable = was_trainable
-    return weight
+    return weight.share_memory_()
 
 
 # multiprocessing shares a local weight's memory with the other process, which a handle matches.
@@ -297,6 +312,7 @@ def open_weight(table: Table, save_rows: bool | None, requires_grad: bool) -> Ta
     if requires_grad and _find_trainable_weight(table) is not None:
         gc.collect()  # An unreachable model must not pass on its gradient, hooks, dtype or device.
         if (weight := _find_trainable_weight(table)) is not None:
+            weight.ownership.claim_weight()
             return weight
     shape, dtype = (table.row_count, table.dim), get_torch_dtype(table.dtype)
     return TableWeight(table, save_rows, shape, dtype, torch.device("cpu"), requires_grad)

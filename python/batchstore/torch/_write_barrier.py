@@ -9,6 +9,7 @@ import warnings
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from datetime import timedelta
 from typing import Any, NamedTuple
 
 import torch
@@ -32,9 +33,9 @@ class RankWrite(NamedTuple):
     description: str  # Of the target, for errors.
 
 
-def wait_until(is_ready: Callable[[], bool], store: Any, obstacle: str) -> None:
-    """Like a collective, it fails after the process group's timeout, which `store` has too."""
-    start_time, timeout_seconds, has_warned = time.monotonic(), store.timeout.total_seconds(), False
+def wait_until(is_ready: Callable[[], bool], timeout: timedelta, obstacle: str) -> None:
+    """Like a collective, it fails after the process group's `timeout`."""
+    start_time, timeout_seconds, has_warned = time.monotonic(), timeout.total_seconds(), False
     while not is_ready():
         elapsed_seconds = time.monotonic() - start_time
         if elapsed_seconds > timeout_seconds:
@@ -60,7 +61,9 @@ class WriteBarrier:
     write. The targets of paired writes may differ: torch.distributed.checkpoint orders them per rank.
     """
 
-    def __init__(self, group: Any, store: Any) -> None:
+    def __init__(self, group: Any, store: Any, timeout: timedelta | None = None) -> None:
+        """The default `timeout` is that of `store`, which is the default group's."""
+        self._timeout = timeout
         self._rank, self._rank_count = group.rank(), group.size()
         self.join_count = self._step_count = 0
         self._write_count = 0  # Since the last join or step.
@@ -116,7 +119,11 @@ class WriteBarrier:
 
         store.set(keys[self._rank], json.dumps([write.target, write.checksum]))
         try:
-            wait_until(have_all_arrived, store, f"only some ranks write {write.description}. {_WRITE_RULE}")
+            wait_until(
+                have_all_arrived,
+                self._timeout or store.timeout,
+                f"only some ranks write {write.description}. {_WRITE_RULE}",
+            )
         except UnsupportedOperationError:
             store.delete_key(keys[self._rank])  # A late rank must not write alone.
             raise

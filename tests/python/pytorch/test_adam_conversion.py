@@ -24,7 +24,7 @@ def read_state(table):
 @pytest.mark.parametrize("save_rows", [False, None])
 def test_training_continues_after_the_conversion(old_table, save_rows):
     module = Embedding(old_table, freeze=False, save_rows=save_rows)
-    optimizer = SparseAdam(module, lr=1)
+    optimizer = SparseAdam(module, lr=1, continue_state=save_rows is None)
     optimizer.state[module.weight]["step"] = 1
     module(torch.tensor([1])).sum().backward()
     with pytest.raises(UnsupportedOperationError, match="no step counts"):

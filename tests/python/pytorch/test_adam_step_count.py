@@ -6,6 +6,7 @@ import pytest
 import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Embedding, SparseAdam
+from support.torch_models import Model, compare_with_local_model, requires_torch_2, run_steps
 
 
 def step_row(module, optimizer, row_id=0):
@@ -81,3 +82,29 @@ def test_initial_state_dict_does_not_show_later_steps(create_table):
     for _ in range(2):
         optimizer.load_state_dict(initial)
     assert not table.open_optimizer_state("adam").get(0).any()
+
+
+@requires_torch_2
+def test_adam_takes_the_step_count_of_an_uncopied_state_dict(create_table):
+    def load_twice(model):
+        optimizer = model.make_optimizer("SparseAdam")
+        run_steps(model, optimizer)
+        optimizer.load_state_dict(saved := optimizer.state_dict())
+        run_steps(model, optimizer)
+        optimizer.load_state_dict(copy.deepcopy(saved))
+        return run_steps(model, optimizer)
+
+    compare_with_local_model(create_table(), load_twice)
+
+
+@pytest.mark.skipif(torch.__version__ >= "2", reason="later releases keep the loaded tensors")
+@pytest.mark.parametrize("optimizer_name", ["Adagrad", "SparseAdam"])
+def test_state_dict_that_torch_would_have_copied_does_not_follow_training(create_table, optimizer_name):
+    model = Model(Embedding(create_table(), freeze=False))
+    run_steps(model, optimizer := model.make_optimizer(optimizer_name))
+    optimizer.load_state_dict(saved := optimizer.state_dict())
+    optimizer.load_state_dict(saved)
+    run_steps(model, optimizer)
+    with pytest.raises(UnsupportedOperationError, match="outdated"):
+        optimizer.load_state_dict(saved)
+    optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))

@@ -1,11 +1,12 @@
 """Ranks share a table, so a rank raises where its local replica would differ from it."""
 
+import contextlib
 import copy
 
 import pytest
 import torch
 from batchstore import UnsupportedOperationError
-from batchstore.torch import Embedding, SparseAdam
+from batchstore.torch import Embedding, SparseAdam, SparseSGD
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch.distributed import barrier
 from torch.nn.parallel import DistributedDataParallel
@@ -97,3 +98,69 @@ def check_loads_after_a_restart(rank, table):
 )
 def test_rank_does_not_use_what_only_another_has_loaded(create_table, tmp_path, check_loads):
     run_ranks(tmp_path, check_loads, create_table())
+
+
+def evaluate_after_different_loads(rank, table, output_file):
+    """Lightning calls _sync_module_states in validate, test and predict."""
+    from torch.distributed.utils import _sync_module_states
+
+    model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    for loading_rank in (0, 1):
+        if rank == loading_rank:
+            model[0].load_state_dict({"weight": torch.full((100, 4), 7.0 + rank)})
+        torch.distributed.barrier()
+    with contextlib.suppress(UnsupportedOperationError):
+        _sync_module_states(model, torch.distributed.group.WORLD, 2**20, 0, set())
+        if rank == 0:
+            torch.save(model[0](ALL_IDS).detach(), output_file)
+
+
+def test_a_state_broadcast_yields_the_rows_of_the_first_rank(create_table, tmp_path):
+    output_file = tmp_path / "output.pt"
+    run_ranks(tmp_path, evaluate_after_different_loads, create_table(), output_file)
+    assert not output_file.exists() or (torch.load(output_file) == 7).all()
+
+
+def save_after_a_load_on_the_other_rank(rank, table, output_file):
+    from safetensors.torch import save_file
+
+    module = Embedding(table, freeze=False)
+    torch.nn.parallel.DistributedDataParallel(module)
+    torch.distributed.barrier()
+    if rank == 1:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    torch.distributed.barrier()
+    if rank == 0:
+        with contextlib.suppress(UnsupportedOperationError):
+            save_file(module.state_dict(), output_file)
+
+
+def test_safetensors_does_not_save_the_rows_of_another_rank(create_table, tmp_path):
+    load_file = pytest.importorskip("safetensors.torch").load_file
+    run_ranks(tmp_path, save_after_a_load_on_the_other_rank, create_table(), path := tmp_path / "rows")
+    assert not (path.exists() and load_file(path)["weight"].any())
+
+
+def evaluate_between_training_runs(rank, table):
+    """Follows Lightning's validate, fit and test, on two tied modules."""
+    from torch.distributed.utils import _sync_module_states
+
+    model = torch.nn.Sequential(Embedding(table, freeze=False))
+    model[0].tied = Embedding(table, freeze=False)
+    for value in (1.0, 5.0):
+        torch.distributed.barrier()
+        if rank == 0 or value == 5:
+            model[0].tied.load_state_dict({"weight": torch.full((100, 4), value)})
+        for _ in range(2):
+            _sync_module_states(model, torch.distributed.group.WORLD, 2**20, 0, set())
+            assert model(ALL_IDS).eq(value).all()
+        wrapper = torch.nn.parallel.DistributedDataParallel(model)
+        model.zero_grad()
+        wrapper(ALL_IDS).sum().backward()
+        SparseSGD(model, lr=1).step()
+        assert model(ALL_IDS).eq(value - 1).all()
+        del wrapper
+
+
+def test_state_broadcast_accepts_equal_loads_and_one_on_the_first_rank(create_table, tmp_path):
+    run_ranks(tmp_path, evaluate_between_training_runs, create_table())

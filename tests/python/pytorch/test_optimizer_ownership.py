@@ -121,3 +121,33 @@ def test_step_can_be_reset_through_entries_from_before_a_drop(table):
         return run_steps(model, optimizer)
 
     compare_with_local_model(table, train_model)
+
+
+def test_assigned_step_does_not_adopt_the_stored_state(create_table):
+    module = Embedding(table := create_table(), freeze=False)
+    module(ALL_IDS).sum().backward()
+    Adagrad(module, lr=1).step()
+    optimizer = Adagrad(module, lr=1)
+    optimizer.state[module.weight]["step"] += 5
+    with pytest.raises(UnsupportedOperationError, match="state of another optimizer"):
+        optimizer.step()
+    assert table.get(ALL_IDS).eq(-1).all()
+
+
+@pytest.mark.parametrize("method", ["chunks", "alias", "assignment"])
+def test_step_and_unchanged_sums_that_are_loaded_in_place_resume_the_state(create_table, method):
+    module = Embedding(table := create_table(), freeze=False)
+    module(ALL_IDS).sum().backward()
+    (first := Adagrad(module, lr=1)).step()
+    saved, optimizer = first.state[module.weight], Adagrad(module, lr=1)
+    state = optimizer.state[module.weight]
+    if method == "chunks":
+        for chunk in state["sum"].split(50):
+            chunk.copy_(torch.ones(50, 4))
+    elif method == "alias":
+        state["sum"].copy_(saved["sum"])
+    else:
+        state["sum"] = saved["sum"]
+    state["step"] = 1
+    optimizer.step()
+    torch.testing.assert_close(table.get(ALL_IDS), torch.full((100, 4), -1 - 0.5**0.5))

@@ -51,6 +51,20 @@ def check_load_on_one_rank(rank, table):
     assert torch.equal(table.get(ALL_IDS), rows)
 
 
+def check_timeout_of_a_second_group(rank, table):
+    """Rank 1 loads after the default group's timeout has expired for rank 0."""
+    group = distributed.new_group(timeout=datetime.timedelta(seconds=300))
+    model = DistributedDataParallel(module := Embedding(table, freeze=False), process_group=group)
+    step_all_rows(model, SparseSGD(module))
+    distributed.barrier()
+    set_store_timeout(0.1 if rank == 0 else 300)
+    delay_second_rank(rank, lambda: False)
+    if rank == 1:
+        time.sleep(1)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+
+
 def check_different_loads(rank, table):
     module = Embedding(table, freeze=False)
     step_all_rows(module, _optimizer := SparseSGD(module, lr=1, process_group=distributed.group.WORLD))
@@ -151,6 +165,33 @@ def check_second_rooted_collective(rank, table, directory):
 
 def test_load_after_a_gather_on_a_second_group_waits_for_all_ranks(create_table, tmp_path):
     run_ranks(tmp_path, check_second_rooted_collective, create_table(), tmp_path, rank_count=3)
+
+
+def check_load_after_a_restart(rank, table, directory):
+    """Both runs use one store, as under torchrun. In the second, rank 1 has not started its load."""
+    store = distributed.FileStore(str(directory / "persistent"))
+    for run_index in range(2):
+        distributed.barrier()
+        distributed.destroy_process_group()
+        distributed.init_process_group("gloo", store=store, rank=rank, world_size=2)
+        module = Embedding(table, freeze=False)
+        module(ALL_IDS)
+        distributed.broadcast(torch.ones(1), 0)
+        if run_index == 0:
+            module.load_state_dict({"weight": torch.ones(100, 4)})
+            distributed.barrier()
+            # Gloo could otherwise connect to the address of the first run.
+            assert distributed.distributed_c10d._get_default_store().delete_key(f"cpu//0/{rank}")
+        elif rank == 0:
+            set_store_timeout(1)
+            with pytest.raises(UnsupportedOperationError, match="no barriers"):
+                module.load_state_dict({"weight": torch.zeros(100, 4)})
+        del module
+    assert table.get(ALL_IDS).all()
+
+
+def test_load_after_a_restart_waits_for_the_other_rank(create_table, tmp_path):
+    run_ranks(tmp_path, check_load_after_a_restart, create_table(), tmp_path)
 
 
 def check_load_after_a_monitored_barrier(rank, table):
@@ -282,6 +323,7 @@ def check_state_broadcast(rank, table):
     "check_rank",
     [
         check_load_on_one_rank,
+        check_timeout_of_a_second_group,
         check_different_loads,
         check_loads_in_different_orders,
         check_load_before_a_second_wrapper,

@@ -1,7 +1,6 @@
 """The decisions of one rank's WriteBarrier, with the keys of the other ranks set by the test."""
 
 import datetime
-import itertools
 import time
 from unittest import mock
 
@@ -31,22 +30,3 @@ def test_rank_does_not_write_after_another_has_timed_out():
         pytest.raises(UnsupportedOperationError, match="only some ranks"),
     ):
         barriers[1].wait_for_ranks(store, RankWrite("rows", 1, "the rows"), lambda: True)
-
-
-@requires_torch_2
-@pytest.mark.xfail(strict=True, raises=UnsupportedOperationError, reason="it uses the timeout of the store")
-def test_wait_has_the_timeout_of_its_own_group():
-    store = torch.distributed.HashStore()
-    store.set_timeout(datetime.timedelta(seconds=0.1))  # That of the default group.
-    group = mock.Mock(rank=lambda: 0, size=lambda: 2)
-    group._get_backend().options._timeout = datetime.timedelta(seconds=300)
-    barrier = WriteBarrier(group, store)
-
-    def announce_second_rank(_):
-        if next(poll_counts):
-            store.set(barrier._list_keys(store, "write0/0")[1], '["rows", 1]')
-        sleep(0.2)
-
-    poll_counts, sleep = itertools.count(), time.sleep
-    with mock.patch.object(time, "sleep", announce_second_rank):
-        barrier.wait_for_ranks(store, RankWrite("rows", 1, "the rows"), lambda: True)
