@@ -23,7 +23,14 @@ class SymbolLoader {
     }
     const Bytes cached = replica_.get_store().find_cached_symbol(stripe.table, stripe.stripe, kMode);
     if (!cached.empty()) return on_symbol(table, cached);
-    reader_.read_symbol(stripe, kMode, std::move(on_symbol));
+    reader_.read_symbol(
+        stripe, kMode,
+        [this, stripe, on_symbol = std::move(on_symbol)](const TableEntry* entry, Bytes stored) mutable {
+          if (entry == nullptr || !context_.state.has_unfinished_restore(stripe.table))
+            return on_symbol(entry, stored);
+          // A restore has begun during the read, and may have rolled back `stored`.
+          snapshots_.load_symbol(*entry, stripe.stripe, kMode, std::move(on_symbol));
+        });
   }
 
  private:

@@ -52,6 +52,14 @@ void FaultInjector::stall_disk() {
   if (server.get_process() != nullptr) server.get_disk().stall_jobs(duration);
 }
 
+void FaultInjector::delay_disk_reads() {
+  ServerNode& server = cluster_.servers[draw_server(faulty_servers_)];
+  DiskBehavior& behavior = server.get_disk().get_behavior();
+  behavior.read_job_delay = random_.draw_log_duration(100ms, 3s);
+  schedule_undo(fmt::format("delay reads of {} by {} ms", server.get_name(), behavior.read_job_delay / 1ms),
+                [&behavior] { behavior.read_job_delay = {}; });
+}
+
 void FaultInjector::fail_disk_operations() {
   ServerNode& server = cluster_.servers[draw_server(damaged_servers_)];
   DiskBehavior& behavior = server.get_disk().get_behavior();

@@ -68,7 +68,7 @@ void FaultInjector::choose_faults() {
                 {&Self::crash_node, &Self::crash_node, &Self::crash_servers, &Self::cut_node_power,
                  &Self::cut_node_power, &Self::pause_node, &Self::shut_down_node, &Self::drain_server,
                  &Self::isolate_node, &Self::delay_node, &Self::reset_connections, &Self::fill_disk,
-                 &Self::stall_disk});
+                 &Self::stall_disk, &Self::delay_disk_reads});
   permit_faults(!damaged_servers_.empty(),
                 {&Self::fail_disk_operations, &Self::corrupt_symbols, &Self::wipe_disk, &Self::archive_disk,
                  &Self::lose_symbol_writes});

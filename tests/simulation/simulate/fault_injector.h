@@ -78,6 +78,7 @@ class FaultInjector {
   void fill_disk();
   void fill_all_disks();
   void stall_disk();
+  void delay_disk_reads();
   void fail_disk_operations();
   void fail_reads_of_all_disks();
   void corrupt_symbols();
