@@ -216,6 +216,16 @@ absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_
   return absl::OkStatus();
 }
 
+// Returns the first number in the file name, and the part of the name before it.
+PathComponent get_file_name_start(const ParsedShard& shard) {
+  PathComponent start = shard.components.front();
+  for (const auto& [text, number] : shard.components) {
+    if (const size_t offset = text.rfind('/'); offset != std::string_view::npos)
+      start = {text.substr(offset + 1), number};
+  }
+  return start;
+}
+
 // Also compares directories whose names have no number.
 absl::Status check_directory_grid(ShardRun shards) {
   const auto get_directory = [](const ParsedShard& shard) {
@@ -226,7 +236,13 @@ absl::Status check_directory_grid(ShardRun shards) {
     return std::ranges::any_of(name, absl::ascii_isdigit) &&
            name == std::string_view(second.path).substr(get_directory(second).size());
   };
-  return check_grid(split_into_runs(shards, get_directory), has_same_name);
+  const auto has_same_start = [&](const ParsedShard& first, const ParsedShard& second) {
+    const PathComponent start = get_file_name_start(first);
+    const PathComponent other_start = get_file_name_start(second);
+    return has_same_name(first, second) ||
+           (start.number == 0 && other_start.number == 0 && start.text == other_start.text);
+  };
+  return check_grid(split_into_runs(shards, get_directory), has_same_start);
 }
 
 // The paths of `shards` are equal before the component `depth`. `is_one_shard` is set if that part of the

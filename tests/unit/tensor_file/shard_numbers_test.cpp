@@ -131,6 +131,12 @@ TEST(ShardNumbers, AcceptsHashesOfOneForm) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
+// Expected to fail: the counter cannot be told from the first digit of a hash.
+TEST(ShardNumbers, FindsAGapInACounterThatIsJoinedToAHash) {
+  const absl::Status status = check_paths({"part_099674ce2", "part_199674ce2", "part_34543263f"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 // Replaces each # with a hexadecimal digit, and each ? with a character of a Kubernetes pod's suffix.
 std::string make_random_name(std::string name, std::mt19937& generator) {
   for (char& character : name) {
@@ -163,6 +169,23 @@ TEST(ShardNumbers, FindsEachGapAmongRandomNames) {
   }
   // Of 4,000 complete lists. One part of a UUID can be a decimal number in all shards.
   EXPECT_LT(refusal_count, 20);
+}
+
+TEST(ShardNumbers, FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter) {
+  for (const uint32_t seed : std::views::iota(0U, 50U)) {
+    std::mt19937 generator(seed);
+    for (const char* pattern : {"rank{0}/part-{1}-{2}", "rank{0}/part-{1}-{3}", "{4}/part-{1}-{2}"}) {
+      std::vector<std::string> paths(6);
+      for (size_t index = 0; index < paths.size(); ++index) {
+        paths[index] = fmt::format(fmt::runtime(pattern), index / 3, index % 3,
+                                   make_random_name("########-####-4###-a###-############", generator),
+                                   1'700'000'000 + 37 * index, index < 3 ? "east" : "west");
+      }
+      EXPECT_EQ(check_paths(paths), absl::OkStatus());
+      paths.erase(paths.begin() + 2);
+      EXPECT_FALSE(check_paths(paths).ok()) << testing::PrintToString(paths);
+    }
+  }
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# An import missed a directory's last shard if the names ended in a UUID or a time
+
+**Found by** an independent tester (a model), who tried to break the [earlier fixes](bug-missing-shards.md).
+
+**Symptom.** `east/part-{0,1}-UUID.npy west/part-{0,1,2}-UUID.npy` was imported, so row 8 had the values of row 12. Likewise with timestamps.
+
+**Cause.** Two directories were compared only if their first files had equal names.
+
+**Fix.** They are also compared if both names have the same text before a first number of 0.
+
+**Test.** `ShardNumbers.FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter` had 104 failures without the fix.
+
+**Open.** A counter that is joined to a hexadecimal hash, as in `part_099674ce2 part_34543263f`, is ignored with it. These are also valid names of a complete list that has only
+hashes, so no rule on names can accept that list and refuse this one. `ShardNumbers.FindsAGapInACounterThatIsJoinedToAHash` is expected to fail.
