@@ -149,8 +149,12 @@ void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& in
     // The failures may have been detected before the installed view evicted the member.
     const bool has_failed =
         member.is_active() && member == group_.view.members[position] && input.failed.contains(position);
+    // `leaving` omits failed members, and `has_failed` those that `view` demotes. A full one would fail
+    // writes.
+    const bool must_leave =
+        leaving.contains(position) || (input.failed & input.full_outliers).contains(position);
     if (evicted.contains(position) ||
-        (member.state == MemberState::kCatchingUp && (has_failed || leaving.contains(position)))) {
+        (member.state == MemberState::kCatchingUp && (has_failed || must_leave))) {
       member.state = MemberState::kOut;
     } else if (has_failed) {
       BATCHSTORE_PROBE("membership.marked_unreachable");

@@ -311,5 +311,20 @@ TEST_F(FullDisk, OfOneServerFailsNoWrite) {
   EXPECT_EQ(get_probe_count("server.stopped_by_disk_failure"), 0);
 }
 
+TEST_F(FullDisk, OfAWipedServerFailsNoWriteIfItShutsDownBeforeItsDemotion) {
+  ServerNode& server = cluster_->servers[get_plain_server(kRow)];
+  server.crash();
+  server.get_disk().wipe();
+  server.get_disk().get_behavior().capacity_bytes = 900U << 10U;
+  server.start();
+  run_for(40ms);
+  server.begin_shutdown();
+  std::vector<PendingCall> writes;
+  for (int count = 0; count < 100; ++count, run_for(5ms))
+    writes.push_back(start_write(WriteKind::kAdd, {kRow}));
+  for (const PendingCall& write : writes) ASSERT_EQ(wait_for_call(write), ErrorCode::kOk);
+  server.get_disk().get_behavior() = {};
+}
+
 }  // namespace
 }  // namespace batchstore::simulation
