@@ -16,4 +16,4 @@ is gone, and that test now keeps the disks full until a server reports it.
 
 **Cost.** If such a disk is really full, the error or the eviction comes up to 4 s later.
 
-**Test.** `tests/faults/test_shared_disk.py`.
+**Tests.** `tests/faults/test_shared_disk.py`, and the deterministic `SharedDisk.*`, whose first test fails without the remembered burst.
