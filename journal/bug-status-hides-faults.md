@@ -23,5 +23,7 @@ Now every coordinator must fail on all of them (`ClusterStatusTest.EtcdIsDownOnl
 **A wrong budget.** An independent tester (a model) saw `read_budget` 0 during an upgrade, because a server of 0.5.0 omits that field. `status` now ignores such servers
 (`ClusterStatusTest.TheReadBudgetIgnoresServersThatReportNone`).
 
-**Open: unreadable rows.** An independent tester (a model) corrupted one row on all its holders, and `status` exited with 0. Servers report only how many repairs are pending, which is the same if each lacks
-another, repairable symbol. A fix needs them to report the stripes whose decode lacks symbols, and was not attempted. `test_status_fails_while_a_row_is_corrupt_on_all_holders` is expected to fail.
+**Unreadable rows.** An independent tester (a model) corrupted one row on all its holders, and `status` exited with 0. Servers reported only how many repairs were pending, which is the same if each lacks
+another, repairable symbol. Each now also lists its first 32 pending stripes, and `status` fails if the readable servers cannot decode a row of one without the listed symbols. The lists of servers that are
+catching up do not count, since those are not readable anyway. A backlog of repairable stripes can hide a later one until it has been repaired, and servers of 0.5.0 list none.
+The tests are `test_status_fails_while_a_row_is_corrupt_on_all_holders` and `ClusterStatusTest.MissingSymbolsFailItOnlyIfARowIsUndecodable`.

@@ -24,18 +24,24 @@ inline uint32_t get_current_batch_size(const LayoutParameters& parameters, size_
   return parameters.batch_size - std::min(parameters.batch_size, down_count);
 }
 
-inline bool can_decode_every_row(const Layout& layout, const PositionSet& readable) {
+inline bool can_decode_stripe(const Layout& layout, Pattern pattern, const PositionSet& readable) {
   const LayoutParameters& parameters = layout.get_parameters();
   PositionSet down;
   for (size_t position = 0; position < parameters.position_count; ++position) {
     if (!readable.contains(position)) down.insert(position);
   }
+  for (Slot slot = 0; slot < parameters.slot_count && down.size() >= parameters.distance; ++slot) {
+    if (!layout.find_recovery_set({pattern, layout.get_plain_position(pattern, slot)}, down)) return false;
+  }
+  return true;
+}
+
+inline bool can_decode_every_row(const Layout& layout, const PositionSet& readable) {
+  const LayoutParameters& parameters = layout.get_parameters();
   // In a code, the rows of any one pattern determine every symbol.
   const uint32_t pattern_count = parameters.is_replicated ? parameters.pattern_count : 1;
-  for (Pattern pattern = 0; pattern < pattern_count && down.size() >= parameters.distance; ++pattern) {
-    for (Slot slot = 0; slot < parameters.slot_count; ++slot) {
-      if (!layout.find_recovery_set({pattern, layout.get_plain_position(pattern, slot)}, down)) return false;
-    }
+  for (Pattern pattern = 0; pattern < pattern_count; ++pattern) {
+    if (!can_decode_stripe(layout, pattern, readable)) return false;
   }
   return true;
 }

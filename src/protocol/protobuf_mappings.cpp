@@ -57,13 +57,15 @@ BATCHSTORE_DEFINE_PROTOBUF(DrainReply, code)
 
 BATCHSTORE_DEFINE_PROTOBUF(LatencyHistogram, counts, total_nanoseconds)
 
+BATCHSTORE_DEFINE_PROTOBUF(MissingSymbol, table_name, stripe, pattern)
+
 BATCHSTORE_DEFINE_PROTOBUF(ServerStatus, epoch, is_serving, symbols_served, maintenance_tokens, busy_replies,
                            queued_reads, writes_committed, deltas_prepared, retained_delta_bytes,
                            symbol_count, disk_capacity_bytes, disk_writable_bytes, disk_state,
                            corrupt_symbols, symbols_repaired, symbols_scrubbed, pending_repairs,
                            unscanned_buckets, read_latency, write_latency, deltas_fetched, read_budget,
                            hot_copy_bytes, failed_copy_loads, failed_copy_reads, server_count,
-                           assignment_hash)
+                           assignment_hash, missing_symbols)
 
 BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_reads, accepts_writes, view,
                            readable, slow, unstable_commits, backlog_rounds, plan_requests,

@@ -29,6 +29,14 @@ struct StatusRequest {
   BATCHSTORE_FIELDS()
 };
 
+// A symbol whose repair is pending.
+struct MissingSymbol {
+  std::string table_name;
+  StripeId stripe = 0;
+  Pattern pattern = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(MissingSymbol);
+
 struct ServerStatus {
   static constexpr MessageType kType = MessageType::kServerStatus;
   Epoch epoch = 0;
@@ -58,6 +66,9 @@ struct ServerStatus {
   uint64_t failed_copy_reads = 0;
   uint32_t server_count = 0;     // In its configuration.
   uint64_t assignment_hash = 0;  // See hash_group_assignment.
+  // The first ones by table id and stripe, so that the servers that lack a stripe's symbols list the same
+  // one.
+  std::vector<MissingSymbol> missing_symbols;
 };
 BATCHSTORE_DECLARE_PROTOBUF(ServerStatus);
 

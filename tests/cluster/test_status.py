@@ -100,9 +100,6 @@ def test_up_fails_but_keeps_a_cluster_that_only_serves_reads(start_cluster):
     assert_table_equals(cluster.cluster_file, rows)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="servers report how many symbols they lack, but not which"
-)
 def test_status_fails_while_a_row_is_corrupt_on_all_holders(start_cluster):
     cluster = start_cluster(3)
     rows = import_random_table(cluster.cluster_file)
@@ -112,4 +109,6 @@ def test_status_fails_while_a_row_is_corrupt_on_all_holders(start_cluster):
     cluster.run_command("up", "--timeout", 10)
     with batchstore.connect(cluster.cluster_file, timeout=3) as client, pytest.raises(batchstore.Error):
         client.open_table("items").get([7])
-    assert not cluster.get_status()["serving"]
+    status = cluster.get_status()
+    assert not status["serving"]
+    assert 'cannot decode some rows of "items"' in status["error"]

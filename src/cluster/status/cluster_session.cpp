@@ -38,8 +38,7 @@ absl::StatusOr<std::unique_ptr<ClusterSession>> ClusterSession::open_for_nodes(
 }
 
 ClusterStatus ClusterSession::query_status() {
-  ClusterStatus status =
-      derive_cluster_status(config_, get_parameters(), client_->query_status(list_nodes(config_)));
+  ClusterStatus status = derive_cluster_status(config_, *layout_, client_->query_status(list_nodes(config_)));
   const bool has_etcd_key = access(config_.etcd.key_file.c_str(), R_OK) == 0;
   for (NodeStatus& node : status.nodes) {
     node.pid = supervisor_->find_pid(node.node);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "common/errors.h"
 #include "config/cluster_layout.h"
 #include "protocol/write_backlog.h"
@@ -92,6 +94,25 @@ void summarize_groups(const LayoutParameters& parameters, const Limits& limits, 
   }
 }
 
+std::optional<std::string> find_unreadable_table(const Layout& layout, const ClusterStatus& status,
+                                                 const GroupStatus& group) {
+  const PositionSet& readable = group.leader_status.readable;
+  std::map<std::tuple<std::string, StripeId, Pattern>, PositionSet> missing_positions;
+  for (Position position = 0; position < group.members.size(); ++position) {
+    const ServerStatus* server = status.nodes[group.members[position]].get_server_status();
+    if (server == nullptr || !readable.contains(position)) continue;
+    for (const MissingSymbol& symbol : server->missing_symbols) {
+      if (symbol.pattern < layout.get_parameters().pattern_count)
+        missing_positions[{symbol.table_name, symbol.stripe, symbol.pattern}].insert(position);
+    }
+  }
+  for (const auto& [key, positions] : missing_positions) {
+    const auto& [table_name, stripe, pattern] = key;
+    if (!can_decode_stripe(layout, pattern, readable - positions)) return table_name;
+  }
+  return std::nullopt;
+}
+
 void summarize_metadata(ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     const CoordinatorStatus* reply = node.get_coordinator_status();
@@ -131,8 +152,9 @@ const NodeStatus& ClusterStatus::get_node(const Node& node) const {
   return *std::ranges::find(nodes, node.config, [](const NodeStatus& status) { return status.node.config; });
 }
 
-ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& layout,
                                     std::vector<NodeReply> replies) {
+  const LayoutParameters& parameters = layout.get_parameters();
   ClusterStatus status;
   status.groups.resize(config.group_count);
   for (const Node& node : list_nodes(config))
@@ -147,6 +169,8 @@ ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutPar
         reply != nullptr && group.leader && reply->topology_hash != group.leader_status.topology_hash;
   }
   summarize_groups(parameters, config.limits, status);
+  for (GroupStatus& group : status.groups)
+    group.unreadable_table = find_unreadable_table(layout, status, group);
   summarize_metadata(status);
   return status;
 }
@@ -252,6 +276,11 @@ absl::Status check_cluster_serving(const ClusterStatus& status) {
           fmt::format("cluster.toml is outdated: it has {} of the cluster's {} servers, so the state of any "
                       "added group is unknown",
                       server_count, status.groups[group].leader_status.server_count));
+    }
+    if (const std::optional<std::string>& table = status.groups[group].unreadable_table) {
+      return absl::UnavailableError(fmt::format(
+          R"(group {} cannot decode some rows of "{}", because too many of their symbols are corrupt or lost)",
+          group, *table));
     }
     if (status.groups[group].accepts_all_writes()) continue;
     if (const auto& tables = status.groups[group].leader_status.paused_tables; !tables.empty()) {

@@ -48,6 +48,9 @@ struct GroupStatus {
   uint32_t current_batch_size = 0;  // t minus the positions not in sync or slow; 0 while reads are refused.
   GroupTolerance tolerance;
   std::string metadata_error;  // Why no standby leads, if the cause is etcd's content.
+  // A table with a row that the readable servers cannot decode without the symbols that they report as
+  // missing.
+  std::optional<std::string> unreadable_table;
 
   bool is_serving() const { return leader_status.can_commit_every_row(); }
   bool accepts_all_writes() const { return leader_status.accepts_all_writes(); }
@@ -62,7 +65,7 @@ struct ClusterStatus {
 };
 
 // `replies` follows the order of list_nodes.
-ClusterStatus derive_cluster_status(const ClusterConfig& config, const LayoutParameters& parameters,
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& layout,
                                     std::vector<NodeReply> replies);
 
 // Fails if a coordinator has more servers than `config`, or a later address revision.

@@ -52,7 +52,7 @@ Json convert_group(GroupId id, const GroupStatus& group) {
   Json json = {{"group", id},
                {"leader", group.leader ? Json(group.leader->get_name()) : Json()},
                {"epoch", leader.view.epoch},
-               {"accepts_reads", leader.accepts_reads},
+               {"accepts_reads", leader.accepts_reads && !group.unreadable_table},
                {"accepts_writes", group.accepts_all_writes()},
                {"paused_tables", leader.paused_tables},
                {"in_sync", group.in_sync_count},

@@ -33,6 +33,7 @@ std::string format_table(const Table& rows) {
 std::string format_optional(const auto& value) { return value ? fmt::to_string(*value) : "-"; }
 
 const char* describe_service(const GroupStatus& group) {
+  if (group.unreadable_table) return "unavailable";
   if (group.accepts_all_writes()) return "read-write";
   return group.leader_status.accepts_reads ? "read-only" : "unavailable";
 }

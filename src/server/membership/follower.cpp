@@ -345,6 +345,7 @@ ServerStatus Follower::get_status() const {
   status.disk_writable_bytes = space.writable_bytes;
   status.disk_state = replica_.get_disk_state();
   status.pending_repairs = repairs_.count_pending_repairs();
+  status.missing_symbols = repairer_.list_missing_symbols();
   status.unscanned_buckets = catch_up_.count_unscanned_buckets();
   return status;
 }

@@ -26,6 +26,21 @@ void Repairer::request_lost_symbols() {
   }
 }
 
+std::vector<MissingSymbol> Repairer::list_missing_symbols() const {
+  constexpr size_t kMaxSymbolCount = 32;
+  std::vector<MissingSymbol> symbols;
+  for (const auto& [id, table] : context_.state.get_tables().get_entries()) {
+    if (!is_published(table.spec.state)) continue;
+    for (std::optional<StripeId> stripe = repairs_.find_pending_stripe(id, 0);
+         stripe && *stripe < table.placement.get_stripe_count();
+         stripe = repairs_.find_pending_stripe(id, *stripe + 1)) {
+      symbols.push_back({table.spec.name, *stripe, table.placement.get_pattern(*stripe)});
+      if (symbols.size() == kMaxSymbolCount) return symbols;
+    }
+  }
+  return symbols;
+}
+
 void Repairer::start_batches() {
   if (!context_.session.is_following() || context_.get_time() < resume_time_) return;
   for (size_t idle_count = 0; idle_count < repairs_.get_table_count() && batches_.size() < kMaxBatchCount;) {
@@ -39,10 +54,18 @@ void Repairer::start_batches() {
                                    store.get_buffered_bytes() == 0;
     const bool is_full = space.needs_pause() && space.writable_bytes == 0;
     if (space.needs_pause() && !(is_full ? may_use_full_disk : repairs_.has_prioritized_repairs())) return;
+    // `space` does not count the symbols that the running batches will install.
+    if (count_pending_bytes() > space.burst_bytes && !repairs_.has_prioritized_repairs()) return;
     const TableId table = repairs_.select_next_table();
     const bool may_start = !is_full || context_.state.has_unfinished_restore(table);
     idle_count = may_start && start_batch(table) ? 0 : idle_count + 1;
   }
+}
+
+uint64_t Repairer::count_pending_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Batch& batch : batches_) byte_count += batch.remaining.size() * batch.symbol_bytes;
+  return byte_count;
 }
 
 bool Repairer::start_batch(TableId table_id) {
@@ -60,6 +83,7 @@ bool Repairer::start_batch(TableId table_id) {
   const std::vector<StripeId> stripes = repairs_.activate_stripes(table_id, kBatchStripeCount);
   if (stripes.empty()) return false;
   const auto batch = batches_.insert(batches_.end(), Batch{.table = table_id,
+                                                           .symbol_bytes = table->symbol_bytes,
                                                            .stripes = stripes,
                                                            .remaining = {stripes.begin(), stripes.end()},
                                                            .unpreserved_count = stripes.size()});

@@ -24,6 +24,8 @@ class Repairer {
   CommitIndex get_newest_read_index() const { return newest_read_index_; }
   // Queues the symbols that the store has marked as lost. Call after each new catalog.
   void request_lost_symbols();
+  // Returns ServerStatus::missing_symbols.
+  std::vector<MissingSymbol> list_missing_symbols() const;
   // Starts decodes as far as the window allows.
   void start_batches();
   // Call before a new session, or a change of a table. A decode that spans sessions could miss a commit.
@@ -35,6 +37,7 @@ class Repairer {
  private:
   struct Batch {
     TableId table = 0;
+    size_t symbol_bytes = 0;
     std::vector<StripeId> stripes;  // Active in the queue.
     absl::btree_set<StripeId> remaining;
     size_t unpreserved_count = 0;
@@ -45,6 +48,7 @@ class Repairer {
   };
   using BatchIterator = std::list<Batch>::iterator;
 
+  uint64_t count_pending_bytes() const;
   // Returns whether it started one.
   bool start_batch(TableId table_id);
   void start_decode(BatchIterator batch);

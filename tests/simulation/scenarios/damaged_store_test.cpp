@@ -200,6 +200,33 @@ TEST_F(GrowingReplacement, KeepsItsLogSpaceWhileNewRowsAreWrittenDuringTheCheck)
   server.get_disk().get_behavior() = {};
 }
 
+// The parameter is the free space in KiB, which is less than a second store needs.
+class RebuildOnALowDisk : public SnapshotScenario, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(FreeSpace, RebuildOnALowDisk, testing::Values(1500, 1800, 2100));
+
+TEST_P(RebuildOnALowDisk, LeavesSpaceForTheSymbolsOfItsRunningBatches) {
+  start_cluster({});
+  create_source({.row_count = 2400, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  create_snapshot("checkpoint");
+  ASSERT_EQ(put_value({0, 1, 2}, 2), ErrorCode::kOk);
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);
+  ServerNode& server = cluster_->servers[0];
+  SimulatedDisk& disk = server.get_disk();
+  edit_disk(server, [](auto& entries) { entries.erase("log-0"); });
+  disk.get_behavior().capacity_bytes = disk.get_allocated_bytes() + (GetParam() << 10U);
+  intercept_frames(MessageType::kPlanRequestBatch, FrameAction::kReset,
+                   server.get_name());  // Stops the repairs.
+  server.start();
+  run_for(1s);
+  restore_snapshot("checkpoint");
+  cluster_->set_frame_hook(nullptr);
+  EXPECT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+  EXPECT_EQ(get_probe_count("storage.job_awaits_space"), 0);
+  disk.get_behavior() = {};
+}
+
 // The parameter says whether the symbol is a snapshot's.
 class LastCopyInDamagedStore : public SnapshotScenario, public testing::WithParamInterface<bool> {};
 

@@ -28,7 +28,7 @@ class ClusterStatusTest : public testing::Test {
     std::vector<NodeReply> replies(servers.begin(), servers.end());
     for (const ServerId id : down_servers) replies[id] = failure;
     replies.insert(replies.end(), {leader, standby});
-    return derive_cluster_status(config, make_cluster_layout(config).value()->get_parameters(), replies);
+    return derive_cluster_status(config, *make_cluster_layout(config).value(), replies);
   }
 
   ClusterConfig config;
@@ -51,6 +51,22 @@ TEST_F(ClusterStatusTest, AServerIsInSyncOnlyIfItAndTheLeaderAgree) {
   EXPECT_EQ(status.nodes[5].state, NodeState::kInSync);
   EXPECT_EQ(status.nodes[15].state, NodeState::kSpare);
   EXPECT_EQ(status.groups[0].current_batch_size, 3);
+}
+
+TEST_F(ClusterStatusTest, MissingSymbolsFailItOnlyIfARowIsUndecodable) {
+  const PositionSet holders = make_cluster_layout(config).value()->get_holders(0, 0);
+  for (const Position position : holders) servers[position].missing_symbols = {{"items", position, 0}};
+  EXPECT_EQ(check_cluster_serving(derive_status()), absl::OkStatus());
+
+  const Position first_holder = *holders.begin();
+  for (const Position position : holders) servers[position].missing_symbols = {{"items", 7, 0}};
+  servers[first_holder].missing_symbols = {{"users", 7, 0}};
+  EXPECT_EQ(check_cluster_serving(derive_status()), absl::OkStatus());
+
+  leader.view.members[first_holder].state = MemberState::kCatchingUp;
+  leader.readable.erase(first_holder);
+  EXPECT_EQ(derive_status().groups[0].unreadable_table, "items");
+  EXPECT_TRUE(absl::IsUnavailable(check_cluster_serving(derive_status())));
 }
 
 TEST_F(ClusterStatusTest, TheReadBudgetIgnoresServersThatReportNone) {
