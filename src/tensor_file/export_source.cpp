@@ -16,7 +16,7 @@ Result<std::vector<SourceTable>> ExportSource::open_tables() {
   const auto entry =
       std::ranges::find(catalog_, table.parent_id != 0 ? table.parent_id : table.id, &TableSpec::id);
   if (entry == catalog_.end()) return dropped;
-  status = client::check_no_queued_error(*client_, table, "nothing was exported");
+  status = client::check_no_queued_error(*client_, *entry, "nothing was exported");
   if (!status.ok()) return status;
   const Result<TableSpec> root = acquire_snapshot(*entry);
   status = root.ok() ? read_catalog() : root.get_status();

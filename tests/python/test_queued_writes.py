@@ -127,6 +127,17 @@ def test_export_is_refused_while_an_error_is_unreported(client, create_table, tm
     table.export(path, written_only=True, snapshot=snapshot)
 
 
+def test_export_of_a_state_is_refused_while_the_error_of_a_step_is_unreported(client, create_table, tmp_path):
+    table, path = create_table(unwritten_rows="error"), tmp_path / "state.safetensors"
+    state = table.open_optimizer_state("adagrad")
+    client.enqueue_writes([Gradient(table, [0], ONES, OptimizerStep(kind="adagrad", learning_rate=1), state)])
+    with pytest.raises(batchstore.UnwrittenRowError, match="nothing was exported"):
+        state.export(path, written_only=True)
+    with pytest.raises(batchstore.UnwrittenRowError, match="queued writes failed"):
+        client.flush()
+    state.export(path, written_only=True)
+
+
 def test_a_state_drop_and_a_rename_wait_for_the_queued_writes():
     ids, ones = np.arange(600), np.ones((600, 1))  # At this read budget, their write takes seconds.
     with (
