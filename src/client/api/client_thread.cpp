@@ -24,6 +24,16 @@ thread_local ClientThread* running_client = nullptr;  // Null except on an I/O t
 
 thread_local bool has_begun_exit = false;
 std::atomic<pid_t> exiting_process = 0;  // Set by an exit inside a callback. A forked child inherits it.
+// Without queued writes, an exit waits for nothing, and so has no reason to skip callbacks.
+std::atomic<bool> has_queued_write = false;
+
+// How long an exit lets a callback of a stopping client run before that counts as blocked.
+constexpr Duration kExitCallbackTimeout = std::chrono::seconds(1);
+
+// exit() destroys the calling thread's thread_local objects before any static object.
+struct ExitHook {
+  ~ExitHook() { ClientThread::begin_exit(); }
+};
 
 bool is_process_exiting() {
   const pid_t process = exiting_process;
@@ -54,6 +64,10 @@ bool is_client_thread() { return running_client != nullptr; }
 
 bool is_exiting_thread() { return has_begun_exit; }
 
+void suspend_main_thread_at_exit() {
+  while (is_process_exiting() && gettid() == getpid()) pause();
+}
+
 void merge_status(Status& total, Status status) {
   if (total.ok() || status.code == ErrorCode::kOutcomeUnknown) total = std::move(status);
 }
@@ -81,11 +95,13 @@ std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> 
 bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_count(); }
 
 void ClientThread::run_loop() {
+  thread_local const ExitHook exit_hook;
   running_client = this;
   engine_->loop->run();
   const std::scoped_lock lock(mutex_);
   engine_.reset();
   running_client = nullptr;
+  loop_end_.notify_all();
 }
 
 Operation ClientThread::submit_operation(OperationRequest request) {
@@ -93,6 +109,7 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   auto operation = std::make_shared<Operation::State>();
   operation->thread = shared_from_this();
   operation->is_submitted_at_exit = has_begun_exit;
+  if (request.is_queued_write) has_queued_write = true;
   const Duration now = engine_->loop->get_time();
   for (CallPart& part : request.parts) {
     part.origin.call_time = now - CallTimeScope::get_elapsed_time();
@@ -264,13 +281,13 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   }
   operation->status = std::move(status);
   if (exit_status_) return end_operation_at_exit(*operation);
-  const bool is_abandoned =
-      operation->request.on_complete && !operation->is_submitted_at_exit && is_process_exiting();
+  const bool is_abandoned = operation->request.on_complete && !operation->request.has_internal_callback &&
+                            !operation->is_submitted_at_exit && is_process_exiting();
   completing_operations_.push_back(operation);
   if (is_abandoned) {
     abandoned_operations_.push_back(operation);
   } else if (operation->request.on_complete) {
-    std::exchange(operation->request.on_complete, nullptr)(operation->status);
+    run_callback(*operation);
   }
   completing_operations_.pop_back();
   {
@@ -280,6 +297,16 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   }
   operation->completion.notify_all();
   if (operation->request.is_queued_write) release_dependents(*operation);
+}
+
+void ClientThread::run_callback(Operation::State& operation) {
+  std::unique_lock lock(mutex_);
+  ++running_callback_count_;
+  lock.unlock();
+  std::exchange(operation.request.on_complete, nullptr)(operation.status);
+  lock.lock();
+  --running_callback_count_;
+  loop_end_.wait(lock, [this] { return !is_suspended_; });
 }
 
 void ClientThread::end_operation_at_exit(Operation::State& operation) {
@@ -332,18 +359,25 @@ void ClientThread::stop() {
       engine_->loop->stop();
     });
   }
-  // At an exit, the thread may be blocked in a callback, on a mutex that the exiting thread holds.
-  if (is_current_thread() || has_begun_exit) {
+  if (is_current_thread() || (has_begun_exit && suspend_if_blocked())) {
     thread_.detach();
   } else {
     thread_.join();
   }
 }
 
+bool ClientThread::suspend_if_blocked() {
+  std::unique_lock lock(mutex_);
+  while (!is_suspended_ &&
+         !loop_end_.wait_for(lock, kExitCallbackTimeout, [this] { return engine_ == nullptr; }))
+    is_suspended_ = running_callback_count_ > 0;
+  return is_suspended_;
+}
+
 void ClientThread::begin_exit() {
   if (running_client == nullptr || !running_client->is_in_this_process()) return;
   has_begun_exit = true;
-  exiting_process = getpid();
+  if (has_queued_write) exiting_process = getpid();
   std::ignore = running_client->finish_queued_writes();
 }
 

@@ -41,7 +41,8 @@ struct OperationRequest {
   CallParts parts;
   Duration timeout{};
   std::function<void(const Status&)> on_complete;
-  bool is_queued_write = false;  // Later operations on its rows start after it has completed.
+  bool is_queued_write = false;        // Later operations on its rows start after it has completed.
+  bool has_internal_callback = false;  // on_complete runs no code of the application.
 };
 
 // Keeps the first error, except that an unknown outcome replaces any other.
@@ -52,6 +53,9 @@ Operation fail_operation(Status status, const std::function<void(const Status&)>
 
 // Returns whether this is a client's thread on which ClientThread::begin_exit has run.
 bool is_exiting_thread();
+// Blocks the main thread for good during an exit inside a callback, since main() could end it with another
+// status.
+void suspend_main_thread_at_exit();
 // Returns whether this is the I/O thread of any client.
 bool is_client_thread();
 
@@ -70,8 +74,9 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // work until the queued writes have ended, or are past their deadlines, and returns their error. From now
   // on no callback runs and no wait ends, since the application has decided to exit and may hold its mutexes.
   Status finish_queued_writes();
-  // For an exit handler. Does nothing unless it runs inside a callback. Then it finishes that client's queued
-  // writes, and the other clients abandon the callbacks of all calls that this thread does not submit later.
+  // Does nothing unless an exit inside a callback runs it. Then it finishes that client's queued writes. If
+  // the process has queued a write, the other clients abandon the application's callbacks of all calls that
+  // this thread does not submit later.
   static void begin_exit();
 
   ClientStatistics get_statistics() const;
@@ -108,6 +113,11 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // operation.
   OperationPointer register_cancellation_wait(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
+  void run_callback(Operation::State& operation);
+  // Waits for the end of the loop, unless a callback is blocked, as on a mutex that the exiting thread holds.
+  // Then returns true, and the thread never continues after that callback, because the calls' buffers may be
+  // destroyed.
+  bool suspend_if_blocked();
   void end_operation_at_exit(Operation::State& operation);
   void release_dependents(const Operation::State& write);
 
@@ -123,7 +133,10 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   OperationPointer awaited_cancellation_;  // Guarded by a mutex that all clients share.
 
   mutable std::mutex mutex_;
+  std::condition_variable loop_end_;
   bool is_stopping_ = false;
+  bool is_suspended_ = false;
+  uint32_t running_callback_count_ = 0;
   ClientStatistics statistics_;  // As of the last completed call.
 };
 

@@ -23,7 +23,6 @@ std::vector<std::shared_ptr<WriteQueue>> list_drainable_queues() {
 
 // Runs before the destructors of the application's earlier statics, which the callbacks may use.
 void wait_for_all_queues() {
-  ClientThread::begin_exit();
   for (const auto& queue : list_drainable_queues()) std::ignore = queue->wait_at_exit();
 }
 

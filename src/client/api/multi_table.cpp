@@ -42,9 +42,13 @@ Result<Operation> enqueue_copies(const Client::State& client, std::span<const Ta
     parts.push_back(client::make_write_part(write));
   }
   return client.write_queue.enqueue_writes(
-      {std::move(parts), timeout, [copies, on_complete = options.on_complete](const Status& status) {
-         if (on_complete) on_complete(status);
-       }});
+      {.parts = std::move(parts),
+       .timeout = timeout,
+       .on_complete =
+           [copies, on_complete = options.on_complete](const Status& status) {
+             if (on_complete) on_complete(status);
+           },
+       .has_internal_callback = !options.on_complete});
 }
 
 }  // namespace

@@ -119,6 +119,7 @@ bool WriteQueue::wait_for_all_writes() const {
 Status WriteQueue::flush() {
   if (Status status = check_calling_thread(); !status.ok()) return status;
   wait_for_writes(0, kMaxTimeout);
+  suspend_main_thread_at_exit();
   const std::scoped_lock lock(mutex_);
   return collect_results();
 }
@@ -136,6 +137,7 @@ Status WriteQueue::find_error(TableId table) const {
 void WriteQueue::drain() {
   if (!check_calling_thread().ok()) return;
   if (!wait_for_all_writes()) report_unreceived_error(make_blocked_client_status());
+  suspend_main_thread_at_exit();
   const std::scoped_lock lock(mutex_);  // An exit on another thread waits for the report.
   report_unreceived_error(collect_results());
 }

@@ -28,6 +28,13 @@ Result<Operation> enqueue_add(const Client& client, const Table& table, CallOpti
 
 [[noreturn]] void exit_process(int status) { std::exit(status); }  // NOLINT(concurrency-mt-unsafe)
 
+// Calls exit(3) inside a callback of the client of `table`. Never returns.
+void exit_in_callback(const Table& table) {
+  std::array<float, 2> rows{};
+  std::ignore = table.get(kIds, std::as_writable_bytes(std::span(rows)),
+                          {.on_complete = [](const Status&) { exit_process(3); }});
+}
+
 class ClientExit : public testing::Test {
  protected:
   static void SetUpTestSuite() {
@@ -178,6 +185,117 @@ TEST_F(ClientExit, InsideACallbackReportsTheWritesOfABlockedClient) {
                                  {.on_complete = [](const Status&) { exit_process(0); }});
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(1), "a blocked on_complete");
+}
+
+TEST_F(ClientExit, InsideACallbackCancelsTheCallsOfAStaticClientBeforeItsBuffersAreDestroyed) {
+  const auto run_program = [] {
+    alarm(100);
+    static std::optional<Operation> put;
+    // Runs after the destructor of `uploader`, like that of an earlier static buffer.
+    std::ignore = std::atexit([] {
+      if (!put->wait_for(0s) && put->wait_for(1s)) std::_Exit(4);
+    });
+    static const Table uploader = *connect_client().create_table("static_buffers", {2, 1});
+    const Client client = connect_client();
+    const Table table = *client.open_table("static_buffers");
+    std::ignore = enqueue_add(client, table)->wait();
+    std::promise<void> callback_start;
+    const auto delay_thread = [&](const Status&) {
+      callback_start.set_value();
+      std::this_thread::sleep_for(200ms);
+    };
+    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)), {.on_complete = delay_thread});
+    callback_start.get_future().wait();
+    put = uploader.put_async(kIds, std::as_bytes(std::span(kOnes)));
+    exit_in_callback(table);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, InsideACallbackKeepsABlockedClientFromResumingAfterItsDestruction) {
+  const auto run_program = [] {
+    alarm(100);
+    static std::promise<void> release;
+    std::ignore = std::atexit([] {
+      release.set_value();
+      std::this_thread::sleep_for(300ms);
+    });
+    static const Table uploader = *connect_client().create_table("resumed_client", {2, 1});
+    std::promise<void> callback_start;
+    const auto block_thread = [&](const Status&) {
+      callback_start.set_value();
+      release.get_future().wait();
+    };
+    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)), {.on_complete = block_thread});
+    callback_start.get_future().wait();
+    uploader.put_async(kIds, std::as_bytes(std::span(kOnes)),
+                       {.on_complete = [](const Status&) { std::_Exit(4); }});
+    exit_in_callback(*connect_client().open_table("resumed_client"));
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatQueuesWrites) {
+  const auto run_program = [] {
+    alarm(100);
+    static const Client writer = connect_client();
+    static const Table table = *writer.create_table("joined_thread", {2, 1});
+    static const std::jthread trainer([](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) std::ignore = enqueue_add(writer, table);
+      std::ignore = writer.flush();
+    });
+    while (read_add_count("joined_thread") == 0) std::this_thread::yield();
+    exit_in_callback(*connect_client().open_table("joined_thread"));
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInAFlushOfWritesWithoutCallbacks) {
+  const auto run_program = [] {
+    alarm(100);
+    std::ignore = std::atexit([] { std::this_thread::sleep_for(300ms); });
+    const Client writer = connect_client();
+    const Table table = *writer.create_table("main_flush", {2, 1});
+    const Table read_table = *connect_client().open_table("main_flush");
+    std::promise<void> submission;
+    const auto exit_after_submission = [&](const Status&) {
+      submission.get_future().wait();
+      exit_process(3);
+    };
+    std::array<float, 2> rows{};
+    const Operation lookup = read_table.get_async(kIds, std::as_writable_bytes(std::span(rows)),
+                                                  {.on_complete = exit_after_submission});
+    std::promise<void> callback_start;
+    const auto cancel_lookup = [&](const Status&) {
+      callback_start.set_value();
+      lookup.cancel();  // Returns only after the exit has begun.
+    };
+    table.put_async({}, {}, {.on_complete = cancel_lookup});
+    callback_start.get_future().wait();
+    std::ignore = enqueue_add(writer, table);
+    submission.set_value();
+    std::ignore = writer.flush();
+    std::_Exit(5);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+// Expected to fail: the exit skips the callback, so the thread's wait never ends.
+TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatAwaitsCallbacks) {
+  const auto run_program = [] {
+    alarm(100);
+    static const Client writer = connect_client();
+    static const Table table = *writer.create_table("awaited_callback", {2, 1});
+    std::ignore = enqueue_add(writer, table)->wait();
+    static const std::jthread trainer([](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) std::this_thread::sleep_for(1ms);
+      alarm(2);
+      std::ignore = enqueue_add(writer, table, {.on_complete = [](const Status&) {}})->wait();
+    });
+    exit_in_callback(*connect_client().open_table("awaited_callback"));
+  };
+  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
 }
 
 // Expected to fail: the exit waits for the blocked client until the timeout of its write, which is 120 s.
