@@ -11,6 +11,9 @@ has that revision, but not the view's, adopts the view's budget and revision. It
 
 **Rejected.** A new key in `cluster.toml`, which 0.5.0 would refuse. Keeping the standby from leading, which turns the leader's failure into an outage.
 
+**After a rollback.** A tester (a model) suspected that a move under 0.5.0 could pass for a change of the budget. By reading, it cannot: 0.5.0 stores no address revision in the view, so
+a standby adopts only a revision from before that move, and the next leader of this release records the move.
+
 **Cost.** Three fields in the view, and one etcd read per takeover timeout by a standby that hears no majority. A standby of 0.5.0 that missed the command cannot lead until `cluster deploy`.
 
 **Tests.** `test_a_standby_that_missed_the_change_keeps_the_new_budget` and the scenario `AddressChange.ARunningStandbyAdoptsALaterReadBudget`.

@@ -239,8 +239,14 @@ void Standby::read_stable_index(StoredValue<GroupView> stored) {
 // Read after the view and before the swap, the catalog is at least as new as in any earlier epoch.
 void Standby::read_catalog(StoredValue<GroupView> stored) {
   std::vector<std::pair<CatalogVersion, ServerId>> versions;
+  const bool is_running = has_heard_leader(stored.value);
   for (const ServerId server : context_.links.get_servers()) {
-    if (!has_diverged(server, stored.value))
+    // A server that gets no views can have the catalog of a discarded history, although its lineage matches.
+    const auto gets_views = [&](const Member& member) {
+      return member.server == server && member.state != MemberState::kOut;
+    };
+    if (!has_diverged(server, stored.value) &&
+        (!is_running || std::ranges::any_of(stored.value.members, gets_views)))
       versions.emplace_back(context_.links.get_link(server).probe_reply.catalog_version, server);
   }
   context_.catalog.refresh_catalog([this, versions, stored = std::move(stored)](absl::Status result) mutable {
@@ -255,6 +261,14 @@ void Standby::read_catalog(StoredValue<GroupView> stored) {
 
 bool Standby::has_diverged(ServerId server, const GroupView& view) const {
   return have_diverged(context_.links.get_link(server).lineage, view.get_lineage());
+}
+
+// The other servers get no views, so they could have heard a leader of any history.
+bool Standby::has_heard_leader(const GroupView& view) const {
+  return std::ranges::any_of(view.members, [&](const Member& member) {
+    return member.state != MemberState::kOut && !has_diverged(member.server, view) &&
+           context_.links.get_link(member.server).probe_reply.leader_stamp.term != 0;
+  });
 }
 
 absl::Status Standby::check_view(const GroupView& view, const ServerEpochs& epochs) const {
@@ -298,6 +312,7 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
   std::vector<std::string> old_names;
   size_t other_count = 0;
   size_t emptied_count = 0;
+  size_t unfenced_old_count = 0;  // Old copies whose servers have heard no leader since their start.
   PositionSet current;
   bool may_be_cold_copy = false;
   for (Position position = 0; position < view.members.size(); ++position) {
@@ -306,6 +321,7 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
     const LeaderProbeReply& reply = context_.links.get_link(member.server).probe_reply;
     if (is_old_copy(member, reply.complete_index)) {
       old_names.push_back(context_.environment.config.servers[member.server].name);
+      if (reply.leader_stamp.term == 0) ++unfenced_old_count;
       may_be_cold_copy |=
           get_stamp_epoch(reply.complete_index) >= member.rebuilt_epoch ||
           has_table_change_since(context_.catalog.get_catalog(), reply.catalog_version.generation);
@@ -317,6 +333,9 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
       if (reply.complete_index != 0) current.insert(position);
     }
   }
+  // A member that has kept running outweighs only a minority of such copies.
+  if (has_heard_leader(view) && (!may_be_cold_copy || unfenced_old_count < context_.get_majority()))
+    return absl::OkStatus();
   bool has_former_member = false;
   for (const ServerId server : context_.links.get_servers()) {
     if (emptied_count == 0 || std::ranges::count(view.members, server, &Member::server) != 0 ||
@@ -325,11 +344,15 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
     has_former_member = true;
     old_names.push_back(context_.environment.config.servers[server].name);
   }
-  const auto has_replied = [&](ServerId server) { return has_recent_reply(server); };
-  if (!may_be_cold_copy && !has_former_member && current.empty() && emptied_count != 0 &&
-      !std::ranges::all_of(context_.links.get_servers(), has_replied)) {
+  const auto is_silent = [&](ServerId server) {
+    return !has_recent_reply(server) && !config_.servers[server].is_removed;
+  };
+  const bool may_hide_cold_copy = (emptied_count != 0 && current.empty()) ||
+                                  (emptied_count >= context_.get_majority() && view.roster_epoch != 0);
+  if (!may_be_cold_copy && !has_former_member && may_hide_cold_copy &&
+      std::ranges::any_of(context_.links.get_servers(), is_silent)) {
     return absl::DataLossError(
-        "the members that answer have lost their data; start or replace the group's other servers");
+        "members that answer have lost their data; start or replace the group's other servers");
   }
   if (!may_be_cold_copy && !has_former_member) other_count += emptied_count;
   const bool is_repairable =
@@ -362,13 +385,8 @@ void Standby::claim_view(StoredValue<GroupView> stored) {
   view.term = ++view.epoch;
   const uint64_t previous_leader_id =
       std::exchange(view.leader_id, context_.environment.runtime.generate_random() | 1U);
-  // The other servers get no views, so they could have heard a leader of any history.
-  const auto has_heard_leader = [&](const Member& member) {
-    return member.state != MemberState::kOut && !has_diverged(member.server, view) &&
-           context_.links.get_link(member.server).probe_reply.leader_stamp.term != 0;
-  };
-  if (std::ranges::none_of(view.members, has_heard_leader)) {
-    if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
+  if (const absl::Status status = check_disks_current(view); !status.ok()) return abandon_campaign(status);
+  if (!has_heard_leader(view)) {
     std::vector<Epoch> server_epochs;
     for (const ServerId server : context_.links.get_servers())
       server_epochs.push_back(context_.links.get_link(server).probe_reply.epoch);

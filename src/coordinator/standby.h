@@ -48,6 +48,8 @@ class Standby {
   void read_stable_index(StoredValue<GroupView> stored);
   void read_catalog(StoredValue<GroupView> stored);
   bool has_diverged(ServerId server, const GroupView& view) const;
+  // Returns whether a member of `view` that is not out has heard a leader since its start.
+  bool has_heard_leader(const GroupView& view) const;
   // `epochs` were reported before `view` was read.
   absl::Status check_view(const GroupView& view, const ServerEpochs& epochs) const;
   absl::Status check_disks_current(const GroupView& view) const;

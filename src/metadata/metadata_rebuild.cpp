@@ -131,6 +131,7 @@ absl::StatusOr<ClusterMetadata> compute_metadata(const ClusterConfig& config,
     view.term = view.epoch += kCounterMargin;
     view.leader_id = 0;
   }
+  BATCHSTORE_RETURN_IF_ERROR(check_catalog_on_members(config, replies, metadata.views, stored.catalog));
   BATCHSTORE_RETURN_IF_ERROR(check_groups_agree(config, replies, stored.catalog, metadata.catalog));
   BATCHSTORE_RETURN_IF_ERROR(
       check_tables_kept(config, parameters, replies, stored.catalog, metadata.catalog));

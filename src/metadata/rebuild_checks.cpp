@@ -7,19 +7,6 @@
 namespace batchstore {
 namespace {
 
-bool has_table(const Catalog& catalog, const TableSpec& table) {
-  const TableSpec* entry = catalog.find_table(table.id);
-  return entry != nullptr && is_same_table(*entry, table);
-}
-
-// The comparison of the tables also covers an `ancestor` that is older than Catalog::recent_changes.
-bool is_descendant(const Catalog& catalog, const Catalog& ancestor) {
-  return catalog.descends_from(ancestor.get_version()) &&
-         std::ranges::all_of(catalog.tables, [&](const TableSpec& table) {
-           return table.id >= ancestor.next_table_id || has_table(ancestor, table);
-         });
-}
-
 bool have_same_history(const MetadataReply& left, const MetadataReply& right) {
   return !have_diverged(left.view.get_lineage(), right.view.get_lineage()) &&
          (is_descendant(left.catalog, right.catalog) || is_descendant(right.catalog, left.catalog));
@@ -53,6 +40,26 @@ absl::Status check_single_history(const ClusterConfig& config, const MetadataRep
         fmt::join(names, " "), node.group, node.name, kDivergenceAdvice);
   }
   return status;
+}
+
+absl::Status check_catalog_on_members(const ClusterConfig& config, const MetadataReplies& replies,
+                                      std::span<const GroupView> views, const Catalog& stored) {
+  uint64_t generation = stored.generation;
+  for (const GroupView& view : views) {
+    for (const Member& member : view.members) {
+      if (member.state != MemberState::kOut && replies[member.server])
+        generation = std::max(generation, replies[member.server]->catalog.generation);
+    }
+  }
+  std::vector<std::string> names;
+  for (ServerId server = 0; server < replies.size(); ++server) {
+    if (replies[server] && replies[server]->catalog.generation > generation)
+      names.push_back(config.servers[server].name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return make_failed_precondition(
+      "these servers are out or spares, but have a later catalog than every member and etcd: {}; {}",
+      fmt::join(names, " "), kDivergenceAdvice);
 }
 
 absl::Status check_groups_agree(const ClusterConfig& config, const MetadataReplies& replies,

@@ -4,6 +4,18 @@
 
 namespace batchstore {
 
+bool has_table(const Catalog& catalog, const TableSpec& table) {
+  const TableSpec* entry = catalog.find_table(table.id);
+  return entry != nullptr && is_same_table(*entry, table);
+}
+
+bool is_descendant(const Catalog& catalog, const Catalog& ancestor) {
+  return catalog.descends_from(ancestor.get_version()) &&
+         std::ranges::all_of(catalog.tables, [&](const TableSpec& table) {
+           return table.id >= ancestor.next_table_id || has_table(ancestor, table);
+         });
+}
+
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
                                                          const std::string& name) {
   const auto existing = std::ranges::find_if(

@@ -75,6 +75,13 @@ struct Catalog {
 };
 BATCHSTORE_DECLARE_PROTOBUF(Catalog);
 
+// Like Catalog::descends_from, but the comparison of the tables also covers an `ancestor` that is older than
+// Catalog::recent_changes.
+bool is_descendant(const Catalog& catalog, const Catalog& ancestor);
+
+// Returns whether `catalog` has `table`, and not another one with its id.
+bool has_table(const Catalog& catalog, const TableSpec& table);
+
 // Returns why the published table `name` cannot be replaced, if it exists and cannot.
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
                                                          const std::string& name);

@@ -19,6 +19,8 @@
 #define REQUIRE_REBUILD 7       /* An old disk may be a cold copy unless its server has been rebuilt without it. */
 #define REQUIRE_SAME_TABLES 8   /* It also may if the tables have changed since. */
 #define RECORD_LATE_REBUILD 9   /* A view also records the rebuild of a server that had been evicted. */
+#define AWAIT_BESIDE_CURRENT 10 /* A majority of emptied disks awaits all servers even beside a current one. */
+#define OUTWEIGH_RUNNING 11     /* A majority of old disks is checked even if a member has kept running. */
 
 #ifndef EPOCH_LIMIT
 #define EPOCH_LIMIT 7
@@ -46,7 +48,7 @@ byte rebuilt_servers; /* Members that have been rebuilt from an empty disk since
 bool has_table_change;
 
 hidden byte server, restored, answering, informed, reverted, with_data, old, emptied, other, current, former;
-hidden byte may_be_cold_copy, is_accepted, is_late_mount;
+hidden byte may_be_cold_copy, is_accepted, is_accepted_if_running, is_late_mount;
 hidden byte is_copy_intact, is_late_mount_accepted;
 
 inline store_view() {
@@ -96,8 +98,12 @@ active [5] proctype member() {
 #define MAY_BE_COLD_COPY(server) \
   (HAS_RULE(REQUIRE_REBUILD) && DISK(server) >= rebuilt_epochs[server] || \
    HAS_RULE(REQUIRE_SAME_TABLES) && DISK(server) < table_epoch)
+#define MAY_HIDE_COPY \
+  (HAS_RULE(AWAIT_ALL_SERVERS) && (HAS_RULE(AWAIT_BESIDE_OLD) || old == 0) && \
+   (emptied != 0 && current == 0 || HAS_RULE(AWAIT_BESIDE_CURRENT) && COUNT_BITS(emptied) >= 2))
 
-/* Sets `is_accepted` to whether the standby takes over, as Standby::check_disks_current decides it. */
+/* Sets `is_accepted` to whether the standby takes over, as Standby::check_disks_current decides it, and
+ * `is_accepted_if_running` to the same if a member has not been restarted. */
 inline check_disks() {
   other = answering & members & ~SERVER_SET(LACKS_COMMITS);
   old = answering & members & ~other & with_data;
@@ -108,19 +114,23 @@ inline check_disks() {
   IF(!HAS_RULE(IGNORE_EMPTIED) || !may_be_cold_copy && former == 0) other = other | emptied END;
   is_accepted = (COUNT_BITS(other) >= 2 ||
                  !may_be_cold_copy && REQUIRE(KEEP_FORMER_MEMBERS, former == 0) && current != 0) &&
-                REQUIRE(AWAIT_ALL_SERVERS, may_be_cold_copy || former != 0 || current != 0 || emptied == 0 ||
-                                           answering == ALL_SERVERS || !HAS_RULE(AWAIT_BESIDE_OLD) && old != 0);
+                (may_be_cold_copy || former != 0 || !MAY_HIDE_COPY || answering == ALL_SERVERS);
+  is_accepted_if_running = is_accepted || !HAS_RULE(OUTWEIGH_RUNNING) || !may_be_cold_copy || COUNT_BITS(old) < 2;
   /* The members that get views have restarted. The others may have kept running, unless they were restored. */
   informed = answering & ~restored & (evicted | ~members);
   IF(!HAS_RULE(IGNORE_VIEWLESS) && informed != 0) is_accepted = true END
 }
 
-/* No rule can protect a copy if the servers that answer show none of it, but have a replica. */
+/* No rule can protect a copy if the servers that answer show none of it, and are as after one lost disk. */
 inline check_properties() {
   is_late_mount = (answering & reverted & with_data) != 0 && !has_table_change &&
                   IS_SUBSET(answering & reverted & with_data, rebuilt_servers) && (answering & members & ~reverted) != 0;
   is_copy_intact = !is_accepted || COUNT_BITS(reverted) < 2 || (restored & with_data) == 0 || is_late_mount ||
-                   (answering & restored & with_data & (reverted | ~members)) == 0 && (answering & with_data) != 0;
+                   (answering & restored & with_data & (reverted | ~members)) == 0 && (answering & with_data) != 0 &&
+                       COUNT_BITS(answering & reverted) < 2;
+  is_copy_intact = is_copy_intact &&
+                   (!is_accepted_if_running || is_late_mount || COUNT_BITS(answering & reverted & with_data) < 2 ||
+                    (answering & members & ~restored) == 0);
   is_late_mount_accepted = is_accepted || !is_late_mount || (answering & reverted & ~with_data) != 0;
   assert(is_copy_intact);
   assert(is_late_mount_accepted)

@@ -131,7 +131,11 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     monitor_.send_probe_reply(connection);
     return true;
   }
-  if (!fence.catalog.descends_from(state.get_tables().get_catalog().get_version())) return false;
+  // A server that was out may have deleted a table in a discarded history. No catch-up restores a snapshot.
+  if (!is_descendant(fence.catalog, state.get_tables().get_catalog())) {
+    monitor_.refuse_catalog(fence.view.term);
+    return false;
+  }
   if (have_diverged(fence.view.get_lineage(), state.get_view().get_lineage())) return false;
   const Position position = *state.find_own_position(fence.view);
   const Member& member = fence.view.members[position];
@@ -186,9 +190,9 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
 }
 
 void Follower::handle_catalog_notice(const CatalogNotice& notice) {
-  const CatalogVersion version = context_.state.get_tables().get_catalog().get_version();
+  const Catalog& catalog = context_.state.get_tables().get_catalog();
   if (context_.get_epoch() == 0 || notice.epoch < context_.get_epoch() ||
-      notice.catalog.generation <= version.generation || !notice.catalog.descends_from(version)) {
+      notice.catalog.generation <= catalog.generation || !is_descendant(notice.catalog, catalog)) {
     return;
   }
   BATCHSTORE_PROBE("server.catalog_adopted_while_out");

@@ -22,6 +22,9 @@ class LeaderMonitor {
   void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min());
   void handle_disconnect(ConnectionId connection);
 
+  // Tells the leader of `term`, whose catalog has diverged from this server's, that the server is not ready.
+  void refuse_catalog(Epoch term);
+
   void announce_shutdown() { is_stopping_ = true; }
   bool is_stopping() const { return is_stopping_; }
 
@@ -36,6 +39,7 @@ class LeaderMonitor {
   absl::btree_set<ConnectionId> standby_connections_;
   absl::btree_set<ConnectionId> answered_connections_;  // Since the view has had `branch_epoch_`.
   Epoch branch_epoch_ = 0;
+  std::optional<Epoch> refused_term_;
   bool is_stopping_ = false;
 };
 

@@ -36,7 +36,7 @@ class RepairQueue {
   std::optional<StripeId> find_pending_stripe(TableId table, StripeId first) const;
   size_t count_pending_repairs() const { return count_repairs(/*includes_stalled=*/true); }
   size_t count_table_repairs(TableId table) const;
-  // Leaves out the stalled tables. Catch-ups and restores wait only for these repairs.
+  // Leaves out the stalled tables. Catch-ups wait only for these repairs.
   size_t count_blocking_repairs() const { return count_repairs(/*includes_stalled=*/false); }
 
   // These rotate through the tables with pending repairs, and through each table's stripes, so that an

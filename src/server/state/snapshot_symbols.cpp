@@ -211,7 +211,7 @@ void SnapshotSymbols::continue_restore() {
     const std::optional<StripeId> next = store.find_next_symbol(restore_.snapshot, next_stripe_);
     if (!next) {
       // Where the snapshot's symbol is lost, the table's is repaired instead.
-      if (restoring_count_ == 0 && repairs_.count_blocking_repairs() == 0) finish_restore_pass();
+      if (restoring_count_ == 0 && repairs_.count_table_repairs(restore_.table) == 0) finish_restore_pass();
       return;
     }
     if (replica_.is_write_buffer_full() || !has_space_to_restore()) return;

@@ -29,7 +29,9 @@ class OldDiskMajority : public Scenario {
     run_for(5s);
     const Epoch epoch = cluster_->get_view(0).epoch;
     std::ranges::for_each(cluster_->coordinators, &Node::crash);
-    std::ranges::for_each(cluster_->servers, &Node::crash);
+    for (ServerId server = 0; server < cluster_->servers.size(); ++server) {
+      if (server != running_server_) cluster_->servers[server].crash();
+    }
     for (const ServerId server : servers) {
       SimulatedDisk& disk = cluster_->servers[server].get_disk();
       disk.restore_snapshot(std::exchange(disks_[server], disk.take_snapshot()));
@@ -52,7 +54,8 @@ class OldDiskMajority : public Scenario {
   }
 
   std::vector<DiskSnapshot> disks_;
-  std::vector<ServerId> early_servers_;  // They restart 3 s before the others.
+  std::optional<ServerId> running_server_;  // It is not restarted.
+  std::vector<ServerId> early_servers_;     // They restart 3 s before the others.
 };
 
 TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookTwoPositions) {
@@ -85,6 +88,38 @@ TEST_F(OldDiskMajority, ColdCopyOnFormerMembersIsRefusedAlthoughOneReplicaIsCurr
   start_group(/*spare_count=*/2);
   for (const ServerId server : {0, 1}) evict_server(server);
   expect_copy_refused({0, 1, 3, 4});
+}
+
+TEST_F(OldDiskMajority, ColdCopyOnFormerMembersIsRefusedIfTheyStartLate) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  early_servers_ = {2, 3, 4};
+  expect_copy_refused({0, 1, 3, 4});
+}
+
+TEST_F(OldDiskMajority, ColdCopyIsRefusedAlthoughOneMemberKeepsRunning) {
+  start_group(/*spare_count=*/0);
+  running_server_ = 2;
+  expect_copy_refused({0, 1});
+}
+
+TEST_F(OldDiskMajority, EmptiedDisksDoNotWaitForARemovedServer) {
+  start_group(/*spare_count=*/1);
+  ClusterConfig config = cluster_->config;
+  config.servers.back().is_removed = true;
+  std::ranges::for_each(cluster_->coordinators, &Node::crash);
+  for (size_t server = 0; server < 3; ++server) {
+    cluster_->servers[server].crash();
+    disks_[server] = cluster_->servers[server].get_disk().take_snapshot();
+    cluster_->servers[server].get_disk().wipe();
+    cluster_->servers[server].start();
+  }
+  for (CoordinatorNode& coordinator : cluster_->coordinators) coordinator.restart_with_config(config);
+  run_for(10s);
+  EXPECT_NE(cluster_->find_leader(0), nullptr);
+  for (CoordinatorNode& coordinator : cluster_->coordinators)
+    coordinator.restart_with_config(cluster_->config);
+  restart_with_exchanged_disks({0, 1, 2});
 }
 
 TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookAllPositions) {
@@ -131,6 +166,15 @@ TEST_F(OldDiskMajority, ColdCopyIsRefusedIfOneOfItsServersHasNotRunSince) {
   evict_server(0);
   write_row(WriteKind::kPut, kRow);
   const bool has_stored_view = restart_with_exchanged_disks({0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_stored_view), "has_stored_view");
+}
+
+// Expected to fail. The two servers that answer are in the state of one lost disk beside a current one.
+TEST_F(OldDiskMajority, ColdCopyIsRefusedIfOnlyAFormerSpareAndACurrentReplicaAnswer) {
+  start_group(/*spare_count=*/2);
+  for (const ServerId server : {0, 1}) evict_server(server);
+  early_servers_ = {2, 3};
+  const bool has_stored_view = restart_with_exchanged_disks({0, 1, 3, 4});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_stored_view), "has_stored_view");
 }
 

@@ -60,6 +60,17 @@ TEST_F(RebuildChecks, RefuseDisksThatLackCommitsOfTheCurrentEpoch) {
   EXPECT_THAT(get_error({}), testing::HasSubstr("with their data: s0 s1 s2"));
 }
 
+TEST_F(RebuildChecks, RefuseACatalogThatOnlyAServerWithoutAPositionHas) {
+  create_table("users");
+  config_.servers.push_back({.name = "spare", .group = 0});
+  replies_.emplace_back(MetadataReply{replies_[0]->view, catalog_});
+  EXPECT_THAT(get_error(copy_), testing::HasSubstr("every member and etcd: spare"));
+  EXPECT_THAT(get_error({}), testing::HasSubstr("every member and etcd: spare"));
+  EXPECT_EQ(get_error(catalog_), "");
+  replies_[3]->catalog = catalog_;
+  EXPECT_EQ(get_error({}), "");
+}
+
 TEST_F(RebuildChecks, KeepATableThatOnlyEtcdHas) {
   create_table("users");
   EXPECT_THAT(get_error(catalog_), testing::HasSubstr("would drop table \"users\""));
