@@ -16,7 +16,14 @@ class NativeHandles:
     def __init__(self, client: _native.Client) -> None:
         self.client = client
         self.tables: weakref.WeakKeyDictionary[Any, _native.Table] = weakref.WeakKeyDictionary()
+        self.queued_writes: dict[_native.Operation, set[int]] = {}  # The observed ids of their tables.
         self._exit_flusher = ExitFlusher(client)
+
+    def record_queued_write(self, operation: _native.Operation, observed_ids: set[int]) -> None:
+        for earlier in list(self.queued_writes):
+            if earlier.is_complete():
+                self.queued_writes.pop(earlier, None)
+        self.queued_writes[operation] = observed_ids
 
     def save_table_infos(self) -> None:
         """Copies each table's name and row count to its Python object, which outlives the native handle."""
@@ -27,6 +34,17 @@ class NativeHandles:
 
 # Outside Connection, so that pickle omits the handles. There is no lock, which fork() could leave held.
 _handles: "weakref.WeakKeyDictionary[Connection, NativeHandles]" = weakref.WeakKeyDictionary()
+
+
+def list_other_queued_writes(client: object, observed_id: int) -> list[_native.Operation]:
+    """Returns those in progress on one table for which the reads of `client` do not wait."""
+    return [
+        operation
+        for reference in _handles.keyrefs()
+        if (connection := reference()) and connection is not client and (handles := _handles.get(connection))
+        for operation, observed_ids in handles.queued_writes.copy().items()
+        if observed_id in observed_ids and not operation.is_complete()
+    ]
 
 
 def _save_all_table_infos() -> None:

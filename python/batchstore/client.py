@@ -122,7 +122,8 @@ class Client(Connection):
         return [TableInfo(*fields) for fields in self._get_handles().client.list_tables()]
 
     def drop_table(self, name: str) -> None:
-        self._get_handles().client.drop_table(check_text("name", name))
+        with report_changes(()):
+            self._get_handles().client.drop_table(check_text("name", name))
 
     def create_snapshots(self, snapshots: NamedSnapshots) -> list[Table]:
         """Table.create_snapshot for several tables of this client: all at one instant, or none."""
@@ -220,7 +221,9 @@ class Client(Connection):
         """
         requests = convert_writes(writes)
         with report_changes((each.observed_id, each.ids) for each in requests):
-            operation = _native.enqueue_writes(self._get_handles().client, requests, convert_timeout(timeout))
+            handles = self._get_handles()
+            operation = _native.enqueue_writes(handles.client, requests, convert_timeout(timeout))
+            handles.record_queued_write(operation, {each.observed_id for each in requests})
             if any(has_other_reader(each.observed_id, self) for each in requests):
                 with contextlib.suppress(Error):  # The queue and the future keep it.
                     operation.wait(None)

@@ -44,6 +44,21 @@ def _identify_run(store: Any) -> int:
     return zlib.crc32(store.get(_GLOO_ADDRESS_KEY)) if store.check([_GLOO_ADDRESS_KEY]) else 0
 
 
+def _announce_write(store: Any, entries: list[dict[str, Any]]) -> list[str]:
+    """Returns the key of each rank's write that pairs with this rank's first one since its last collective.
+
+    Writes are counted from the last collective of all ranks, which that of a subgroup may have followed.
+    """
+    prefix = f"batchstore/writers/{_identify_run(store)}/{_identify_last_collective(entries)}"
+    own_prefix = f"{prefix}/{distributed.get_rank()}"
+    write_count = store.add(f"{own_prefix}/count", 1)
+    store.set(f"{own_prefix}/{write_count}", "1")
+    first_count = int(
+        store.compare_set(f"{own_prefix}/first/{entries[-1]['record_id']}", "", str(write_count))
+    )
+    return [f"{prefix}/{rank}/{first_count}" for rank in range(distributed.get_world_size())]
+
+
 def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) -> None:
     """Precedes a write. `collective_count` is that since this rank's last read, or 0 if it has not read.
 
@@ -57,11 +72,9 @@ def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) 
     store = distributed.distributed_c10d._get_default_store()
     entries = _list_collectives(False)
     are_rooted = [entry["profiling_name"] in _ROOTED_COLLECTIVES for entry in entries]
-    if are_rooted and are_rooted[-1]:
+    if entries:  # Even if its own last collective is a barrier, that of another subgroup may be none.
         try:
-            prefix = f"batchstore/writers/{_identify_run(store)}/{_identify_last_collective(entries)}"
-            keys = [f"{prefix}/{rank}" for rank in range(world.size())]
-            store.set(keys[world.rank()], "1")
+            keys = _announce_write(store, entries)
         except distributed.DistNetworkError:  # The store's rank has exited.
             return
         # monitored_barrier is counted, but not recorded.

@@ -160,6 +160,12 @@ def _find_leaf_ids(output: Any) -> set[int] | None:
     return {id(node.variable) for node in visited if hasattr(node, "variable")}
 
 
+def _claim_weights(model: DistributedDataParallel) -> None:
+    """Of several wrappers of a weight, the one with the last differentiable forward pass averages it."""
+    for weight in model.averaged_weights:
+        weight.parallel_model = weakref.ref(model)
+
+
 def _expect_gradients(model: DistributedDataParallel, output: Any) -> None:
     """Like the reducer, backward passes average until each parameter in use has received a gradient."""
     ids = {id(each) for each in model.averaged_parameters if each.requires_grad}
@@ -173,8 +179,10 @@ def _expect_gradients(model: DistributedDataParallel, output: Any) -> None:
 
 @disable_compilation
 def _record_forward_pass(model: DistributedDataParallel, _: object, output: Any) -> None:
-    if torch.is_grad_enabled() and model.require_backward_grad_sync:  # False within no_sync.
-        _expect_gradients(model, output)
+    if torch.is_grad_enabled():
+        _claim_weights(model)
+        if model.require_backward_grad_sync:  # False within no_sync.
+            _expect_gradients(model, output)
 
 
 class _AveragingHook:
@@ -189,6 +197,7 @@ class _AveragingHook:
         if (model := self._model()) is None:
             return
         if model.require_forward_param_sync is True and model._lazy_init_ran:  # No forward hook has seen it.
+            _claim_weights(model)
             _expect_gradients(model, None)
         if model.pending_parameter_ids is None:
             return
@@ -260,12 +269,12 @@ def join_data_parallel() -> None:
         if name not in ignored_names and parameter.requires_grad and parameter.numel()
     ]
     model.averaged_parameters = [*dense_parameters, *averaged_weights]
-    model.pending_parameter_ids = None
+    model.averaged_weights, model.pending_parameter_ids = averaged_weights, None
+    _claim_weights(model)
     model.register_forward_hook(_record_forward_pass)
     hook = _AveragingHook(model, averaged_weights)
     handles = [parameter.register_post_accumulate_grad_hook(hook) for parameter in dense_parameters]
     for weight in averaged_weights:
-        weight.parallel_model = weakref.ref(model)
         weight.join_group(model.process_group)
         with weight.require_gradient():
             handles.append(weight.register_post_accumulate_grad_hook(hook))

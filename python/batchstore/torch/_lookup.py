@@ -10,6 +10,7 @@ import torch
 from numpy.typing import NDArray
 
 from batchstore._arrays import check_not_tracing, convert_ids, get_torch_dtype
+from batchstore._connection import list_other_queued_writes
 from batchstore.errors import InvalidArgumentError, UnsupportedOperationError, UnwrittenRowError
 from batchstore.table_requests import Lookup
 from batchstore.torch._distributed import record_collective_count
@@ -140,6 +141,8 @@ class PrefetchedInput:
         self.lookups = [TableLookup(*arguments) for arguments in zip(weights, self.inputs, strict=True)]
         for lookup in self.lookups:
             lookup.weight.prefetched_lookups[id(lookup)] = lookup
+            if list_other_queued_writes(lookup.weight.table.client, lookup.weight.table._get_observed_id()):
+                lookup.record_change(None)
         self._reads = _Reads([lookup.make_read(lookup.ids) for lookup in self.lookups])
 
     def wait_for_rows(self, weights: Sequence[TableWeight]) -> list[tuple[torch.Tensor, torch.Tensor]]:

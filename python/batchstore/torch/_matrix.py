@@ -201,9 +201,10 @@ def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
                 f"{weight.table.creation_id} {names}", checksum, f"the {names} of table {weight.table.name!r}"
             )
             weight.replica.log.wait_for_writers(write, weight.has_synchronous_trainer)
-        if count_ranks() > 1 and not weight.has_synchronous_trainer():
+        if count_ranks() > 1:  # Another rank may have freed its trainer, and wait for this one's write.
             counts, name = weight.collective_counts, first.part_name
-            wait_for_readers(weight.table.name, counts.count_since_read(name), counts.get_read_time_ns(name))
+            collective_count = 0 if weight.has_synchronous_trainer() else counts.count_since_read(name)
+            wait_for_readers(weight.table.name, collective_count, counts.get_read_time_ns(name))
     for matrix in parts:
         weight.replica.begin_write(matrix)
 
@@ -285,9 +286,7 @@ class StateMatrix(TableMatrix):
         if len(ids) == self.shape[0]:
             self._record_load()
         elif len(ids):
-            for optimizer in self.weight.optimizers:
-                if optimizer.kind == self._kind:
-                    optimizer.record_written_state(self.weight, self)
+            self._record_write()
 
     def check_not_inherited(self, first_id: int, rows: torch.Tensor) -> None:
         if self.inherited_state and self.inherited_state.state is not None:
@@ -299,6 +298,12 @@ class StateMatrix(TableMatrix):
         for optimizer in self.weight.optimizers:
             if optimizer.kind == self._kind:
                 optimizer.record_loaded_state(self.weight, self)
+        self._record_write()  # Supersedes the other optimizers that have just adopted the state.
+
+    def _record_write(self) -> None:
+        for optimizer in self.weight.optimizers:
+            if optimizer.kind == self._kind:
+                optimizer.record_written_state(self.weight, self)
 
     def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         _put_state_parts(self.open_table(), ids, {self: rows})

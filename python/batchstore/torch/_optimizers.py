@@ -167,7 +167,8 @@ class _StatefulOptimizer(TableOptimizer):
                 self._apply_assigned_step(weight)
                 old_state = self.state.get(weight, {})
                 state = self.state[weight] = dict(old_state)
-                self._dropped_states[weight] = old_state, state, int(old_state.get("step", 0))
+                old_states = [*self._dropped_states.get(weight, ([],))[0], old_state]
+                self._dropped_states[weight] = old_states, state, int(old_state.get("step", 0))
                 if "step" not in state:  # The program has cleared it.
                     self._initialize_state(group, weight)
                 views = self._make_views(group, weight).items()
@@ -176,16 +177,24 @@ class _StatefulOptimizer(TableOptimizer):
                 )
 
     @cached_property
-    def _dropped_states(self) -> dict[TableWeight, tuple[Group, Group, int]]:
-        """The dicts of a weight's entries before and after record_drop, and "step" at that time."""
+    def _dropped_states(self) -> dict[TableWeight, tuple[list[Group], Group, int]]:
+        """The dicts of a weight's entries before and after record_drop, and their last common "step"."""
         return {}
 
     def _apply_assigned_step(self, weight: TableWeight) -> None:
-        """After a drop, a program may reset "step" in the dict that it took from `state` earlier."""
-        if weight in self._dropped_states:
-            old_state, state, step = self._dropped_states.pop(weight)
+        """After a drop, a program may read or reset "step" in the dict that it took from `state` earlier."""
+        if weight not in self._dropped_states:
+            return
+        old_states, state, step = self._dropped_states.pop(weight)
+        if self.state.get(weight) is not state:  # A load has replaced it.
+            return
+        for old_state in old_states:
             if old_state.get("step", step) != step:
                 state["step"] = old_state["step"]
+        if "step" in state:
+            for old_state in old_states:
+                old_state["step"] = int(state["step"])
+            self._dropped_states[weight] = old_states, state, int(state["step"])
 
     @cached_property
     def _superseded_weights(self) -> set[TableWeight]:
@@ -255,15 +264,20 @@ class _StatefulOptimizer(TableOptimizer):
             self._claim_state(weight)
         if inherited_state := self._inherited_states.get(weight):
             inherited_state.record_step(ids.tolist())
-        for other in weight.optimizers if len(ids) else ():
+        if len(ids):
+            self._mark_state_inherited(weight, self._state_tables.get(weight))
+        self._apply_assigned_step(weight)
+
+    def _mark_state_inherited(self, weight: TableWeight, state: Table | None) -> None:
+        """The other optimizers that have neither stepped nor loaded now check each row of `state`."""
+        for other in weight.optimizers:
             if (
-                other.kind == self.kind
+                other is not self
+                and other.kind == self.kind
                 and not other._continues_state
                 and other._empty_step_counts[weight] is not None
             ):
-                other._inherited_states.setdefault(
-                    weight, InheritedState(None)
-                ).state = self._state_tables.get(weight)
+                other._inherited_states.setdefault(weight, InheritedState(None)).state = state
 
     def _would_use_foreign_state(self, group: Group, weight: TableWeight) -> bool:
         """A torch optimizer would start from zeros, and lr_decay needs the count of the stored steps."""
@@ -392,11 +406,11 @@ class _StatefulOptimizer(TableOptimizer):
     def record_loaded_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         """Called when all rows of an entry were overwritten, which libraries also do in place."""
         self._adopt_stored_state(weight)
-        self.record_written_state(weight, matrix)
 
     def record_written_state(self, weight: TableWeight, matrix: StateMatrix) -> None:
         if matrix in self._exported_matrices:
             self._claim_state(weight)
+            self._mark_state_inherited(weight, matrix.open_table())
 
     def _adopt_stored_state(self, weight: TableWeight) -> None:
         self._empty_step_counts[weight] = None

@@ -15,6 +15,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from batchstore._connection import list_other_queued_writes
 from batchstore._row_changes import get_observers
 from batchstore.errors import Error, UnsupportedOperationError
 from batchstore.table import Table
@@ -91,9 +92,15 @@ class RawCopies:
 
     def __init__(self, table: Table) -> None:
         self._table = table
-        self._observers = get_observers(table.creation_id)
+        self._observers = get_observers(table._get_observed_id())
         self._copies: weakref.WeakValueDictionary[int, RawCopy] = weakref.WeakValueDictionary()
         self._has_lost_write = False
+
+    def wait_for_queued_writes(self) -> None:
+        """Precedes the first read of a copy, because the end of an earlier queued write updates no copy."""
+        for operation in list_other_queued_writes(self._table.client, self._table._get_observed_id()):
+            with contextlib.suppress(Error):  # Its queue and its future keep the error.
+                operation.wait(None)
 
     def export_rows(
         self, matrix: "TableMatrix", first_id: int, rows: torch.Tensor

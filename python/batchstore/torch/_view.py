@@ -115,6 +115,7 @@ class TableView(torch.Tensor):
         return self._read_elements().tolist()
 
     def numpy(self, *, force: bool = False) -> Any:
+        self._matrix.weight.raw_copies.wait_for_queued_writes()
         with torch.inference_mode(False):  # Later writes update the rows in place.
             rows, _ = self._export_rows(self._read_rows())
         array = self._select_elements(rows).numpy()
@@ -220,6 +221,7 @@ class TableView(torch.Tensor):
         """Returns a copy whose address is valid for the life of this view. Each call reads the rows again."""
         with torch.inference_mode(False):
             if self._buffer is None:
+                self._matrix.weight.raw_copies.wait_for_queued_writes()
                 self._buffer = self._export_rows(self._read_rows(is_operand=False).to(self.device))
             else:
                 copy = self._buffer[1]

@@ -68,10 +68,12 @@ class TableWeight(torch.nn.Parameter):
         self._was_trainable, self._has_pickled_handle = self.is_trainable, False
         self.optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
         self.deferred_zero_grad: DeferredZeroGrad | None = None  # Set if a torch optimizer was given it.
-        self.prefetched_lookups = get_observers(ANY_TABLE if table._follows_name else table.creation_id)
+        self.prefetched_lookups = get_observers(
+            ANY_TABLE if table._follows_name else table._get_observed_id()
+        )
         self.raw_copies = RawCopies(table)
         self.stepped_ids: dict[str, NDArray[np.int64]] = {}  # Of the last step, by the kind of its optimizer.
-        self.parallel_model: weakref.ref[Any] | None = None  # The newest DistributedDataParallel around it.
+        self.parallel_model: weakref.ref[Any] | None = None  # The DistributedDataParallel that averages it.
         self.collective_counts = CollectiveCounts()
         self.replica = Replica(table.creation_id)
         self.ownership = ForkOwnership()
@@ -240,7 +242,7 @@ class TableWeight(torch.nn.Parameter):
 
     def record_write(self, ids: NDArray[np.int64]) -> None:
         """Makes the prefetched inputs and raw copies of this table read `ids` again. Thread-safe."""
-        notify_observers(self.table.creation_id, ids)
+        notify_observers(self.table._get_observed_id(), ids)
 
     def join_group(self, group: Any) -> None:
         """From now on, the ranks of `group` train this weight as replicas of one model."""

@@ -71,3 +71,15 @@ def test_edit_of_the_gradient_of_one_repeated_id_matches_torch(table):
         model.make_optimizer().step()
 
     compare_with_local_model(table, train_model)
+
+
+@requires_torch_2
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch's sum of two entries is coalesced")
+def test_edit_after_two_passes_of_one_id_matches_torch(table):
+    def train_model(model):
+        model(IDS[0, :1]).backward()
+        model(IDS[1, :1]).backward()
+        model.embedding.weight.grad.coalesce().values().neg_()
+        model.make_optimizer().step()
+
+    compare_with_local_model(table, train_model)

@@ -123,6 +123,44 @@ def test_step_can_be_reset_through_entries_from_before_a_drop(table):
     compare_with_local_model(table, train_model)
 
 
+def test_step_of_entries_from_before_several_drops_follows_training(table):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer("SparseAdam"))
+        state, results = optimizer.state[model.embedding.weight], []
+        for _ in range(3):
+            if model.has_table():
+                table.drop_optimizer_state("adam")
+            else:
+                state["exp_avg"].zero_()
+                state["exp_avg_sq"].zero_()
+            state["step"] = 0
+            results += [run_steps(model, optimizer), state["step"]]
+        return results
+
+    compare_with_local_model(table, train_model)
+
+
+@for_each_type
+def test_unused_optimizers_do_not_adopt_the_state_that_another_loads_in_place(create_table, optimizer_type):
+    module = Embedding(create_table(), freeze=False)
+    _optimizers = [optimizer_type(module) for _ in range(2)]
+    first, second = module.weight.optimizers  # In the order in which a write notifies them.
+    step_all_rows(module, first)
+    first.state[module.weight][first.state_names[0]].copy_(torch.full((100, 4), 2.0))
+    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+        second.step()
+
+
+def test_unused_optimizer_does_not_adopt_a_row_that_another_has_written(create_table):
+    module = Embedding(create_table(), freeze=False)
+    first, second = Adagrad(module), Adagrad(module)
+    first.state[module.weight]["sum"][5].fill_(3)
+    module(ALL_IDS[:1]).sum().backward()
+    second.step()
+    with pytest.raises(UnsupportedOperationError, match="another optimizer"):
+        step_all_rows(module, second)
+
+
 def test_assigned_step_does_not_adopt_the_stored_state(create_table):
     module = Embedding(table := create_table(), freeze=False)
     module(ALL_IDS).sum().backward()

@@ -1,6 +1,7 @@
 """When two ranks exchange the gradients of tables, and when a step refuses to guess whether they did."""
 
 import functools
+import gc
 
 import pytest
 import torch
@@ -151,3 +152,26 @@ def check_communication_hooks(rank, table):
 )
 def test_two_ranks(table, tmp_path, check_rank):
     run_ranks(tmp_path, check_rank, table)
+
+
+def check_training_after_a_second_wrapper(rank, table):
+    """The model has no dense parameter. Only rank 0 frees the second wrapper."""
+    gc.disable()
+    model = DistributedDataParallel(module := Embedding(table, freeze=False))
+    optimizer = SparseSGD(module, lr=1)
+    for step_count, freeing_ranks in enumerate([(0, 1), (0,)], 1):
+        second_wrappers = [DistributedDataParallel(module)]
+        with torch.no_grad():
+            second_wrappers[0](IDS)
+        if rank in freeing_ranks:
+            second_wrappers.clear()
+            gc.collect()
+        optimizer.zero_grad()
+        model(ALL_IDS).sum().backward()
+        optimizer.step()
+        distributed.barrier()
+        assert table.get(ALL_IDS).eq(-step_count).all()
+
+
+def test_first_wrapper_averages_after_a_second_one_was_created(create_table, tmp_path):
+    run_ranks(tmp_path, check_training_after_a_second_wrapper, create_table())

@@ -194,6 +194,59 @@ def test_load_after_a_restart_waits_for_the_other_rank(create_table, tmp_path):
     run_ranks(tmp_path, check_load_after_a_restart, create_table(), tmp_path)
 
 
+def check_loads_after_collectives_of_a_subgroup(rank, table):
+    group, module = distributed.new_group([0, 1]), Embedding(table, freeze=False)
+    set_store_timeout(60)
+    module(ALL_IDS)
+    distributed.broadcast(torch.ones(1), 0)
+    if rank < 2:
+        distributed.all_reduce(torch.ones(1), group=group)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+    distributed.barrier()
+    if rank < 2:
+        module(ALL_IDS)
+        distributed.broadcast(torch.ones(1), 0, group)
+    module.load_state_dict({"weight": torch.zeros(100, 4)})
+    assert not module(ALL_IDS).any()
+
+
+def test_loads_on_all_ranks_can_follow_collectives_of_a_subgroup(create_table, tmp_path):
+    run_ranks(tmp_path, check_loads_after_collectives_of_a_subgroup, create_table(), rank_count=3)
+
+
+def check_second_load_after_a_broadcast_in_a_subgroup(rank, table):
+    """The first load of rank 1 must not pass for its second."""
+    group, module = distributed.new_group([0, 1]), Embedding(table, freeze=False)
+    distributed.barrier()
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    if rank < 2:
+        module(ALL_IDS)
+        distributed.broadcast(torch.ones(1), 0, group)
+    if rank == 0:
+        set_store_timeout(1)
+        with pytest.raises(UnsupportedOperationError, match="no barriers"):
+            module.load_state_dict({"weight": torch.zeros(100, 4)})
+
+
+def test_earlier_load_does_not_end_the_wait_after_a_collective_of_a_subgroup(create_table, tmp_path):
+    run_ranks(tmp_path, check_second_load_after_a_broadcast_in_a_subgroup, create_table(), rank_count=3)
+
+
+def check_loads_after_one_rank_has_freed_its_wrapper(rank, table):
+    step_all_rows(
+        model := DistributedDataParallel(module := Embedding(table, freeze=False)), SparseSGD(module)
+    )
+    set_store_timeout(60)
+    if rank == 0:
+        del model
+        gc.collect()
+    module(ALL_IDS)
+    distributed.broadcast_object_list(["path"])
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+
+
 def check_load_after_a_monitored_barrier(rank, table):
     module = Embedding(table, freeze=False)
     set_store_timeout(60)
@@ -325,6 +378,7 @@ def check_state_broadcast(rank, table):
         check_load_on_one_rank,
         check_timeout_of_a_second_group,
         check_different_loads,
+        check_loads_after_one_rank_has_freed_its_wrapper,
         check_loads_in_different_orders,
         check_load_before_a_second_wrapper,
         check_optimizer_load_on_one_rank,

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import datetime
 import gc
 
 import pytest
@@ -117,3 +118,27 @@ def train_in_forked_ranks(_, table, directory):
 def test_forked_ranks_do_not_train_the_rows_of_their_parent(create_table, tmp_path):
     torch.multiprocessing.spawn(train_in_forked_ranks, (table := create_table(), tmp_path))
     assert not table.get(ALL_IDS).any()
+
+
+def load_after_a_send(rank, table, output_file):
+    """Rank 1 has sent its result to rank 0, while rank 2 is still evaluating."""
+    module = Embedding(table, freeze=False)
+    store = torch.distributed.distributed_c10d._get_default_store()
+    if rank == 0:
+        torch.distributed.recv(torch.ones(1), 1)
+    elif rank == 1:
+        module(ALL_IDS)
+        torch.distributed.send(torch.ones(1), 0)
+        store.set_timeout(datetime.timedelta(seconds=1))
+        with contextlib.suppress(UnsupportedOperationError):
+            module.load_state_dict({"weight": torch.ones(100, 4)})
+        store.set("has_loaded", "1")
+    else:
+        store.wait(["has_loaded"])
+        torch.save(module(ALL_IDS).detach(), output_file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="monitored_barrier is counted in the same way")
+def test_send_is_no_barrier(create_table, tmp_path):
+    run_ranks(tmp_path, load_after_a_send, create_table(), tmp_path / "output.pt", rank_count=3)
+    assert not torch.load(tmp_path / "output.pt").any()
