@@ -15,3 +15,5 @@
 - **Scaling:** torch's `mul_` leaves a gradient uncoalesced, unlike `div_` and `neg_`. It now updates the record too. Test: `test_edit_after_scaling_matches_torch`.
 - **Open:** The lookup merges repeated ids, so the gradient of one id does not show whether torch's would have one entry. Always copying it fixed the repeated id, and lost the edit in four tests of a single id.
   Test: `test_edit_of_the_gradient_of_one_repeated_id_matches_torch`.
+- **Open:** Another tester (a model) found the reverse after two backward passes of one id each: torch's sum is coalesced, and a table's is copied. It needs the same count of entries. No fix was tried.
+  Test: `test_edit_after_two_passes_of_one_id_matches_torch`.

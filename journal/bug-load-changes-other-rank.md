@@ -49,3 +49,7 @@
 - **Open:** An optimizer's `process_group` guards writes only from its first step. Until then, the first of two differing loads cannot be told from a permitted load on rank 0 alone. Test: the same file.
 - **Failed attempt at the open cases:** Every write of a rank waited for one of each other rank, and compared their checksums, whatever held the table. That fixed the load on one rank and the differing loads before the first step.
   It timed out in programs that resume on rank 0 before they create `DistributedDataParallel`, such as `check_load_after_a_monitored_barrier` and `check_optimizer_load_on_one_rank`.
+- **Ranks that announced no write:** An independent tester (a model) found that loads on all ranks hung if only one had freed its wrapper, or after a subgroup's collective. A rank announced its write only without a synchronous trainer,
+  and after a rooted collective. Now it always does. The announcements are counted, because an earlier one would otherwise end a wait that follows a subgroup's collective. Each write of a Gloo rank costs a dump of the recorder and
+  up to five store queries. Tests: `check_loads_after_one_rank_has_freed_its_wrapper` and the two on subgroups in `test_rank_writes.py`.
+- **Open:** The same tester found that `send` and `recv` pass for a barrier. Two of them and one `monitored_barrier` both add 2 to the sequence number of two ranks and nothing to the recorder, and a load on rank 0 may follow the latter. Test: `test_send_is_no_barrier`.

@@ -29,3 +29,6 @@
 - **An assigned step:** Raising a new optimizer's `step` adopted the stored state. That now also needs a write of one of its entries, as every load in place makes. A program that resumes by assigning `step` alone needs `continue_state=True`.
   Tests: `test_assigned_step_does_not_adopt_the_stored_state` and the next one.
 - **Open:** With `save_rows=False`, a loader that works in place assigns only `step`. Refusing that too failed such a resume, in `test_training_continues_after_the_conversion`. Test: `test_remaining_differences.py`.
+- **Order of notification:** An independent tester (a model) found that an unused optimizer adopted a state that another loaded in place, in 9 of 20 trials: the owner superseded it only if a `WeakSet` listed it first. All adoptions now precede that.
+  A write of single rows also makes unused optimizers check their rows. Tests: `test_unused_optimizer*` in `test_optimizer_ownership.py`.
+- **Several drops:** The same tester found that `step` could be reset through an earlier reference after only one drop, and not be read through it. Each step now synchronizes it in all earlier dicts. Test: `test_step_of_entries_from_before_several_drops_follows_training`.

@@ -1,0 +1,7 @@
+# A second DistributedDataParallel ended the averaging of the first
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A model without dense parameters was wrapped again for an evaluation, and that wrapper was freed. Each rank then applied its own gradient, with no error: -1.4816 instead of -1.3439.
+- **Cause:** A weight referred only to its newest wrapper.
+- **Fix:** It refers to the one with the last differentiable forward pass. The newest living one could differ between ranks, whose collectors run at different times.
+- **Test:** `tests/python/pytorch/test_rank_communication.py`, `check_training_after_a_second_wrapper`.
