@@ -14,16 +14,6 @@ because it would nest callbacks in programs that have no cycle.
 
 **Test.** `ClientExit.CallbacksOfTwoClientsCancelEachOthersCalls`.
 
-## A wait after the cancel
+**Later bugs of this kind:**
 
-**Found by** an independent tester (a model).
-
-**Symptom.** The clients still deadlocked if each callback called `wait` after `cancel`.
-
-**Cause.** The released `cancel` returns while the call's callback still runs, and the result is published only after that.
-
-**Fix.** The release also publishes the result, to the callbacks of other clients only.
-
-**Cost.** One `Status` per call.
-
-**Test.** `ClientExit.CallbacksOfTwoClientsReadTheResultsOfTheCallsThatTheyCancel`.
+- [Callbacks deadlocked when they waited for the calls that they had cancelled](bug-callbacks-wait-after-cancel.md)

@@ -12,5 +12,6 @@
 
 **Test.** tests/python/test_background_calls.py.
 
-**Second case.** Another tester (a model) found that `asyncio.wait_for(future, 0)` cancels its wrapper task before that calls `__await__`. The future now implements the coroutine
-protocol, so asyncio needs no wrapper. Test: tests/python/test_unstarted_calls.py.
+**Later bugs of this kind:**
+
+- [An await that was cancelled before its start kept writing to out](bug-unstarted-await-writes-to-out.md)

@@ -8,8 +8,6 @@
   rounding one raises, since the alternative is to round the stored rows of all users.
 - **Cost:** One copy per `coalesce`. A program that converts back needs a new module.
 - **Test:** `tests/python/pytorch/test_random_programs.py`: `run_coalesced_gradient_edit`, `run_view_copy` and `run_dtype_round_trip`.
-- **Related:** Another tester (a model) found that `copy.copy(entry)` and `Tensor.set_(entry)` did not follow training, and that a load skipped rows which differed only in the sign of zero.
-  The first is now an alias, the second raises, and the load writes those rows. Tests: the last three in `test_view_identity.py`.
 - **Regression:** An independent tester (a model) found that `coalesce` copied after `all_reduce`, `copy_` or an assignment to `.data`, where torch's does not, so an edit of the result was lost. These now update the record, and a gradient of one row is never copied.
   Tests: `test_gradient_edits.py` and `check_gradient_edit_after_all_reduce`.
 - **Scaling:** torch's `mul_` leaves a gradient uncoalesced, unlike `div_` and `neg_`. It now updates the record too. Test: `test_edit_after_scaling_matches_torch`.
@@ -17,3 +15,7 @@
   Test: `test_edit_of_the_gradient_of_one_repeated_id_matches_torch`.
 - **Open:** Another tester (a model) found the reverse after two backward passes of one id each: torch's sum is coalesced, and a table's is copied. It needs the same count of entries. No fix was tried.
   Test: `test_edit_after_two_passes_of_one_id_matches_torch`.
+
+**Later bugs of this kind:**
+
+- [Shallow copies of an entry did not follow training, and a load skipped signed zeros](bug-entry-copies-and-signed-zero.md)

@@ -17,17 +17,9 @@ The first version stopped the server if the copy met a read error, which a rando
 both files with their names, for four `statx` calls. It copies a deleted file back under a temporary name, since a partial copy would pass for a shorter log. If the
 name refers to another file, which may be someone's last copy, the server stops. The periodic check also runs without scrubs, and replaces a deleted checkpoint.
 
-**A second deletion.** Another independent tester (a model) deleted the logs again 0.1 s after their restoration, and the servers stopped and lost their stores. Four steps
-went by a file's name, although a descriptor had the data:
-
-| Step | Now |
-|---|---|
-| The first durable write, or direct read, opened a second descriptor. It could also reach another file of that name. | The new descriptor must have the same inode. Otherwise the first one is used, with `fdatasync`. |
-| The copy of a log was renamed and opened again | The copying starts again |
-| A new checkpoint was renamed, and at a start opened again | It stays open, and is copied back like a log |
-| A dropped table's files were truncated and removed | A missing file is skipped |
-
-Reopening through `/proc/self/fd` would have been shorter, but a server does not otherwise need `/proc`. A server that is killed before the copy is complete still loses its store.
-
 **Tests.** `FileDamageTest.*`, of which one deletes all files again at each operation of the restoration, `PosixStoreTest.ALogFileThatIsDeletedAgain*`,
 `PosixStoreTest.AnOpenFileDoesNotAccess*` and `test_write_after_the_deletion_of_the_log_survives_a_crash`.
+
+**Later bugs of this kind:**
+
+- [A second deletion of the logs stopped the servers](bug-log-deleted-twice.md)

@@ -1,6 +1,6 @@
 # After an exit inside a callback, another client stored freed memory
 
-**Found by** an independent tester (a model). The first two cases are regressions of [an earlier fix](bug-exit-in-callback-loses-writes.md#with-a-second-client).
+**Found by** an independent tester (a model). The first two cases are regressions of [an earlier fix](bug-exit-in-callback-with-second-client.md).
 
 | symptom | cause | fix |
 |---|---|---|

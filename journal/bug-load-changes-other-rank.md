@@ -11,18 +11,12 @@
   in the process group's store. Each lookup, step and view read fetches the log, and raises if that row is neither as before nor what its own rank wrote.
   Loads in turn, and a load that its rank reverts, remain valid. Counting loads per rank would refuse the latter.
   It costs one store query per lookup, 80 µs on loopback, and two per step. Test: `test_diverging_ranks.py`.
-- **Before DistributedDataParallel:** An independent tester (a model) showed that the last writer's rows stayed, where torch broadcasts those of rank 0, and that rows
-  computed from a lookup were applied once per rank. Rank 0 now raises for the first, and the second needs a barrier.
 - **Third fix:** The error followed the write, and values that agreed in the first changed row passed. While a `DistributedDataParallel` or an optimizer with a
   `process_group` holds the table, each write now waits in the group's store for one write of every rank, and compares a checksum of all its rows. The n-th writes pair
   whatever their entries, because `torch.distributed.checkpoint` can order them per rank. Rank 0 does not wait for ranks that are creating a new wrapper.
   It costs a checksum and about two store queries per rank for each write. A load on one rank, or on the ranks in turn, now warns after 10 s and raises after the group's timeout.
   A shorter timeout would fail ranks that read a large checkpoint at different speeds. Test: `test_rank_writes.py`.
-- **Collectives that are no barrier:** The group's sequence number counts started collectives, and an independent tester (a model) showed that a rank finishes `gather` before
-  a third has started it: that one evaluated 1.87 instead of 1. The third fix covers synchronous ranks. For the others, a write consults torch's flight recorder. It waits for unfinished
-  collectives, and after only rooted ones for every rank's write. Raising instead would refuse a save on rank 0 that broadcasts its path.
-  Tests: `check_unfinished_collective` and `test_load_after_a_gather_waits_for_all_ranks` in that file.
-- **A second wrapper:** The same tester found that rank 0's load before a second `DistributedDataParallel` failed the job N steps later. Its log entry had the old replica's step count N, and a faster
+- **A second wrapper:** An independent tester (a model) found that rank 0's load before a second `DistributedDataParallel` failed the job N steps later. Its log entry had the old replica's step count N, and a faster
   rank applied it to the new replica. Entries now carry the number of joins. Test: `check_load_before_a_second_wrapper`.
 - **Further races:** The same tester showed that a late rank found an in-place write done, and so kept a prefetched row or did not expect Adam's reset count; that safetensors saved rows which another
   rank was loading; and that simultaneous loads of different rows passed the log. The third fix removes these for synchronous ranks. If the ranks' loads before `DistributedDataParallel` differ,
@@ -38,8 +32,6 @@
 - **Restarts, timeouts and Lightning:** The same tester showed three more. After a restart by `torchrun`, the earlier run's keys ended the wait that follows a rooted collective. They now include a checksum of the address that Gloo
   stores for rank 0; the restart count cannot serve, because the hosts need not agree on it. The wait had the default group's timeout, and now has its own group's. Lightning's `test` did not compare the ranks' earlier loads, and now does so
   like `DistributedDataParallel`. Tests: `check_load_after_a_restart`, `check_timeout_of_a_second_group` and `test_a_state_broadcast_yields_the_rows_of_the_first_rank`.
-- **A gap in the log:** An independent tester (a model) noticed that a writer reserved an index and then stored the entry. Its death in between would hide all later entries in a store that outlives
-  a restart. One `compare_set` now does both. Test: `check_loads_after_a_restart`, which plants the reservation.
 - **safetensors:** It saved rows that only another rank had loaded. It reads them through `data_ptr()`, where a check would fail the slower of two ranks in `load_model`, so the check runs only within `save` and `save_file`.
   Test: `test_safetensors_does_not_save_the_rows_of_another_rank`.
 - **Open:** Without a synchronous trainer, a load on one rank changes the rows of all. At that load, the program cannot be told from one that goes on to create `DistributedDataParallel`, or
@@ -53,3 +45,9 @@
   and after a rooted collective. Now it always does. The announcements are counted, because an earlier one would otherwise end a wait that follows a subgroup's collective. Each write of a Gloo rank costs a dump of the recorder and
   up to five store queries. Tests: `check_loads_after_one_rank_has_freed_its_wrapper` and the two on subgroups in `test_rank_writes.py`.
 - **Open:** The same tester found that `send` and `recv` pass for a barrier. Two of them and one `monitored_barrier` both add 2 to the sequence number of two ranks and nothing to the recorder, and a load on rank 0 may follow the latter. Test: `test_send_is_no_barrier`.
+
+**Later bugs of this kind:**
+
+- [Loads before `DistributedDataParallel` kept the last writer's rows](bug-loads-before-ddp-differ.md)
+- [A collective that is no barrier allowed a load](bug-rooted-collective-passes-for-barrier.md)
+- [A rank's death left a gap in the log of writes](bug-write-log-has-gap.md)

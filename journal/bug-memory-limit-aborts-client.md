@@ -14,5 +14,6 @@ allocation on the I/O thread still aborts.
 
 **Test.** tests/python/test_resource_limits.py.
 
-**Second case.** Another tester (a model) found that the index of a queued write's ids could still abort the process. It is now reserved at once, and a failure ends the write
-with `kUnavailable`. That costs index space for repeated ids. Test: tests/python/test_unstarted_calls.py.
+**Later bugs of this kind:**
+
+- [The index of a queued write aborted the process at a memory limit](bug-queued-write-index-aborts-client.md)

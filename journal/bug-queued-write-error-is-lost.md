@@ -15,8 +15,7 @@ lack the write is refused. `FinalFlush` reports without Python code, and also co
 
 **Test.** tests/python/test_queued_writes.py, tests/python/test_client_lifetime.py and tests/python/pytorch/test_queued_errors.py.
 
-**Renames and exports.** Another independent tester (a model) found that both waited for the queue but ignored its errors, so `rename_table(replace=True)` dropped
-the old table for one that lacked a write. They now share the snapshot's check, and likewise fail until `flush`. Tests: `test_*_is_refused_while_an_error_is_unreported`.
+**Later bugs of this kind:**
 
-A third tester (a model) found that an optimizer state could still be exported, because the check used its id while the queue records its parent's. It now uses the parent's.
-Test: `test_export_of_a_state_is_refused_while_the_error_of_a_step_is_unreported`.
+- [The export of an optimizer state ignored a queued write's error](bug-state-export-ignores-queued-error.md)
+- [Renames and exports ignored a queued write's error](bug-rename-ignores-queued-error.md)

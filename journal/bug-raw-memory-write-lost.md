@@ -11,6 +11,7 @@
 - **Second fix:** A held copy did not follow training. It now observes its process's writes, as a prefetch does, and reads the changed rows again. The checksums are
   per row, so each lookup verifies its own rows. Raising in a step while a copy exists was rejected: programs commonly leave an exported array in a variable.
   While a copy exists, a step costs two more lookups and waits for its queued writes. Tests: `test_raw_memory_follows_steps_and_loads` and the two after it.
-- **Third fix:** An independent tester (a model) found a stale copy after a write through `open_optimizer_state`, which notified under the state's creation id and not its table's, and after
-  a queued write of a second client, which the copy's read overtook. While a copy of another client exists, `enqueue_writes` on its table now waits for the write.
-  Tests: `test_raw_memory_follows_writes_through_the_handle_of_a_state` and the next.
+
+**Later bugs of this kind:**
+
+- [A view's raw memory missed the writes of other handles](bug-raw-memory-misses-other-handles.md)

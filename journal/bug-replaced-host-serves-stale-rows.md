@@ -17,9 +17,6 @@ moved servers with `replacement_revision`, and `TermQuorum` deposes the predeces
 address revision in the view, which ends the marks' effect. The command then deletes them, because 0.5.0 refuses the key, and a cold copy from before two replacements would otherwise get no leader.
 `tests/model/addresses.pml` checks the rule.
 
-Another independent tester (a model) replaced A by B without a confirmation, and B by C with one. A repetition of the second command cleared the mark for A, whose server then served stale rows.
-A mark did not say which host it was for. Each server now lists its `unconfirmed_hosts`, and keeps the mark until all of them are confirmed. `test_a_confirmation_covers_only_the_named_host` shows it.
-
 **Failed attempt.** The command started the moved servers only after a leader with the new addresses had fenced the others. That did not hold if the operator or `deploy` started them, or if exactly half
 of a group was silent, which then had no leader without them.
 
@@ -27,3 +24,7 @@ of a group was silent, which then had no leader without them.
 
 **Tests.** `tests/cluster/test_replaced_nodes.py`, and the scenario `ReplacedServer.DeposesNoLeaderUntilATermHasOpenedWithoutIt`.
 If `TermQuorum` ignores the marks, that scenario fails with both codes, and so do `TermQuorumTest.AReplacedWitnessDeposesNoPredecessor` and `TermQuorumTest.HalfOfThePositionsDeposeAPredecessorTogetherWithAReplacedServer`.
+
+**Later bugs of this kind:**
+
+- [A repeated `--confirm-stopped` cleared the mark of another host](bug-confirmation-clears-earlier-mark.md)

@@ -24,10 +24,6 @@ The seal needs several consecutive requests to etcd within the 1 s for which wri
 
 The last column's change was not kept: it polls etcd, and cannot do better than a single snapshot. Only a longer write pause would. `ExportSnapshot.ACreationSucceedsWithASlowEtcd` is expected to fail.
 
-## A failure long before the timeout
+**Later bugs of this kind:**
 
-An independent tester (a model) saw `create_snapshots` fail after 3 s while rows were closed, because the client stopped after three abandoned attempts.
-It now retries until its timeout. Each attempt pauses writes for up to 1 s, so those after the third follow a backoff of 1 to 8 s. A timeout during
-an attempt has an unknown outcome.
-
-**Test:** `ExportSnapshot.ACreationIsRetriedUntilEtcdIsFastAgain`.
+- [`create_snapshots` failed long before its timeout](bug-snapshot-fails-before-timeout.md)

@@ -17,13 +17,8 @@ Until that `deploy`, the standby [adopts the later budget](bug-read-budget-rever
 
 **Tests.** `tests/cluster/test_topology_checks.py` and `test_commands_refuse_the_nodes_of_another_pid_namespace`.
 
-**A false alarm.** An independent tester (a model) saw "etcd is down" because one standby had outdated certificates: `status` took the union of the coordinators' failed endpoints.
-Now every coordinator must fail on all of them (`ClusterStatusTest.EtcdIsDownOnlyIfNoCoordinatorReachesIt`).
+**Later bugs of this kind:**
 
-**A wrong budget.** An independent tester (a model) saw `read_budget` 0 during an upgrade, because a server of 0.5.0 omits that field. `status` now ignores such servers
-(`ClusterStatusTest.TheReadBudgetIgnoresServersThatReportNone`).
-
-**Unreadable rows.** An independent tester (a model) corrupted one row on all its holders, and `status` exited with 0. Servers reported only how many repairs were pending, which is the same if each lacks
-another, repairable symbol. Each now also lists its first 32 pending stripes, and `status` fails if the readable servers cannot decode a row of one without the listed symbols. The lists of servers that are
-catching up do not count, since those are not readable anyway. A backlog of repairable stripes can hide a later one until it has been repaired, and servers of 0.5.0 list none.
-The tests are `test_status_fails_while_a_row_is_corrupt_on_all_holders` and `ClusterStatusTest.MissingSymbolsFailItOnlyIfARowIsUndecodable`.
+- [`cluster status` reported a running etcd as down](bug-status-reports-etcd-down.md)
+- [`cluster status` showed a read budget of 0 during an upgrade](bug-status-shows-budget-zero.md)
+- [`cluster status` succeeded while a row was corrupt on all its holders](bug-status-hides-unreadable-rows.md)

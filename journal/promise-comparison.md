@@ -10,7 +10,7 @@ Each has a row in the README's [known issues](../README.md#known-issues), and a 
 | 0.5.0 | today |
 |---|---|
 | An old disk is detected before its server serves reads. | Not if all disks of a group are old, lack only the last 2 s or the writes since etcd failed, and the leader fails. |
-| An old etcd, or one of another history, causes no deletion. | A cold copy on a bare majority is overwritten if etcd was not put back and one of those servers has been down since the copy. |
+| An old etcd, or one of another history, causes no deletion. | A cold copy on a bare majority is overwritten if etcd was not put back and one of those servers has been down since the copy, or if at first only unrestored servers and a minority of former spares answer. |
 | Damage to the log's last batch looks like a torn write, as a limit. | Only zeroed sectors do. That is narrower, but now counts as a bug. |
 | Running clients carry on after a cold copy is put back. | A local cluster's copy from 0.5.0 moves its ports. A regression. |
 | After a restore, later writes need no new handle and are not cancelled. | One gets `kCancelled` if it waits 0.5 s for a leader that does not know the restore's age, or starts about 16 s after its call. A regression. |
@@ -45,7 +45,7 @@ Each is in the [changelog](../CHANGELOG.md). This review added those that are ma
 | A restore takes at least 1.1 s. | 1.7 s, and all its steps share one timeout. It is refused if rows of the snapshot are known to be unreadable. |
 | With 64 servers down and a failed leader, rows that can still be decoded are read. | If those are 64 of the 127 witnesses, nothing is. A lookup takes about 2 ms longer. |
 | Recovery needs no operator. | \* Rows that replacement stores have written stay closed if another holder is lost, until the operator deletes those stores. |
-| A standby replaces a dead leader once a majority answers. | \* If all members that answer have lost their data, it waits for all servers. With old copies and a newer etcd, none takes over. |
+| A standby replaces a dead leader once a majority answers. | \* If no member that answers has current data, or a majority has lost its data after a replacement, it waits for all servers. With old copies and a newer etcd, none takes over. |
 | A corrupt symbol is repaired. | \* Not while a snapshot's symbol that shares it can be neither read nor decoded. |
 | With full disks, writes fail with `kDiskFull`. | \* During a burst they first pause for up to 4 s. A write in doubt waits until its timeout. |
 | Load evicts no running server. | One is evicted if its slow disk pauses the group's writes for about 4 s. |
