@@ -6,7 +6,8 @@
 
 **Cause.** Two directories were compared only if their first files had equal names.
 
-**Fix.** They are also compared if both names have the same text before a first number of 0.
+**Fix.** They are also compared if both names have the same text before a first number of 0, and the next file has another number.
+Without that last condition, the complete list `a/v0-p0 b/v0-p1 b/v0-p2` was refused.
 
 **Test.** `ShardNumbers.FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter` had 104 failures without the fix.
 

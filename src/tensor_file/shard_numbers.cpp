@@ -236,11 +236,14 @@ absl::Status check_directory_grid(ShardRun shards) {
     return std::ranges::any_of(name, absl::ascii_isdigit) &&
            name == std::string_view(second.path).substr(get_directory(second).size());
   };
+  // A 0 that the next shard repeats, as in v0-part-1, is no counter. The directory of `second` has several
+  // shards.
   const auto has_same_start = [&](const ParsedShard& first, const ParsedShard& second) {
     const PathComponent start = get_file_name_start(first);
     const PathComponent other_start = get_file_name_start(second);
     return has_same_name(first, second) ||
-           (start.number == 0 && other_start.number == 0 && start.text == other_start.text);
+           (start.number == 0 && other_start.number == 0 && start.text == other_start.text &&
+            get_file_name_start(*second.next).number != 0);
   };
   return check_grid(split_into_runs(shards, get_directory), has_same_start);
 }

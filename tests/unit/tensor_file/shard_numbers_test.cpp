@@ -50,6 +50,7 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
       {"8tgjhpart0", "t2cxzpart1", "mrgzcpart2"},
       {"a/p0", "a/p1", "b/p0", "b/p1", "c/p0"},
       {"a/p0", "b/p1", "b/p2"},
+      {"a/v0-p0", "b/v0-p1", "b/v0-p2"},
       {"3fa5/p0", "3fa5/p1", "7ca9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p0", "71a9/p1"},
