@@ -26,6 +26,19 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const
   return tables;
 }
 
+Status wait_for_all_groups(const Client::State& client) {
+  const Result<CatalogReply> listing = submit_command(client, ListTables{}, client.options.timeout);
+  if (!listing.ok()) return listing.get_status();
+  std::string delay;
+  while (true) {
+    Result<CatalogReply> reply =
+        submit_command(client, AwaitChange{listing->catalog.get_version()}, client.options.timeout);
+    if (!reply.ok()) return {reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
+    if (!reply->is_pending) return {};
+    delay = std::move(reply->cause);
+  }
+}
+
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
                          const TableSpec* parent, bool follows_name) {
   if (!spec.ok()) return spec.get_status();

@@ -201,8 +201,14 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 Status Client::drop_table(const std::string& name) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
   const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
-  if (!table.ok()) return table.get_status();
-  return update_catalog(*state_, DropTable{*table}).get_status();
+  if (table.ok()) return update_catalog(*state_, DropTable{*table}).get_status();
+  if (table.get_status().code != ErrorCode::kNotFound) return table.get_status();
+  // After a drop with an unknown outcome, a group may still accept writes to the table.
+  const Status status = client::wait_for_all_groups(*state_);
+  if (status.ok()) return table.get_status();
+  return {status.code == ErrorCode::kCancelled ? status.code : ErrorCode::kOutcomeUnknown,
+          fmt::format("table '{}' does not exist, but an earlier drop may not have reached all groups: {}",
+                      name, status.message)};
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {

@@ -1,0 +1,15 @@
+# A repeated drop reported a missing table that still accepted writes
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A drop ended with an unknown outcome while one of two groups could not reach etcd. Its repetition failed with `kNotFound`, and 32 of 64 later puts to the table were acknowledged.
+
+**Cause.** The repetition did not find the name in the catalog, and returned without the wait for all groups that follows a change.
+
+**Fix.** Before `drop_table` reports a missing name, it waits until all groups have applied the current catalog.
+
+**Cost.** The drop of a missing table took 10 to 33 ms with two groups. While a group has no leader, it ends with an unknown outcome at its timeout.
+
+**Not examined.** By the tester's reading, a repeated rename or creation also returns before all groups have the change.
+
+**Test.** tests/python/test_repeated_drop.py.
