@@ -341,10 +341,10 @@ void Leader::send_heartbeat(Position position) {
 void Leader::handle_probe_reply(const LeaderProbeReply& reply) {
   if (reply.epoch > group_.view.epoch) return step_down();
   const Catalog& catalog = group_.tables.get_catalog();
-  if (reply.epoch == 0 || reply.catalog_version.generation >= catalog.generation ||
-      positions_.contains(reply.server)) {
-    return;
-  }
+  // A server that has missed its eviction learns from the notice that it can abandon its restore.
+  const bool needs_notice = reply.catalog_version.generation < catalog.generation ||
+                            (reply.keeps_dropped_snapshot && reply.catalog_version == catalog.get_version());
+  if (reply.epoch == 0 || !needs_notice || positions_.contains(reply.server)) return;
   context_.send(context_.links.get_link(reply.server).connection, CatalogNotice{group_.view.epoch, catalog});
 }
 

@@ -50,6 +50,7 @@ struct LeaderProbeReply {
   CatalogVersion catalog_version;  // Of the server's view.
   Lineage lineage;                 // Of that view. Empty except in the first reply per connection and branch.
   CommitIndex complete_index = 0;  // See FenceReply.
+  bool keeps_dropped_snapshot = false;  // For an unfinished restore.
 };
 BATCHSTORE_DECLARE_PROTOBUF(LeaderProbeReply);
 

@@ -180,19 +180,15 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
     context_.send(connection, report);
   }
   // A dropped source of a restore would otherwise keep its space, which the server may need for its return.
-  const auto has_dropped_source = [&](const RestoreCut& cut) {
-    return fence.catalog.find_table(cut.snapshot) == nullptr;
-  };
-  if (member.state == MemberState::kOut &&
-      std::ranges::any_of(state.get_unfinished_restores(), has_dropped_source))
-    leave_group(fence.catalog);
+  if (member.state == MemberState::kOut && state.keeps_dropped_snapshot()) leave_group(fence.catalog);
   return true;
 }
 
 void Follower::handle_catalog_notice(const CatalogNotice& notice) {
   const Catalog& catalog = context_.state.get_tables().get_catalog();
   if (context_.get_epoch() == 0 || notice.epoch < context_.get_epoch() ||
-      notice.catalog.generation <= catalog.generation || !is_descendant(notice.catalog, catalog)) {
+      (notice.catalog.generation <= catalog.generation && !context_.state.keeps_dropped_snapshot()) ||
+      !is_descendant(notice.catalog, catalog)) {
     return;
   }
   BATCHSTORE_PROBE("server.catalog_adopted_while_out");

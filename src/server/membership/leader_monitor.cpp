@@ -49,7 +49,8 @@ void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_t
                        .disk_state = replica_.get_disk_state(),
                        .catalog_version = state.get_tables().get_catalog().get_version(),
                        .lineage = is_first_reply ? state.get_view().get_lineage() : Lineage{},
-                       .complete_index = state.get_complete_index()});
+                       .complete_index = state.get_complete_index(),
+                       .keeps_dropped_snapshot = state.keeps_dropped_snapshot()});
 }
 
 void LeaderMonitor::refuse_catalog(Epoch term) {

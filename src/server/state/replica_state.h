@@ -71,6 +71,12 @@ class ReplicaState {
   bool has_unfinished_restore(TableId table) const {
     return std::ranges::count(unfinished_restores_, table, &RestoreCut::table) != 0;
   }
+  // Returns whether an unfinished restore keeps the symbols of a snapshot that has been dropped.
+  bool keeps_dropped_snapshot() const {
+    return std::ranges::any_of(unfinished_restores_, [&](const RestoreCut& cut) {
+      return get_tables().get_catalog().find_table(cut.snapshot) == nullptr;
+    });
+  }
 
  private:
   // Emits the records of a checkpoint that precede the write history and the deltas.

@@ -159,6 +159,19 @@ TEST_F(SlowRestore, EndsOnAServerThatHasRejoinedAndNeedsRepairs) {
   for (ServerNode& other : cluster_->servers) other.get_disk().get_behavior() = {};
 }
 
+TEST_F(SlowRestore, LeavesItsSnapshotsSpaceToAServerThatMissedItsEviction) {
+  ServerNode& server = cluster_->servers[0];
+  run_for(200ms);  // The server has logged the drop.
+  server.crash();
+  for (ServerNode& other : cluster_->servers | std::views::drop(1))
+    other.get_disk().get_behavior().capacity_bytes = DiskBehavior{}.capacity_bytes;
+  run_for(10s);
+  server.start();
+  wait_until([&] { return cluster_->get_view(0).members[0].state == MemberState::kInSync; });
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  server.get_disk().get_behavior() = {};
+}
+
 TEST_F(SlowRestore, LeavesItsSnapshotsSpaceToAServerThatIsEvictedForAFullDisk) {
   for (ServerNode& server : cluster_->servers | std::views::drop(1))
     server.get_disk().get_behavior().capacity_bytes = DiskBehavior{}.capacity_bytes;
