@@ -11,4 +11,5 @@ advice to confirm them. The group served nothing.
 
 **Test.** `test_two_hosts_are_confirmed_while_another_server_is_down` fails without the fix.
 
-**Open.** After an unfinished `replace-host A B` and `replace-host B A`, A is in use again and cannot be confirmed. The group then needs its other servers.
+**Open.** After an unfinished `replace-host A B` and `replace-host B A`, A is in use again and cannot be confirmed. The group then needs its other servers. No fix was tried;
+`test_a_host_is_confirmed_after_its_nodes_have_moved_back` is expected to fail.

@@ -199,7 +199,9 @@ def test_only_the_copy_of_a_directory_without_a_port_owner_moves_its_ports(clust
         copy.destroy()
 
 
-@pytest.mark.xfail(strict=True, reason="a directory of version 0.5.0 does not record its path")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a directory of version 0.5.0 does not record its path"
+)
 def test_a_directory_without_a_port_owner_keeps_its_ports_when_it_is_put_back(cluster, tmp_path):
     cluster.run_command("down")
     (cluster.directory / "port-owner").unlink()

@@ -154,6 +154,26 @@ def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts):
         cluster.destroy()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host that is in use cannot be confirmed")
+def test_a_host_is_confirmed_after_its_nodes_have_moved_back(tmp_path, hosts):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
+    first_host, second_host = hosts[2:4]
+    plan_options = ("--plan-only", "--ssh", "false")
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        names = [
+            node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{first_host}:")
+        ]
+        cluster.run_command("stop-node", *names)
+        cluster.run_command("replace-host", first_host, second_host, *plan_options)
+        cluster.run_command("replace-host", second_host, first_host, "--confirm-stopped", *plan_options)
+        cluster.run_command("replace-host", first_host, first_host, "--confirm-stopped", *plan_options)
+        assert "replacement_revision" not in cluster.cluster_file.read_text()
+    finally:
+        cluster.destroy()
+
+
 def test_an_idle_client_finds_the_coordinators_after_all_have_moved(start_cluster, hosts):
     cluster = start_cluster(3)
     table = create_filled_table(cluster)

@@ -44,6 +44,7 @@ TEST_F(GrownTable, NeedsFewBucketSummariesOnManyReplicas) {
   start_cluster({.code = "replica3", .layout_server_count = 60, .limits = {.deduplication_capacity = 16}});
   write_grown_table(140000);
   const double bytes_per_symbol = measure_checkpoint_bytes_per_symbol();
+  EXPECT_LT(bytes_per_symbol, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_per_symbol, 2), "bytes_per_symbol");
 }
 

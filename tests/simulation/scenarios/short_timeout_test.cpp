@@ -87,6 +87,35 @@ TEST_P(MixedLookupSizes, KeepTheGoodputUnderOverload) {
   run_for(kTimeout);
 }
 
+// A known issue: tokens are shared by plan. One lookup of every client takes 3 s, under half the timeout.
+using ManySmallLookups = Scenario;
+TEST_F(ManySmallLookups, LetLargeOnesFinish) {
+  constexpr size_t kLargeClientCount = 4;
+  constexpr size_t kClientCount = 24;
+  constexpr Duration kTimeout = 10s;
+  start_cluster({.read_budget = 500}, {.cache_bytes = 0}, {.row_count = kRowCount, .dimension = 16});
+  while (cluster_->clients.size() < kClientCount) cluster_->add_client({.cache_bytes = 0});
+  Random random(1);
+  size_t success_count = 0;
+  size_t failure_count = 0;
+  bool is_running = true;
+  std::function<void(size_t)> repeat_lookup = [&](size_t client) {
+    std::vector<int64_t> ids(client < kLargeClientCount ? 2500 : 32);
+    for (int64_t& id : ids) id = static_cast<int64_t>(random.draw_index(kRowCount));
+    cluster_->clients[client].start_read(*table_, std::move(ids), kTimeout,
+                                         [&, client](const Status& status) {
+                                           ++(status.ok() ? success_count : failure_count);
+                                           if (is_running) repeat_lookup(client);
+                                         });
+  };
+  for (size_t client = 0; client < kClientCount; ++client) repeat_lookup(client);
+  run_for(3 * kTimeout);
+  is_running = false;
+  run_for(kTimeout);
+  EXPECT_GT(success_count, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 // The parameter is the number of ids of every fifth competitor. The others look up 32, which need one plan.
 class MostlyCachedLookup : public Scenario, public testing::WithParamInterface<size_t> {};
 INSTANTIATE_TEST_SUITE_P(CompetitorIds, MostlyCachedLookup, testing::Values(32, 200));
