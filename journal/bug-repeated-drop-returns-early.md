@@ -6,7 +6,9 @@
 
 **Cause.** The repetition did not find the name in the catalog, and returned without the wait for all groups that follows a change.
 
-**Fix.** Before `drop_table` reports a missing name, it waits until all groups have applied the current catalog.
+**Fix.** Before `drop_table` reports a missing name, it waits until all groups have applied the catalog that lacked it.
+
+**Failed attempt.** Waiting for the catalog of a second listing did not fix the tester's case, since a group without etcd lists its older catalog.
 
 **Cost.** The drop of a missing table took 10 to 33 ms with two groups. While a group has no leader, it ends with an unknown outcome at its timeout.
 

@@ -21,18 +21,18 @@ Result<CatalogReply> submit_command(const Client::State& client, const CatalogCo
 Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command) {
   Result<CatalogReply> reply = submit_command(client, command, client.options.timeout);
   if (!reply.ok()) return reply.get_status();
-  std::vector<TableSpec> tables = std::move(reply->catalog.tables);
+  return list_published_tables(std::move(reply->catalog.tables));
+}
+
+std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables) {
   std::erase_if(tables, [](const TableSpec& spec) { return !is_published(spec.state); });
   return tables;
 }
 
-Status wait_for_all_groups(const Client::State& client) {
-  const Result<CatalogReply> listing = submit_command(client, ListTables{}, client.options.timeout);
-  if (!listing.ok()) return listing.get_status();
+Status wait_for_all_groups(const Client::State& client, const CatalogVersion& version) {
   std::string delay;
   while (true) {
-    Result<CatalogReply> reply =
-        submit_command(client, AwaitChange{listing->catalog.get_version()}, client.options.timeout);
+    Result<CatalogReply> reply = submit_command(client, AwaitChange{version}, client.options.timeout);
     if (!reply.ok()) return {reply.get_status().code, delay.empty() ? reply.get_status().message : delay};
     if (!reply->is_pending) return {};
     delay = std::move(reply->cause);

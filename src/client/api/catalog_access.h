@@ -9,8 +9,9 @@ Result<CatalogReply> submit_command(const Client::State& client, const CatalogCo
                                     Duration timeout);
 // Returns the published tables after the command.
 Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const CatalogCommand& command);
-// Waits until all groups have applied the current catalog. Requires a DeadlineScope.
-Status wait_for_all_groups(const Client::State& client);
+std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables);
+// Waits until all groups have applied the catalog `version`. Requires a DeadlineScope.
+Status wait_for_all_groups(const Client::State& client, const CatalogVersion& version);
 // `parent` is null unless `spec` is an optimizer's state.
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
                          const TableSpec* parent = nullptr, bool follows_name = false);

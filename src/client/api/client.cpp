@@ -200,11 +200,12 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 
 Status Client::drop_table(const std::string& name) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
-  const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
+  const Result<CatalogReply> listing = client::submit_command(*state_, ListTables{}, state_->options.timeout);
+  if (!listing.ok()) return listing.get_status();
+  const Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
   if (table.ok()) return update_catalog(*state_, DropTable{*table}).get_status();
-  if (table.get_status().code != ErrorCode::kNotFound) return table.get_status();
   // After a drop with an unknown outcome, a group may still accept writes to the table.
-  const Status status = client::wait_for_all_groups(*state_);
+  const Status status = client::wait_for_all_groups(*state_, listing->catalog.get_version());
   if (status.ok()) return table.get_status();
   return {status.code == ErrorCode::kCancelled ? status.code : ErrorCode::kOutcomeUnknown,
           fmt::format("table '{}' does not exist, but an earlier drop may not have reached all groups: {}",
