@@ -9,6 +9,8 @@
 
 #include <random>
 
+#include "client/api/cancellation_scope.h"
+
 namespace batchstore {
 namespace {
 
@@ -99,6 +101,9 @@ absl::Status OutputFile::commit_file() {
   if (std::fflush(file_.get()) != 0 || fsync(fileno(file_.get())) != 0) {
     return make_file_error(path_, "cannot write");
   }
+  // The caller may have stopped waiting during the fsync, and written a newer file since.
+  if (client::CancellationScope::get_token().stop_requested())
+    return absl::CancelledError(fmt::format("{}: the call was cancelled", path_.string()));
   if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0)
     return make_file_error(path_, "cannot rename");
   file_.reset();

@@ -23,7 +23,8 @@ class OutputFile {
   absl::Status append_file(OutputFile& other);
   // Replaces the first bytes. Only commit_file may follow.
   absl::Status overwrite_start(Bytes data);
-  // Syncs the file, and renames it to the destination.
+  // Syncs the file, and renames it to the destination unless the CancellationScope has been cancelled by
+  // then.
   absl::Status commit_file();
 
  private:
