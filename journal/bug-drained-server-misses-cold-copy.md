@@ -8,9 +8,9 @@ and a restore left their discarded values. Before that many changes, the leader 
 **Cause.** A server that is out gets no views, so its lineage does not diverge, but it applies the drops of each catalog. A catalog remembers 256 changes, and any older version passed for its ancestor.
 A catch-up compares no snapshot.
 
-**Fix.** Servers also compare the tables, as a rebuild does: a catalog must have no table that theirs has dropped or replaced. A server that refuses a catalog logs the remedy, and tells that leader that it is not ready.
+**Fix.** Servers also compare the tables, as a rebuild does: a catalog must have no table that theirs has dropped or replaced. A server that refuses a catalog logs the remedy, and tells that leader, which then leaves it out and lists it as diverged in `cluster status`.
 A standby of a running group ignores the catalogs of servers that get no views.
 
-**Cost.** Such a server stays out until its data is moved aside, and only its log names the cause. That includes one which alone saw a drop that `rebuild-metadata` has undone. Each leader tries once to add it.
+**Cost.** Such a server stays out until its data is moved aside. That includes one which alone saw a drop that `rebuild-metadata` has undone. Each leader tries once to add it.
 
 **Tests.** `DiscardedCatalog.*`.

@@ -45,7 +45,9 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
     if (status.has_closed_rows || !can_decode_every_row(*environment_.layout, status.readable))
       status.accepts_reads = status.accepts_writes = false;
     for (const ServerId server : links_.get_servers()) {
-      if (links_.get_link(server).has_diverged) status.diverged_servers.push_back(server);
+      const ServerLink& link = links_.get_link(server);
+      if (link.has_diverged || link.probe_reply.has_refused_catalog)
+        status.diverged_servers.push_back(server);
     }
     status.server_count = environment_.config.servers.size();
     status.topology_hash = file_topology_hash_;

@@ -7,7 +7,7 @@ namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, is_ready, leader_silence,
                            leader_stamp, has_leader_closed, disk_state, catalog_version, lineage,
-                           complete_index, keeps_dropped_snapshot)
+                           complete_index, keeps_dropped_snapshot, has_refused_catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows,
                            checks_reverted_stores)

@@ -51,6 +51,7 @@ struct LeaderProbeReply {
   Lineage lineage;                 // Of that view. Empty except in the first reply per connection and branch.
   CommitIndex complete_index = 0;  // See FenceReply.
   bool keeps_dropped_snapshot = false;  // For an unfinished restore.
+  bool has_refused_catalog = false;     // That of leader_stamp's term, which does not descend from its own.
 };
 BATCHSTORE_DECLARE_PROTOBUF(LeaderProbeReply);
 

@@ -52,6 +52,7 @@ TEST_P(DiscardedCatalog, KeepsItsServerOutWithoutFurtherViews) {
   run_for(10s);
   EXPECT_EQ(cluster_->get_view(0).epoch, epoch);
   EXPECT_EQ(cluster_->get_view(0).members[0].state, MemberState::kOut);
+  EXPECT_THAT(cluster_->find_leader(0)->get_status().diverged_servers, testing::ElementsAre(0));
   restore_snapshot("checkpoint");
   EXPECT_THAT(read_values(source_), testing::Each(1));
 }
