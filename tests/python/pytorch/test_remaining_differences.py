@@ -142,3 +142,16 @@ def load_after_a_send(rank, table, output_file):
 def test_send_is_no_barrier(create_table, tmp_path):
     run_ranks(tmp_path, load_after_a_send, create_table(), tmp_path / "output.pt", rank_count=3)
     assert not torch.load(tmp_path / "output.pt").any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy between aliases writes nothing")
+def test_sums_that_were_copied_to_a_second_optimizer_are_independent(create_table):
+    module = Embedding(table := create_table(), freeze=False)
+    first, second = Adagrad(module, lr=1), Adagrad(module, lr=1)
+    module(ALL_IDS[:2]).sum().backward()
+    first.step()
+    with contextlib.suppress(UnsupportedOperationError):
+        second.state[module.weight]["sum"].copy_(first.state[module.weight]["sum"])
+        first.state[module.weight]["sum"].zero_()
+        second.step()
+    assert table.get(0)[0] in (-1, pytest.approx(-1 - 0.5**0.5))
