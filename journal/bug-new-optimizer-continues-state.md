@@ -27,8 +27,4 @@
 - [A partial write of one optimizer's entry reset another's state](bug-partial-write-resets-other-optimizer.md)
 - [An unused optimizer adopted a state that another had loaded](bug-unused-optimizer-adopts-loaded-state.md)
 - [A reference to an optimizer's `step` stopped working after drops](bug-step-reference-after-drops.md)
-- **Order of notification:** An independent tester (a model) found that an unused optimizer adopted a state that another loaded in place, in 9 of 20 trials: the owner superseded it only if a `WeakSet` listed it first. All adoptions now precede that.
-  A write of single rows also makes unused optimizers check their rows. Tests: `test_unused_optimizer*` in `test_optimizer_ownership.py`.
-- **Several drops:** The same tester found that `step` could be reset through an earlier reference after only one drop, and not be read through it. Each step now synchronizes it in all earlier dicts. Test: `test_step_of_entries_from_before_several_drops_follows_training`.
-- **Open:** That tester's random programs found three more in 1,210, each with in-place writes through the entries of two optimizers: after a copy between the entries, before either has stepped, or through an entry whose optimizer was freed.
-  No fix was tried. Test, for the first: `test_sums_that_were_copied_to_a_second_optimizer_are_independent`.
+- [Two optimizers share their entries](bug-optimizers-share-entries.md)

@@ -301,9 +301,10 @@ class StateMatrix(TableMatrix):
         self._record_write()  # Supersedes the other optimizers that have just adopted the state.
 
     def _record_write(self) -> None:
-        for optimizer in self.weight.optimizers:
-            if optimizer.kind == self._kind:
-                optimizer.record_written_state(self.weight, self)
+        with _report_failed_write(self.weight):
+            for optimizer in self.weight.optimizers:
+                if optimizer.kind == self._kind:
+                    optimizer.record_written_state(self.weight, self)
 
     def _put_chunk(self, ids: torch.Tensor, rows: torch.Tensor) -> None:
         _put_state_parts(self.open_table(), ids, {self: rows})
@@ -358,7 +359,8 @@ class StepCountMatrix(StateMatrix):
     def reset_counts(self, ids: torch.Tensor) -> None:
         """A rank may do this alone, as in the state_dict call of the rank that saves."""
         self.is_written_by_all_ranks = False
-        self.write_rows(ids, ids.new_zeros(()).expand(len(ids), 1))
+        with _report_failed_write(self.weight):  # The program would repeat the load that this completes.
+            self.write_rows(ids, ids.new_zeros(()).expand(len(ids), 1))
 
     def is_stored(self) -> bool:
         return bool(self.open_table().dim == self._columns.stop)

@@ -10,6 +10,7 @@ import pytest
 import torch
 from batchstore import UnavailableError, UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseAdam, SparseSGD
+from batchstore.torch._matrix import StepCountMatrix
 from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch import distributed
@@ -348,6 +349,28 @@ def check_repeated_load_on_one_rank(rank, table):
     assert module(ALL_IDS).eq(-1).all()
 
 
+def check_repeated_adam_load_on_one_rank(rank, table):
+    """The first load of rank 1 fails after its write, when it resets the rows' step counts."""
+    model = DistributedDataParallel(module := Embedding(table, freeze=False))
+    step_all_rows(model, optimizer := SparseAdam(module))
+    state = {"step": 3, "exp_avg": torch.ones(100, 4), "exp_avg_sq": torch.ones(100, 4)}
+    saved = optimizer.state_dict() | {"state": {0: state}}
+    set_store_timeout(60)
+    distributed.barrier()
+    if rank == 1:
+        with (
+            mock.patch.object(
+                StepCountMatrix, "is_stored", side_effect=UnavailableError("no coordinator replied")
+            ),
+            pytest.raises(UnavailableError),
+        ):
+            optimizer.load_state_dict(saved)
+    optimizer.load_state_dict(saved)
+    distributed.barrier()
+    assert optimizer.state[module.weight]["exp_avg"].eq(1).all()
+    assert not optimizer.state[module.weight]["row_step"].any()
+
+
 def check_rounded_initial_rows(rank, table):
     module = Embedding(table, freeze=False).float()
     for writing_rank in (1, 0):
@@ -378,6 +401,7 @@ def check_state_broadcast(rank, table):
         check_load_on_one_rank,
         check_timeout_of_a_second_group,
         check_different_loads,
+        check_repeated_adam_load_on_one_rank,
         check_loads_after_one_rank_has_freed_its_wrapper,
         check_loads_in_different_orders,
         check_load_before_a_second_wrapper,
