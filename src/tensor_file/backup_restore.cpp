@@ -153,20 +153,35 @@ class StagedRestore {
     const int64_t progress_id = options_.part.index;
     PartProgress progress;
     const MutableBytes progress_row = std::as_writable_bytes(std::span(&progress, 1));
-    Status status = progress_->get({&progress_id, 1}, progress_row);
-    if (progress.staging_id != staging_->get_creation_id()) progress = {staging_->get_creation_id()};
+    uint64_t version = 0;
+    const auto load_progress = [&] {
+      return progress_->get({&progress_id, 1}, progress_row, {.versions = {&version, 1}});
+    };
+    // On a mismatch, another attempt has written the row, or a cold copy has discarded the rows that it
+    // counts.
+    const auto store_progress = [&] {
+      const Status status =
+          progress_->compare_and_set(progress_id, version, progress_row, {.versions = {&version, 1}});
+      return status.code == ErrorCode::kVersionMismatch ? load_progress() : status;
+    };
+    Status status = load_progress();
     BatchSizer sizer(max_row_bytes_);
     while (status.ok()) {
-      status = progress_->put({&progress_id, 1}, progress_row);
+      if (progress.staging_id != staging_->get_creation_id()) {
+        progress = {staging_->get_creation_id()};
+        status = store_progress();
+        continue;
+      }
       const uint64_t index = get_start_index(options_.part.index) + progress.row_count;
       const size_t row_count =
           std::min(sizer.get_row_count(), get_start_index(options_.part.index + 1) - index);
-      if (!status.ok() || row_count == 0) break;
+      if (row_count == 0) break;
       if (steady_clock::now() >= next_poll_time_) status = poll_progress();
       const steady_clock::time_point start_time = steady_clock::now();
       if (status.ok()) status = put_rows(index, row_count);
       sizer.record_completion(row_count, start_time);
       progress.row_count += row_count;
+      if (status.ok()) status = store_progress();
     }
     return status;
   }

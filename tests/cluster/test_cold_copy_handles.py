@@ -102,3 +102,22 @@ def test_a_handle_works_again_after_a_start_on_empty_directories(cluster, table)
         table.get(0)
     restore_cold_copy(cluster)
     assert table.get(0) == 1
+
+
+def test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded(cluster, client, tmp_path):
+    ids = 2 * np.arange(60000)
+    table = client.create_table("items", 2 * len(ids), 1)
+    table.put(ids, np.ones((len(ids), 1)))
+    table.export(tmp_path / "items.safetensors", written_only=True, progress=False)
+    interruptions = [take_cold_copy, restore_cold_copy]
+    row_counts = []
+
+    def interrupt_import(row_count, _):
+        if interruptions and row_count not in row_counts:
+            row_counts.append(row_count)
+            interruptions.pop(0)(cluster)
+
+    imported = client.import_table("imported", tmp_path / "items.safetensors", progress=interrupt_import)
+    assert not interruptions
+    assert row_counts[-1] < len(ids)
+    assert (imported.get(ids) == 1).all()
