@@ -35,6 +35,9 @@ struct ExitHook {
   ~ExitHook() { ClientThread::begin_exit(); }
 };
 
+// The first call on a thread takes the dynamic loader's lock, which a caller inside dlopen holds.
+void register_exit_hook() { thread_local const ExitHook exit_hook; }
+
 bool is_process_exiting() {
   const pid_t process = exiting_process;
   return process != 0 && process == getpid();
@@ -95,7 +98,6 @@ std::shared_ptr<ClientThread> ClientThread::start(std::unique_ptr<ClientEngine> 
 bool ClientThread::is_in_this_process() const { return fork_count_ == get_fork_count(); }
 
 void ClientThread::run_loop() {
-  thread_local const ExitHook exit_hook;
   running_client = this;
   engine_->loop->run();
   const std::scoped_lock lock(mutex_);
@@ -300,6 +302,7 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
 }
 
 void ClientThread::run_callback(Operation::State& operation) {
+  if (!operation.request.has_internal_callback) register_exit_hook();
   std::unique_lock lock(mutex_);
   ++running_callback_count_;
   lock.unlock();

@@ -15,6 +15,11 @@ target_compile_definitions(client_exit_test PRIVATE BATCHSTORE_PROGRAM="$<TARGET
 add_dependencies(client_exit_test batchstore)
 add_test(NAME client_exit_test COMMAND client_exit_test)
 
+add_library(initializer_module MODULE initializer_module.cpp)
+set_target_properties(client_exit_test PROPERTIES ENABLE_EXPORTS ON)
+target_compile_definitions(client_exit_test PRIVATE INITIALIZER_MODULE="$<TARGET_FILE:initializer_module>")
+add_dependencies(client_exit_test initializer_module)
+
 # The test builds the example against an installed library. This target gives clang-tidy its compile command.
 add_library(example_objects OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/examples/cpp/lookup.cpp)
 target_link_libraries(example_objects PRIVATE batchstore_client)

@@ -1,4 +1,5 @@
 // Queued writes in programs that run to their exit. Only the forked children use a client or OpenSSL.
+#include <dlfcn.h>
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -11,6 +12,13 @@
 
 #include "batchstore/client.h"
 #include "pausing_page.h"
+
+namespace {
+std::function<void()> static_initializer;
+}  // namespace
+
+// Called by INITIALIZER_MODULE.
+extern "C" void run_static_initializer() { static_initializer(); }
 
 namespace batchstore {
 namespace {
@@ -278,6 +286,29 @@ TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInAFlushOfWritesWithoutCallb
     std::_Exit(5);
   };
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanUseAClient) {
+  static_initializer = [] {
+    alarm(100);
+    const Client client = connect_client();
+    std::ignore = enqueue_add(client, *client.create_table("initializer", {2, 1}))->wait();
+    _exit(read_add_count("initializer"));
+  };
+  EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(1), "");
+}
+
+// Expected to fail: before its first callback, the I/O thread needs the loader's lock.
+TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanAwaitACallback) {
+  static_initializer = [] {
+    const Client client = connect_client();
+    const Table table = *client.create_table("initializer_callback", {2, 1});
+    alarm(2);
+    std::ignore = enqueue_add(client, table, {.on_complete = [](const Status&) {}})->wait();
+    _exit(0);
+  };
+  const auto expect_exit = [] { EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
 }
 
 // Expected to fail: the exit skips the callback, so the thread's wait never ends.
