@@ -50,6 +50,35 @@ TEST_F(SlowDisk, TheStatusAndATimeoutNameTheMemberBeforeItsEviction) {
   EXPECT_EQ(wait_for_call(put), ErrorCode::kOk);
 }
 
+// The rising delay models a queue that grows but advances, so the server reports no stall.
+TEST_F(SlowDisk, APrimaryWithALongReadQueueLoadsItsRowsFromPeers) {
+  constexpr ServerId kPrimary = 0;
+  std::vector<int64_t> ids;
+  for (int64_t id = 0; ids.size() < 40; ++id) {
+    if (get_plain_server(id) == kPrimary) ids.push_back(id);
+  }
+  ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
+  run_for(20s);
+  for (int count = 0; count < 2; ++count, run_for(5s)) {  // Empties the log, and then the write buffer.
+    cluster_->servers[kPrimary].crash();
+    cluster_->servers[kPrimary].start();
+  }
+  DiskBehavior& behavior = cluster_->servers[kPrimary].get_disk().get_behavior();
+  behavior.cache_miss_probability = 1;
+  const uint64_t eviction_count = get_eviction_count();
+  std::vector<PendingCall> writes;
+  for (const int64_t id : ids) {
+    behavior.read_job_delay += 250ms;
+    writes.push_back(start_write(WriteKind::kAdd, {id}, 0, 5s));
+    run_for(50ms);
+  }
+  for (const PendingCall& write : writes) ASSERT_EQ(wait_for_call(write), ErrorCode::kOk);
+  EXPECT_FALSE(cluster_->get_view(0).members[kPrimary].is_lagging);
+  EXPECT_EQ(get_eviction_count(), eviction_count);
+  behavior = {};
+  run_for(15s);  // The late results must not apply the writes again.
+}
+
 TEST_F(SlowDisk, BacklogsOnAllMembersEvictNone) {
   for (ServerNode& server : cluster_->servers) server.get_disk().get_behavior() = kSlowReads;
   for (int count = 0; count < 3; ++count) wait_for_call(start_put(ids_, 2));
