@@ -36,7 +36,8 @@ struct CallOptions {
   // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
   // refused before it starts calls it on the calling thread. After exit() inside it, all clients finish
   // their queued writes, and no wait for a call of this client ends. If the process has ever queued a write,
-  // no further callback runs, and no wait for a call with a callback ends, nor the main thread's flush.
+  // no further callback runs, and no wait for a call with a callback ends. Nor does the main thread return
+  // from queuing a write, or from a wait or flush for one.
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;

@@ -160,9 +160,12 @@ class StagedRestore {
     // On a mismatch, another attempt has written the row, or a cold copy has discarded the rows that it
     // counts.
     const auto store_progress = [&] {
-      const Status status =
-          progress_->compare_and_set(progress_id, version, progress_row, {.versions = {&version, 1}});
-      return status.code == ErrorCode::kVersionMismatch ? load_progress() : status;
+      const uint64_t expected_version = version;
+      Status status = progress_->compare_and_set(progress_id, expected_version, progress_row,
+                                                 {.versions = {&version, 1}});
+      if (status.code != ErrorCode::kVersionMismatch && status.code != ErrorCode::kOutcomeUnknown)
+        return status;
+      return load_progress().ok() && version != expected_version ? Status{} : status;
     };
     Status status = load_progress();
     BatchSizer sizer(max_row_bytes_);

@@ -57,6 +57,16 @@ Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables,
   return Status{ErrorCode::kNotFound, fmt::format("optimizer state '{}' was dropped", name)};
 }
 
+// After a drop with an unknown outcome, a group may still accept writes to `subject`, which `catalog` lacks.
+Status wait_for_earlier_drop(const Client::State& client, const Catalog& catalog, std::string_view subject) {
+  const Status status = client::wait_for_all_groups(client, catalog.get_version());
+  if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
+    return status;
+  return {ErrorCode::kOutcomeUnknown,
+          fmt::format("{} does not exist, but an earlier drop may not have reached all groups: {}", subject,
+                      status.message)};
+}
+
 }  // namespace
 
 Result<Client> Client::connect(const std::filesystem::path& cluster_file, const ClientOptions& options) {
@@ -204,12 +214,8 @@ Status Client::drop_table(const std::string& name) const {
   if (!listing.ok()) return listing.get_status();
   const Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
   if (table.ok()) return update_catalog(*state_, DropTable{*table}).get_status();
-  // After a drop with an unknown outcome, a group may still accept writes to the table.
-  const Status status = client::wait_for_all_groups(*state_, listing->catalog.get_version());
-  if (status.ok()) return table.get_status();
-  return {status.code == ErrorCode::kCancelled ? status.code : ErrorCode::kOutcomeUnknown,
-          fmt::format("table '{}' does not exist, but an earlier drop may not have reached all groups: {}",
-                      name, status.message)};
+  const Status status = wait_for_earlier_drop(*state_, listing->catalog, fmt::format("table '{}'", name));
+  return status.ok() ? table.get_status() : status;
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
@@ -251,10 +257,13 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
   const Client::State& client = *state_->client;
   // The drop would also discard the queued steps' changes of the rows.
   if (Status status = client::wait_for_write_queue(client); !status.ok()) return status;
-  const Result<TableSpec> spec =
-      find_state_table(update_catalog(client, ListTables{}), *state_->binding->get_spec(), optimizer);
+  const Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
+  if (!listing.ok()) return listing.get_status();
+  const Result<TableSpec> spec = find_state_table(client::list_published_tables(listing->catalog.tables),
+                                                  *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();
-  return spec.get_status().code == ErrorCode::kNotFound ? Status{} : spec.get_status();
+  if (spec.get_status().code != ErrorCode::kNotFound) return spec.get_status();
+  return wait_for_earlier_drop(client, listing->catalog, "the optimizer state");
 }
 
 const ClientOptions& Client::get_options() const { return state_->options; }

@@ -305,6 +305,7 @@ void ClientThread::run_callback(Operation::State& operation) {
   if (!operation.request.has_internal_callback) register_exit_hook();
   std::unique_lock lock(mutex_);
   ++running_callback_count_;
+  ++started_callback_count_;
   lock.unlock();
   std::exchange(operation.request.on_complete, nullptr)(operation.status);
   lock.lock();
@@ -371,9 +372,11 @@ void ClientThread::stop() {
 
 bool ClientThread::suspend_if_blocked() {
   std::unique_lock lock(mutex_);
-  while (!is_suspended_ &&
-         !loop_end_.wait_for(lock, kExitCallbackTimeout, [this] { return engine_ == nullptr; }))
-    is_suspended_ = running_callback_count_ > 0;
+  while (!is_suspended_) {
+    const uint64_t started_count = started_callback_count_;
+    if (loop_end_.wait_for(lock, kExitCallbackTimeout, [this] { return engine_ == nullptr; })) break;
+    is_suspended_ = running_callback_count_ > 0 && started_callback_count_ == started_count;
+  }
   return is_suspended_;
 }
 

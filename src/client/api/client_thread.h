@@ -137,6 +137,7 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   bool is_stopping_ = false;
   bool is_suspended_ = false;
   uint32_t running_callback_count_ = 0;
+  uint64_t started_callback_count_ = 0;
   ClientStatistics statistics_;  // As of the last completed call.
 };
 

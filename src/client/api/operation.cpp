@@ -12,6 +12,7 @@ Status Operation::wait() const {
             "a blocking call is not allowed inside on_complete; it was cancelled"};
   }
   while (!result) result = wait_for(client::kMaxTimeout);
+  if (state_->request.is_queued_write) client::suspend_main_thread_at_exit();
   return *std::move(result);
 }
 

@@ -59,6 +59,7 @@ Status WriteQueue::collect_results() {
 
 Result<Operation> WriteQueue::enqueue_writes(OperationRequest request) {
   if (Status status = check_calling_thread(); !status.ok()) return status;
+  suspend_main_thread_at_exit();
   std::unique_lock lock(mutex_);
   while (true) {
     if (Status status = collect_results(); !status.ok()) return status;
@@ -119,8 +120,11 @@ bool WriteQueue::wait_for_all_writes() const {
 Status WriteQueue::flush() {
   if (Status status = check_calling_thread(); !status.ok()) return status;
   wait_for_writes(0, kMaxTimeout);
+  std::unique_lock lock(mutex_);
+  if (operations_.empty()) return {};
+  lock.unlock();
   suspend_main_thread_at_exit();
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   return collect_results();
 }
 

@@ -288,6 +288,70 @@ TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInAFlushOfWritesWithoutCallb
   EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
 }
 
+// Returns once a callback has called exit(3), and the exit is running its handlers. Those take 300 ms.
+void begin_exit_in_callback(const Table& table) {
+  static std::atomic<bool> is_exiting = false;
+  std::ignore = std::atexit([] {
+    is_exiting = true;
+    std::this_thread::sleep_for(300ms);
+  });
+  table.put_async({}, {}, {.on_complete = [](const Status&) { exit_process(3); }});
+  while (!is_exiting) std::this_thread::sleep_for(1ms);
+}
+
+// The main thread would otherwise queue the memory of destroyed static objects, or return from main.
+TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInItsNextCallOnQueuedWrites) {
+  const auto run_program = [](const std::string& name, bool enqueues) {
+    alarm(100);
+    const Client writer = connect_client();
+    const Table table = *writer.create_table(name, {2, 1});
+    const Operation write = *enqueue_add(writer, table);
+    const Table other_table = *connect_client().open_table(name);
+    begin_exit_in_callback(other_table);
+    enqueues ? static_cast<void>(enqueue_add(writer, table)) : static_cast<void>(write.wait());
+    _exit(0);
+  };
+  EXPECT_EXIT(run_program("main_enqueue", true), ExitedWithCode(3), "");
+  EXPECT_EXIT(run_program("main_wait", false), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, InsideACallbackLetsTheMainThreadFlushAnEmptyQueue) {
+  const auto run_program = [] {
+    alarm(100);
+    static std::atomic<bool> has_flushed = false;
+    std::ignore = std::atexit([] {
+      while (!has_flushed) std::this_thread::sleep_for(1ms);
+    });
+    const Client writer = connect_client();
+    const Table table = *writer.create_table("empty_flush", {2, 1});
+    std::ignore = enqueue_add(writer, table);
+    std::ignore = writer.flush();
+    const Table other_table = *connect_client().open_table("empty_flush");
+    begin_exit_in_callback(other_table);
+    has_flushed = writer.flush().ok();
+    pause();
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
+TEST_F(ClientExit, InsideACallbackLetsAStaticClientRunManyShortCallbacks) {
+  const auto run_program = [] {
+    constexpr int kCallCount = 1500;
+    alarm(100);
+    static std::atomic<int> callback_count = 0;
+    std::ignore = std::atexit([] { _exit(callback_count == kCallCount ? 3 : 4); });
+    static const Table table = *connect_client().create_table("short_callbacks", {2, 1});
+    const Table other_table = *connect_client().open_table("short_callbacks");
+    const auto count_callback = [](const Status&) {
+      std::this_thread::sleep_for(1ms);
+      ++callback_count;
+    };
+    for (int index = 0; index < kCallCount; ++index) table.put_async({}, {}, {.on_complete = count_callback});
+    exit_in_callback(other_table);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+}
+
 TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanUseAClient) {
   static_initializer = [] {
     alarm(100);
