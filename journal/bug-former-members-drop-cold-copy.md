@@ -8,6 +8,7 @@
 
 **Fix.** A group does not count as repairable while a member has an emptied disk and a former member has data.
 
-**Cost.** Such a group has no leader until the operator moves the former members' data aside.
+**Cost.** Such a group has no leader until the operator moves the former members' data aside. An independent tester (a model) showed that for two lost disks without any copy.
+`LostDiskMajority.RebuildsWhileAFormerMemberHasData` expects that refusal, and tests the remedy.
 
 **Tests.** `OldDiskMajority.ColdCopyOnFormerMembers*`, and the model's rule `KEEP_FORMER_MEMBERS`.

@@ -6,8 +6,9 @@
 
 **Cause.** That member had heard a leader, so the standby did not check the disks.
 
-**Fix.** The standby also checks them if a majority of the members has old copies and has heard no leader. Replies of servers that have heard one do not count, since they can be older than etcd's stable index.
+**Fix.** The standby also checks them if more than f members have old copies and have heard no leader. Replies of servers that have heard one do not count, since they can be older than etcd's stable index.
+The first version required a majority of such members. Another independent tester (a model) started them one by one, so that three of them and the running member elected a leader.
 
-**Cost.** Such a group has no leader until the operator acts, as after a full restart. A running member and a minority of old copies still elect one, as they must after f old disks; the manual requires a stopped cluster.
+**Cost.** Such a group has no leader until the operator acts, as after a full restart. A running member and f old copies still elect one, as they must; the manual requires a stopped cluster.
 
-**Tests.** `OldDiskMajority.ColdCopyIsRefusedAlthoughOneMemberKeepsRunning`, and the model's rule `OUTWEIGH_RUNNING`.
+**Tests.** `OldDiskMajority.ColdCopyIsRefusedAlthoughOneMemberKeepsRunning` and the next, and the model's rule `OUTWEIGH_RUNNING`.

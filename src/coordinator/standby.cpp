@@ -315,6 +315,7 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
   size_t unfenced_old_count = 0;  // Old copies whose servers have heard no leader since their start.
   PositionSet current;
   bool may_be_cold_copy = false;
+  bool has_unknown_disk = false;  // A server of 0.5.0 reports neither its lineage nor its complete_index.
   for (Position position = 0; position < view.members.size(); ++position) {
     const Member& member = view.members[position];
     if (!has_recent_reply(member.server) || has_diverged(member.server, view)) continue;
@@ -331,10 +332,12 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
     } else {
       ++other_count;
       if (reply.complete_index != 0) current.insert(position);
+      has_unknown_disk |= reply.epoch != 0 && context_.links.get_link(member.server).lineage.epoch == 0;
     }
   }
-  // A member that has kept running outweighs only a minority of such copies.
-  if (has_heard_leader(view) && (!may_be_cold_copy || unfenced_old_count < context_.get_majority()))
+  // A member that has kept running outweighs only f such copies.
+  if (has_heard_leader(view) &&
+      (!may_be_cold_copy || unfenced_old_count <= context_.get_parameters().fault_limit))
     return absl::OkStatus();
   bool has_former_member = false;
   for (const ServerId server : context_.links.get_servers()) {
@@ -344,15 +347,21 @@ absl::Status Standby::check_disks_current(const GroupView& view) const {
     has_former_member = true;
     old_names.push_back(context_.environment.config.servers[server].name);
   }
-  const auto is_silent = [&](ServerId server) {
-    return !has_recent_reply(server) && !config_.servers[server].is_removed;
-  };
-  const bool may_hide_cold_copy = (emptied_count != 0 && current.empty()) ||
+  std::vector<std::string> silent_names;
+  for (const ServerId server : context_.links.get_servers()) {
+    if (!has_recent_reply(server) && !config_.servers[server].is_removed)
+      silent_names.push_back(config_.servers[server].name);
+  }
+  const bool may_hide_cold_copy = (emptied_count != 0 && current.empty() && !has_unknown_disk) ||
                                   (emptied_count >= context_.get_majority() && view.roster_epoch != 0);
-  if (!may_be_cold_copy && !has_former_member && may_hide_cold_copy &&
-      std::ranges::any_of(context_.links.get_servers(), is_silent)) {
-    return absl::DataLossError(
-        "members that answer have lost their data; start or replace the group's other servers");
+  if (!may_be_cold_copy && !has_former_member && may_hide_cold_copy && !silent_names.empty()) {
+    return absl::DataLossError(fmt::format(
+        "members that answer have lost their data; start or replace the group's other servers: {}{}",
+        fmt::join(silent_names, " "),
+        current.empty()
+            ? ""
+            : "; if those hold no cold copy, leave only a minority of the members running without "
+              "data until the group has a leader"));
   }
   if (!may_be_cold_copy && !has_former_member) other_count += emptied_count;
   const bool is_repairable =

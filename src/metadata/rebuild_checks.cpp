@@ -46,8 +46,16 @@ absl::Status check_catalog_on_members(const ClusterConfig& config, const Metadat
                                       std::span<const GroupView> views, const Catalog& stored) {
   uint64_t generation = stored.generation;
   for (const GroupView& view : views) {
+    // A member that has missed its eviction has a later catalog than another server had with a view as new.
+    const auto has_catalog_of_view = [&](const MetadataReply& reply) {
+      return std::ranges::none_of(view.members, [&](const Member& other) {
+        return replies[other.server] && replies[other.server]->view.epoch >= reply.view.epoch &&
+               replies[other.server]->catalog.generation < reply.catalog.generation;
+      });
+    };
     for (const Member& member : view.members) {
-      if (member.state != MemberState::kOut && replies[member.server])
+      if (member.state != MemberState::kOut && replies[member.server] &&
+          has_catalog_of_view(*replies[member.server]))
         generation = std::max(generation, replies[member.server]->catalog.generation);
     }
   }

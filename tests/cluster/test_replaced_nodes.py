@@ -130,7 +130,8 @@ def test_a_confirmation_covers_only_the_named_host(tmp_path, hosts, second_optio
         cluster.destroy()
 
 
-def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts):
+@pytest.mark.parametrize("is_plan_only", [True, False])
+def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts, is_plan_only):
     cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
     first_host, second_host, third_host = hosts[2:5]
     plan_options = ("--plan-only", "--ssh", "false")
@@ -145,7 +146,11 @@ def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts):
         cluster.run_command("replace-host", second_host, third_host, *plan_options)
         cluster.run_command("stop-node", "server-1")
 
-        cluster.run_command("replace-host", first_host, third_host, "--confirm-stopped", *plan_options)
+        confirm = ("replace-host", first_host, third_host, "--confirm-stopped")
+        if is_plan_only:
+            cluster.run_command(*confirm, *plan_options)
+        else:
+            assert "no node was restarted" in cluster.get_error(*confirm, "--ssh", "false", "--timeout", 10)
         assert "replacement_revision" in cluster.cluster_file.read_text()
         assert "do not reply" in cluster.get_error("replace-host", second_host, third_host, *plan_options)
         cluster.run_command("replace-host", second_host, third_host, "--confirm-stopped", *plan_options)

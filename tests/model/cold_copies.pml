@@ -20,7 +20,7 @@
 #define REQUIRE_SAME_TABLES 8   /* It also may if the tables have changed since. */
 #define RECORD_LATE_REBUILD 9   /* A view also records the rebuild of a server that had been evicted. */
 #define AWAIT_BESIDE_CURRENT 10 /* A majority of emptied disks awaits all servers even beside a current one. */
-#define OUTWEIGH_RUNNING 11     /* A majority of old disks is checked even if a member has kept running. */
+#define OUTWEIGH_RUNNING 11     /* More than f = 1 old disks are checked even if a member has kept running. */
 
 #ifndef EPOCH_LIMIT
 #define EPOCH_LIMIT 7

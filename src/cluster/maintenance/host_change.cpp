@@ -197,12 +197,13 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
     TopologyEdit edit{config};
     // The new revision makes the coordinators restart.
     if (is_confirmed_stopped && confirm_host_stopped(host, edit.config)) ++edit.config.address_revision;
-    // A refusal would discard the confirmation. The remaining marks keep a new leader from serving too early.
+    // A new confirmation is stored even if the remaining marks forbid a restart of the coordinators.
     const auto lists_host = [&](const NodeConfig& server) {
       return std::ranges::count(server.unconfirmed_hosts, host) != 0;
     };
+    edit.refusal = check_earlier_leader_deposable(session, edit.config);
     if (is_confirmed_stopped && std::ranges::any_of(config.servers, lists_host)) return edit;
-    BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
+    BATCHSTORE_RETURN_IF_ERROR(edit.refusal);
     return edit;
   }
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<Node> nodes, find_host_nodes(config, host));

@@ -57,7 +57,9 @@ class TopologyChange {
     if (!edit.drained_servers.empty())
       BATCHSTORE_RETURN_IF_ERROR(release_positions(*session_, edit.drained_servers, options_.timeout));
     if (!options_.is_plan_only) stop_nodes(edit.stopped_nodes);
-    return write_files(edit.config);
+    BATCHSTORE_RETURN_IF_ERROR(write_files(edit.config));
+    if (options_.is_plan_only) return absl::OkStatus();
+    return add_error_context("cluster.toml has the change, but no node was restarted", edit.refusal);
   }
 
   absl::Status apply_files() {

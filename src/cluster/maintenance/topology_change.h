@@ -22,6 +22,7 @@ struct TopologyEdit {
   ClusterConfig config;
   std::vector<Node> stopped_nodes;    // Of the earlier configuration.
   std::vector<Node> drained_servers;  // Likewise. Spares take their positions once all checks have passed.
+  absl::Status refusal;               // If it is an error, `config` is stored but not applied.
 };
 
 using EditFunction = absl::FunctionRef<absl::StatusOr<TopologyEdit>(ClusterSession&, const ClusterStatus&)>;

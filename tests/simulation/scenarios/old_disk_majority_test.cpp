@@ -1,6 +1,7 @@
 // A group of three restarts, and the disks of a majority are older than etcd expects.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/leader_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace batchstore::simulation {
@@ -9,8 +10,8 @@ namespace {
 class OldDiskMajority : public Scenario {
  protected:
   // Writes kRow once, and copies all disks.
-  void start_group(uint32_t spare_count) {
-    ClusterOptions options{.code = "replica3", .spares_per_group = spare_count};
+  void start_group(uint32_t spare_count, const std::string& code = "replica3") {
+    ClusterOptions options{.code = code, .spares_per_group = spare_count};
     if (spare_count != 0) options.timing.replacement_delay = 1s;
     start_cluster(options);
     write_row(WriteKind::kPut, kRow);
@@ -103,6 +104,13 @@ TEST_F(OldDiskMajority, ColdCopyIsRefusedAlthoughOneMemberKeepsRunning) {
   expect_copy_refused({0, 1});
 }
 
+TEST_F(OldDiskMajority, ColdCopyIsRefusedIfARunningMemberCompletesTheFirstMajority) {
+  start_group(/*spare_count=*/0, "simplex7");
+  running_server_ = 6;
+  early_servers_ = {0, 1, 2};
+  expect_copy_refused({0, 1, 2, 3, 4, 5});
+}
+
 TEST_F(OldDiskMajority, EmptiedDisksDoNotWaitForARemovedServer) {
   start_group(/*spare_count=*/1);
   ClusterConfig config = cluster_->config;
@@ -120,6 +128,35 @@ TEST_F(OldDiskMajority, EmptiedDisksDoNotWaitForARemovedServer) {
   for (CoordinatorNode& coordinator : cluster_->coordinators)
     coordinator.restart_with_config(cluster_->config);
   restart_with_exchanged_disks({0, 1, 2});
+}
+
+// Overwrites a probe reply with that of a server of 0.5.0, padded with an unknown field.
+FrameAction remove_later_probe_fields(const FrameInfo& info) {
+  LeaderProbeReply reply;
+  if (!decode_message(info.frame, reply) || reply.complete_index == 0) return FrameAction::kDeliver;
+  const size_t body_size = encode_protobuf(reply).size();
+  reply.lineage = {};
+  reply.complete_index = 0;
+  Buffer body = encode_protobuf(reply);
+  // The tag of field 100, and its length.
+  for (const size_t value : {size_t{0xA2}, size_t{0x06}, body_size - body.size() - 3})
+    body.push_back(static_cast<std::byte>(value));
+  body.resize(body_size);
+  std::ranges::copy(body, const_cast<std::byte*>(info.frame.last(body_size).data()));
+  return FrameAction::kDeliver;
+}
+
+TEST_F(OldDiskMajority, OneEmptiedDiskBesideServersOfTheEarlierReleaseAwaitsNoSpare) {
+  start_group(/*spare_count=*/1);
+  std::ranges::for_each(cluster_->coordinators, &Node::crash);
+  std::ranges::for_each(cluster_->servers, &Node::crash);
+  cluster_->servers[0].get_disk().wipe();
+  cluster_->set_frame_hook(remove_later_probe_fields);
+  for (const ServerId server : {0, 1, 2}) cluster_->servers[server].start();
+  std::ranges::for_each(cluster_->coordinators, &Node::start);
+  run_for(10s);
+  EXPECT_NE(cluster_->find_leader(0), nullptr);
+  cluster_->set_frame_hook(nullptr);
 }
 
 TEST_F(OldDiskMajority, ColdCopyIsRefusedAfterSparesTookAllPositions) {
@@ -176,6 +213,50 @@ TEST_F(OldDiskMajority, ColdCopyIsRefusedIfOnlyAFormerSpareAndACurrentReplicaAns
   early_servers_ = {2, 3};
   const bool has_stored_view = restart_with_exchanged_disks({0, 1, 3, 4});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_stored_view), "has_stored_view");
+}
+
+// A spare has the position of server 0, and two members restart with empty disks.
+class LostDiskMajority : public OldDiskMajority {
+ protected:
+  void SetUp() override {
+    start_group(/*spare_count=*/1);
+    evict_server(0);
+    write_row(WriteKind::kPut, kRow);
+    run_for(5s);
+    std::ranges::for_each(cluster_->coordinators, &Node::crash);
+    std::ranges::for_each(cluster_->servers, &Node::crash);
+    for (const ServerId server : {1, 2}) cluster_->servers[server].get_disk().wipe();
+  }
+
+  // Starts `servers` and the coordinators, and returns whether the group gets a leader.
+  bool start_nodes(const std::vector<ServerId>& servers) {
+    for (const ServerId server : servers) cluster_->servers[server].start();
+    std::ranges::for_each(cluster_->coordinators, &Node::start);
+    run_for(10s);
+    return cluster_->find_leader(0) != nullptr;
+  }
+};
+
+// Expected to fail, since the silent server may hold a cold copy. The error's remedy must work.
+TEST_F(LostDiskMajority, RebuildsWhileAFormerMemberIsDown) {
+  const bool has_leader = start_nodes({1, 2, 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  const std::string error = cluster_->coordinators[0].get_status().metadata_error;
+  EXPECT_NE(error.find(cluster_->config.servers[0].name), std::string::npos) << error;
+  cluster_->servers[1].crash();
+  run_for(10s);
+  cluster_->servers[1].start();
+  EXPECT_EQ(read_row(kRow).put, 2);
+}
+
+// Expected to fail, since that data may be a cold copy. The error's remedy must work.
+TEST_F(LostDiskMajority, RebuildsWhileAFormerMemberHasData) {
+  const bool has_leader = start_nodes({0, 1, 2, 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  cluster_->servers[0].crash();
+  cluster_->servers[0].get_disk().wipe();
+  cluster_->servers[0].start();
+  EXPECT_EQ(read_row(kRow).put, 2);
 }
 
 }  // namespace

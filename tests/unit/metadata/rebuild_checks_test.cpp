@@ -68,6 +68,15 @@ TEST_F(RebuildChecks, RefuseACatalogThatOnlyAServerWithoutAPositionHas) {
   EXPECT_THAT(get_error({}), testing::HasSubstr("every member and etcd: spare"));
   EXPECT_EQ(get_error(catalog_), "");
   replies_[3]->catalog = catalog_;
+  ++replies_[3]->view.epoch;
+  EXPECT_EQ(get_error({}), "");
+}
+
+TEST_F(RebuildChecks, RefuseTheCatalogOfAServerThatMissedItsEviction) {
+  apply_command(DropTable{table_});
+  replies_[0]->catalog = catalog_;
+  EXPECT_THAT(get_error({}), testing::HasSubstr("every member and etcd: s0"));
+  ++replies_[0]->view.epoch;
   EXPECT_EQ(get_error({}), "");
 }
 
