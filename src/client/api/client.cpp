@@ -59,7 +59,7 @@ Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables,
 
 // After a drop with an unknown outcome, a group may still accept writes to `subject`, which `catalog` lacks.
 Status wait_for_earlier_drop(const Client::State& client, const Catalog& catalog, std::string_view subject) {
-  const Status status = client::wait_for_all_groups(client, catalog.get_version());
+  Status status = client::wait_for_all_groups(client, catalog.get_version());
   if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
     return status;
   return {ErrorCode::kOutcomeUnknown,
