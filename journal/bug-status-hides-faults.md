@@ -22,6 +22,3 @@ Until that `deploy`, the standby [adopts the later budget](bug-read-budget-rever
 - [`cluster status` reported a running etcd as down](bug-status-reports-etcd-down.md)
 - [`cluster status` showed a read budget of 0 during an upgrade](bug-status-shows-budget-zero.md)
 - [`cluster status` succeeded while a row was corrupt on all its holders](bug-status-hides-unreadable-rows.md)
-
-An independent tester (a model) then saw a false alarm on full disks, where the repairs that transient read errors request stay pending. A server whose repairs wait for space
-now lists none (`FullDisk.ReportsNoMissingSymbol*`), and `status` names the full disks.

@@ -5,4 +5,7 @@ another, repairable symbol. Each now also lists its first 32 pending stripes, an
 catching up do not count, since those are not readable anyway. A backlog of repairable stripes can hide a later one until it has been repaired, and servers of 0.5.0 list none.
 The tests are `test_status_fails_while_a_row_is_corrupt_on_all_holders` and `ClusterStatusTest.MissingSymbolsFailItOnlyIfARowIsUndecodable`.
 
+An independent tester (a model) then saw a false alarm on full disks, where the repairs that transient read errors request stay pending. A server whose repairs wait for space
+now lists none (`FullDisk.ReportsNoMissingSymbol*`), and `status` names the full disks.
+
 **Earlier bug of this kind:** [`cluster status` and `cluster down` reported false success](bug-status-hides-faults.md).

@@ -86,6 +86,25 @@ TEST_F(FullDisk, OfOneServerFailsNoWriteWhileTheOthersAreLow) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
+// Expected to fail: the server's log and checkpoints exhaust its reserve, and it stays evicted.
+TEST_F(FullDisk, ALowServerCatchesUpUnderBulkWrites) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  run_for(20s);
+  ServerNode& server = cluster_->servers[0];
+  SimulatedDisk& disk = server.get_disk();
+  disk.get_behavior().capacity_bytes = disk.get_allocated_bytes() + (2000U << 10U);
+  server.crash();
+  ASSERT_EQ(put_value(ids_, 2), ErrorCode::kOk);
+  server.start();
+  for (int64_t count = 0; count < 100; ++count, run_for(5ms))
+    ASSERT_EQ(put_value(make_id_range(count % 6 * 100, 100), 2), ErrorCode::kOk);
+  run_for(40s);
+  const MemberState state = cluster_->get_view(0).members[0].state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, MemberState::kInSync), "MemberState::kInSync");
+  disk.get_behavior() = {};
+}
+
 TEST_F(FullDisk, CountsTheCopiesThatSnapshotsNeed) {
   create_source({.row_count = 600, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
