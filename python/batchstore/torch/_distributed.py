@@ -35,6 +35,10 @@ _AVERAGING_HOOK_MODULES = {
 }
 
 _prepared_models: weakref.WeakSet[DistributedDataParallel] = weakref.WeakSet()
+# No attribute of the model, because a copy of that has local weights.
+_weights_by_model: weakref.WeakKeyDictionary[Any, list[TableWeight]] = weakref.WeakKeyDictionary()
+# Gloo's thread would otherwise free its tensor, which aborts the process if the interpreter is exiting.
+_last_work_by_group: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 
 
 def record_collective_count(weights: Sequence[TableWeight]) -> None:
@@ -160,10 +164,14 @@ def _find_leaf_ids(output: Any) -> set[int] | None:
     return {id(node.variable) for node in visited if hasattr(node, "variable")}
 
 
-def _claim_weights(model: DistributedDataParallel) -> None:
-    """Of several wrappers of a weight, the one with the last differentiable forward pass averages it."""
-    for weight in model.averaged_weights:
-        weight.parallel_model = weakref.ref(model)
+def _claim_weights(model: DistributedDataParallel, will_average: bool = True) -> None:
+    """Of several wrappers of a weight, the one with the last differentiable forward pass averages it.
+
+    A pass within no_sync leaves the weight to a wrapper that is about to average it.
+    """
+    for weight in _weights_by_model.get(model, ()):
+        if will_average or not getattr(_get_parallel_model(weight), "pending_parameter_ids", None):
+            weight.parallel_model = weakref.ref(model)
 
 
 def _expect_gradients(model: DistributedDataParallel, output: Any) -> None:
@@ -180,7 +188,7 @@ def _expect_gradients(model: DistributedDataParallel, output: Any) -> None:
 @disable_compilation
 def _record_forward_pass(model: DistributedDataParallel, _: object, output: Any) -> None:
     if torch.is_grad_enabled():
-        _claim_weights(model)
+        _claim_weights(model, model.require_backward_grad_sync)
         if model.require_backward_grad_sync:  # False within no_sync.
             _expect_gradients(model, output)
 
@@ -269,7 +277,7 @@ def join_data_parallel() -> None:
         if name not in ignored_names and parameter.requires_grad and parameter.numel()
     ]
     model.averaged_parameters = [*dense_parameters, *averaged_weights]
-    model.averaged_weights, model.pending_parameter_ids = averaged_weights, None
+    _weights_by_model[model], model.pending_parameter_ids = averaged_weights, None
     _claim_weights(model)
     model.register_forward_hook(_record_forward_pass)
     hook = _AveragingHook(model, averaged_weights)
@@ -368,7 +376,8 @@ def wait_for_all_writes(group: Any, device: torch.device, progress: StepProgress
 
     def count_failures(has_failed: bool) -> int:
         counts = torch.tensor([int(has_failed), int(progress.may_have_written)], device=device)
-        distributed.all_reduce(counts, group=group)
+        work = _last_work_by_group[group] = distributed.all_reduce(counts, group=group, async_op=True)
+        work.wait()
         progress.may_have_written = bool(counts[1])
         return int(counts[0])
 

@@ -64,10 +64,11 @@ class _ChangeLog:
     def record_join(self) -> None:
         self.write_barrier.record_join(self._find_store())
 
-    def wait_for_writers(self, write: RankWrite, is_synchronous: Callable[[], bool]) -> None:
+    def wait_for_writers(self, write: RankWrite, is_synchronous: Callable[[], bool]) -> bool:
+        """Returns whether the write is paired with one of each other rank."""
         self.fetch_changes()  # Closes the log if its store has stopped.
-        if (store := self._find_store()) is not None:
-            self.write_barrier.wait_for_ranks(store, write, is_synchronous)
+        store = self._find_store()
+        return store is not None and self.write_barrier.wait_for_ranks(store, write, is_synchronous)
 
     def record_failed_write(self) -> None:
         """This rank alone may repeat the write."""
@@ -182,6 +183,9 @@ class Replica:
         if sum(len(ids) for ids, _ in writes) == matrix.shape[0]:
             self._own_writes[matrix.part_name].clear()
             self._diverged_parts.discard(matrix.part_name)
+            if matrix.part_name == "rows":  # The rows from before join_group no longer matter.
+                self._has_initial_rows = self._has_other_initial_rows = False
+                self._changes = [change for change in self._changes if change.step_count != _BEFORE_JOIN]
         self._own_writes[matrix.part_name] += writes
 
     def log_write(

@@ -111,6 +111,12 @@ class TableView(torch.Tensor):
     def storage(self) -> Any:
         return self._get_buffer().storage()
 
+    def share_memory_(self) -> "TableView":
+        """The table is shared already. A forked child may now write its rows."""
+        if not isinstance(self._matrix, StateMatrix):
+            self._matrix.weight.share_memory_()
+        return self
+
     def tolist(self) -> Any:
         return self._read_elements().tolist()
 

@@ -288,7 +288,7 @@ def _rebuild_weight(was_trainable: bool, *arguments: Any) -> TableWeight:
 
 
 # multiprocessing shares a local weight's memory with the other process, which a handle matches.
-ForkingPickler.register(TableWeight, TableWeight.reduce_to_handle)
+ForkingPickler.register(TableWeight, lambda weight: weight.share_memory_().reduce_to_handle())
 forbid_data_assignment((TableWeight, TableView))
 
 

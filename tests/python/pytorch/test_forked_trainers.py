@@ -1,6 +1,7 @@
 """A forked child has a private copy of a local weight, unless its parent has called share_memory."""
 
 import multiprocessing
+from multiprocessing.reduction import ForkingPickler
 
 import pytest
 import torch
@@ -53,6 +54,18 @@ def check_shared_weights(table):
         assert table.get(ALL_IDS).eq(-count).all()
 
 
+def check_indirectly_shared_weights(table):
+    functions = [
+        lambda module: module.weight.data.share_memory_(),
+        lambda module: module.state_dict()["weight"].share_memory_(),
+        ForkingPickler.dumps,
+    ]
+    for count, share_weight in enumerate(functions, 1):
+        share_weight(module := Embedding(table).requires_grad_())
+        run_in_forked_child(lambda module=module: step_all_rows(module))
+        assert table.get(ALL_IDS).eq(-count).all()
+
+
 def check_module_of_the_child(table):
     module = Embedding(table, freeze=False)
     run_in_forked_child(lambda: step_all_rows(Embedding(table, freeze=False)))
@@ -65,7 +78,10 @@ def run_check(_, check, *arguments):
     check(*arguments)
 
 
-@pytest.mark.parametrize("check", [check_private_weight, check_shared_weights, check_module_of_the_child])
+@pytest.mark.parametrize(
+    "check",
+    [check_private_weight, check_shared_weights, check_indirectly_shared_weights, check_module_of_the_child],
+)
 def test_forked_child(create_table, check):
     torch.multiprocessing.spawn(run_check, (check, create_table()))
 

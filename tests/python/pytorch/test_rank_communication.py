@@ -1,7 +1,9 @@
 """When two ranks exchange the gradients of tables, and when a step refuses to guess whether they did."""
 
+import copy
 import functools
 import gc
+import io
 
 import pytest
 import torch
@@ -175,3 +177,29 @@ def check_training_after_a_second_wrapper(rank, table):
 
 def test_first_wrapper_averages_after_a_second_one_was_created(create_table, tmp_path):
     run_ranks(tmp_path, check_training_after_a_second_wrapper, create_table())
+
+
+def check_copy_of_a_wrapper(_, table):
+    model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    wrapper = copy.deepcopy(DistributedDataParallel(model))
+    wrapper(IDS)
+    torch.save(wrapper.module, io.BytesIO())
+    assert not hasattr(wrapper.module[0].weight, "parallel_model")
+
+
+def check_second_wrapper_without_synchronization(rank, table):
+    module = Embedding(table, freeze=False)
+    second, first = DistributedDataParallel(module), DistributedDataParallel(module)
+    output = first(ALL_IDS)
+    with second.no_sync():
+        output = output + second(ALL_IDS)
+    (output * rank).sum().backward()
+    SparseSGD(module, lr=1).step()
+    assert table.get(ALL_IDS).eq(-1).all()
+
+
+@pytest.mark.parametrize(
+    "check_rank", [check_copy_of_a_wrapper, check_second_wrapper_without_synchronization]
+)
+def test_two_wrappers(create_table, tmp_path, check_rank):
+    run_ranks(tmp_path, check_rank, create_table())

@@ -2,10 +2,13 @@
 
 import os
 import sys
+import weakref
+from unittest import mock
 
 import batchstore
 import pytest
 import torch
+from batchstore.torch import Embedding, SparseSGD
 from support.torch_models import requires_torch_2, run_ranks
 
 pytestmark = requires_torch_2
@@ -35,3 +38,23 @@ def enqueue_write_to_dropped_table(_, table):
 def test_failed_queued_write_fails_the_rank(create_table, tmp_path):
     with pytest.raises(torch.multiprocessing.ProcessExitedException, match="exit code 1"):
         run_ranks(tmp_path, enqueue_write_to_dropped_table, create_table(), rank_count=1)
+
+
+def check_last_collective_of_a_step(_, table):
+    """If Gloo's thread held the last reference to it, that thread would need the GIL to free its tensor."""
+    module, all_reduce, references = Embedding(table, freeze=False), torch.distributed.all_reduce, []
+
+    def record_work(*arguments, **options):
+        work = all_reduce(*arguments, **options)
+        references.append(work and weakref.ref(work))
+        return work
+
+    module(torch.arange(4)).sum().backward()
+    with mock.patch.object(torch.distributed, "all_reduce", record_work):
+        SparseSGD(module, process_group=torch.distributed.group.WORLD).step()
+    assert references[-1] is not None
+    assert references[-1]() is not None
+
+
+def test_step_retains_its_last_collective(create_table, tmp_path):
+    run_ranks(tmp_path, check_last_collective_of_a_step, create_table())

@@ -234,6 +234,43 @@ def test_earlier_load_does_not_end_the_wait_after_a_collective_of_a_subgroup(cre
     run_ranks(tmp_path, check_second_load_after_a_broadcast_in_a_subgroup, create_table(), rank_count=3)
 
 
+def check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup(rank, table):
+    (group, _), module = distributed.new_subgroups(1), Embedding(table, freeze=False)
+    set_store_timeout(60)
+    distributed.barrier()
+    if rank == 0:
+        module.load_state_dict({"weight": torch.zeros(100, 4)})
+    module(ALL_IDS)
+    distributed.broadcast(torch.ones(1), rank, group)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+
+
+def check_paired_write_skips_the_flight_recorder(_, table):
+    """A dump of its 2,000 entries takes ten times as long as the write of a row."""
+    step_all_rows(
+        _model := DistributedDataParallel(module := Embedding(table, freeze=False)), SparseSGD(module)
+    )
+    distributed.barrier()
+    with mock.patch("batchstore.torch._collective_trace._list_collectives", side_effect=AssertionError):
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+
+
+def check_put_after_a_second_load(rank, table):
+    """The rows that rank 1 loaded before the wrapper no longer matter."""
+    module = Embedding(table, freeze=False)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    distributed.barrier()
+    _model = DistributedDataParallel(module)
+    module.load_state_dict({"weight": torch.full((100, 4), 2.0)})
+    distributed.barrier()
+    if rank == 0:
+        table.put(ALL_IDS, torch.full((100, 4), 3.0))
+    distributed.barrier()
+    assert module(ALL_IDS).eq(3).all()
+
+
 def check_loads_after_one_rank_has_freed_its_wrapper(rank, table):
     step_all_rows(
         model := DistributedDataParallel(module := Embedding(table, freeze=False)), SparseSGD(module)
@@ -401,6 +438,9 @@ def check_state_broadcast(rank, table):
         check_load_on_one_rank,
         check_timeout_of_a_second_group,
         check_different_loads,
+        check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup,
+        check_paired_write_skips_the_flight_recorder,
+        check_put_after_a_second_load,
         check_repeated_adam_load_on_one_rank,
         check_loads_after_one_rank_has_freed_its_wrapper,
         check_loads_in_different_orders,
