@@ -8,3 +8,5 @@
   creates `torch.optim.SGD` and calls `all_reduce`. If `torch._dynamo` is imported before `init_process_group`, the threads end, also while a table's module and optimizer are alive: batchstore does not keep the group.
 - **Fix:** The ranks of all tests exit through `os._exit` after `multiprocessing`'s finalizers, as forked workers do. Importing early would cover only the references that are known today.
 - **Test:** `tests/python/pytorch/test_rank_exit.py`.
+- **After a step:** An independent tester (a model) showed that a table makes the abort more frequent in a job that ends with a step, because the step ends with an `all_reduce`. The step now retains that collective.
+  With Gloo's threads at idle priority, 10 of 152 ranks aborted before, and 0 of 192 after. Test: `test_step_retains_its_last_collective`.
