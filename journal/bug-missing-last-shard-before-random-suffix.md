@@ -9,7 +9,7 @@
 **Fix.** They are also compared if both names have the same text before a first number of 0, and the next file has another number.
 Without that last condition, the complete list `a/v0-p0 b/v0-p1 b/v0-p2` was refused.
 
-**Test.** `ShardNumbers.FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter` had 104 failures without the fix.
+**Test.** `ShardNumbers.FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter` fails without the fix, and with that attempt.
 
 **Open.** A counter that is joined to a hexadecimal hash, as in `part_099674ce2 part_34543263f`, is ignored with it. These are also valid names of a complete list that has only
 hashes, so no rule on names can accept that list and refuse this one. `ShardNumbers.FindsAGapInACounterThatIsJoinedToAHash` is expected to fail.

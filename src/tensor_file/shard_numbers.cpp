@@ -201,12 +201,12 @@ absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t dept
 }
 
 // Shards of equal size whose numbers restart in each of `runs` form a grid, such as nodes by GPUs.
-// `has_same_start` returns whether the first shards of two runs have the same numbers.
+// `has_same_start` returns whether two runs start with the same numbers.
 absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_start) {
   for (size_t index = 1; index < runs.size(); ++index) {
     const ShardRun previous = runs[index - 1];
     const ShardRun run = runs[index];
-    if (previous.size() >= run.size() || !has_same_start(previous.front(), run.front())) continue;
+    if (previous.size() >= run.size() || !has_same_start(previous, run)) continue;
     const auto [smallest, largest] = std::ranges::minmax_element(
         ShardRun(previous.data(), previous.size() + run.size()), {}, &ParsedShard::row_count);
     if (largest->row_count - smallest->row_count > 1) continue;
@@ -216,36 +216,49 @@ absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_
   return absl::OkStatus();
 }
 
-// Returns the first number in the file name, and the part of the name before it.
-PathComponent get_file_name_start(const ParsedShard& shard) {
-  PathComponent start = shard.components.front();
-  for (const auto& [text, number] : shard.components) {
-    if (const size_t offset = text.rfind('/'); offset != std::string_view::npos)
-      start = {text.substr(offset + 1), number};
-  }
-  return start;
+// Returns whether the number at `offset` from the start or the end of the path counts `run` from 0.
+bool is_counted_from_zero(ShardRun run, size_t offset, bool is_from_end) {
+  return std::ranges::all_of(run, [&](const ParsedShard& shard) {
+    const size_t count = shard.components.size();
+    return offset < count && shard.components[is_from_end ? count - 1 - offset : offset].number ==
+                                 static_cast<uint64_t>(&shard - run.data());
+  });
 }
 
-// Also compares directories whose names have no number.
+bool has_restarted_counter(ShardRun previous, ShardRun run) {
+  for (size_t offset = 0; offset < run.front().components.size(); ++offset) {
+    for (const bool is_from_end : {false, true}) {
+      if (is_counted_from_zero(previous, offset, is_from_end) &&
+          is_counted_from_zero(run, offset, is_from_end))
+        return true;
+    }
+  }
+  return false;
+}
+
+// Returns the path up to the last slash before its last `name_count` names.
+std::string_view get_directory(const ParsedShard& shard, size_t name_count) {
+  std::string_view path = shard.path;
+  for (; name_count > 0; --name_count) path = path.substr(0, std::max<size_t>(path.rfind('/') + 1, 1) - 1);
+  return path;
+}
+
+// Also compares directories whose names have no number. A shard can be a file, or a file's directory.
 absl::Status check_directory_grid(ShardRun shards) {
-  const auto get_directory = [](const ParsedShard& shard) {
-    return std::string_view(shard.path).substr(0, shard.path.rfind('/') + 1);
-  };
-  const auto has_same_name = [&](const ParsedShard& first, const ParsedShard& second) {
-    const std::string_view name = std::string_view(first.path).substr(get_directory(first).size());
-    return std::ranges::any_of(name, absl::ascii_isdigit) &&
-           name == std::string_view(second.path).substr(get_directory(second).size());
-  };
-  // A 0 that the next shard repeats, as in v0-part-1, is no counter. The directory of `second` has several
-  // shards.
-  const auto has_same_start = [&](const ParsedShard& first, const ParsedShard& second) {
-    const PathComponent start = get_file_name_start(first);
-    const PathComponent other_start = get_file_name_start(second);
-    return has_same_name(first, second) ||
-           (start.number == 0 && other_start.number == 0 && start.text == other_start.text &&
-            get_file_name_start(*second.next).number != 0);
-  };
-  return check_grid(split_into_runs(shards, get_directory), has_same_start);
+  for (const size_t name_count : {1, 2}) {
+    const auto get_key = [&](const ParsedShard& shard) { return get_directory(shard, name_count); };
+    const auto has_same_start = [&](ShardRun previous, ShardRun run) {
+      const auto get_name = [&](const ParsedShard& shard) {
+        return std::string_view(shard.path).substr(get_key(shard).size());
+      };
+      const std::string_view name = get_name(previous.front());
+      const bool has_same_name =
+          name_count == 1 && std::ranges::any_of(name, absl::ascii_isdigit) && name == get_name(run.front());
+      return has_same_name || has_restarted_counter(previous, run);
+    };
+    BATCHSTORE_RETURN_IF_ERROR(check_grid(split_into_runs(shards, get_key), has_same_start));
+  }
+  return absl::OkStatus();
 }
 
 // The paths of `shards` are equal before the component `depth`. `is_one_shard` is set if that part of the
@@ -276,10 +289,10 @@ absl::Status check_components(ShardRun shards, size_t depth, bool is_one_shard) 
       BATCHSTORE_RETURN_IF_ERROR(
           check_components(run, depth + 1, is_in_file_name && (is_one_shard || is_counter)));
     }
-    const auto has_same_later_numbers = [&](const ParsedShard& first, const ParsedShard& second) {
-      return std::ranges::equal(std::span(first.components).subspan(depth + 1),
-                                std::span(second.components).subspan(depth + 1), {}, &PathComponent::number,
-                                &PathComponent::number);
+    const auto has_same_later_numbers = [&](ShardRun previous, ShardRun run) {
+      return std::ranges::equal(std::span(previous.front().components).subspan(depth + 1),
+                                std::span(run.front().components).subspan(depth + 1), {},
+                                &PathComponent::number, &PathComponent::number);
     };
     BATCHSTORE_RETURN_IF_ERROR(check_grid(runs, has_same_later_numbers));
   }

@@ -51,6 +51,7 @@ TEST(ShardNumbers, AcceptsCompleteSets) {
       {"a/p0", "a/p1", "b/p0", "b/p1", "c/p0"},
       {"a/p0", "b/p1", "b/p2"},
       {"a/v0-p0", "b/v0-p1", "b/v0-p2"},
+      {"a/p0-0", "b/p0-1", "b/p1-0", "b/p1-1"},
       {"3fa5/p0", "3fa5/p1", "7ca9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p2"},
       {"3fa5/p0", "3fa5/p1", "71a9/p0", "71a9/p1"},
@@ -84,6 +85,7 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
       {{"8tgjhpart1", "t2cxzpart2", "mrgzcpart3"}, "shard 0 is missing"},
       {{"8tgjh/p0", "8tgjh/p1", "t2cxz/p0", "mrgzc/p0", "mrgzc/p1"}, "a shard is missing after t2cxz/p0"},
       {{"a/p0", "b/p0", "b/p1"}, "a shard is missing after a/p0"},
+      {{"a/p0/x", "a/p1/x", "b/p0/x", "b/p1/x", "b/p2/x"}, "a shard is missing after a/p1/x"},
       {{"part0t2cxz", "part1mrg7c", "part3vvwjn"}, "is missing"},
       {{"8tgjhp0", "t2cxzp1", "mrgzcp3"}, "is missing"},
       {{"gpu-a100x-p-0", "cpu-p-2"}, "shard 1 is missing before cpu-p-2"},
@@ -175,7 +177,9 @@ TEST(ShardNumbers, FindsEachGapAmongRandomNames) {
 TEST(ShardNumbers, FindsTheMissingLastShardOfADirectoryWhateverFollowsTheCounter) {
   for (const uint32_t seed : std::views::iota(0U, 50U)) {
     std::mt19937 generator(seed);
-    for (const char* pattern : {"rank{0}/part-{1}-{2}", "rank{0}/part-{1}-{3}", "{4}/part-{1}-{2}"}) {
+    for (const char* pattern :
+         {"rank{0}/part-{1}-{2}", "rank{0}/part-{1}-{3}", "{4}/part-{1}-{2}", "rank{0}/rank{0}-part-{1}",
+          "{4}/{4}-part-{1}", "{4}/rank{0}-part-{1}", "{4}/v1-part-{1}-{2}", "{4}/fp32-part-{1}-{3}"}) {
       std::vector<std::string> paths(6);
       for (size_t index = 0; index < paths.size(); ++index) {
         paths[index] = fmt::format(fmt::runtime(pattern), index / 3, index % 3,
