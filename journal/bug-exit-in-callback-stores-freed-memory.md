@@ -9,6 +9,7 @@
 | The exit hung on a blocked callback of a static client, if the process had never queued a write or the client was constructed after the first. | An `atexit` handler, which the first queued write registered, detected the exit. | The destructor of a `thread_local` object on each I/O thread detects it, before any static object is destroyed. |
 
 The last change also means that the exiting client finishes its queued writes while the static buffers of its other calls still exist.
+Their [`thread_local` buffers may not](bug-exit-in-callback-sends-thread-local-buffer.md).
 The tester's programs now end with status 3 and without a wrong row, in all 210 runs.
 
 **Cost.** Two uncontended mutex locks per callback. At such an exit, a callback that runs for over 1 s can outlive the static objects that it uses,

@@ -35,9 +35,9 @@ struct CallOptions {
   std::span<uint64_t> versions;
   // Called exactly once with the result, on the client's I/O thread. It must not block. A call that is
   // refused before it starts calls it on the calling thread. After exit() inside it, all clients finish
-  // their queued writes, and no wait for a call of this client ends. If the process has ever queued a write,
-  // no further callback runs, and no wait for a call with a callback ends. Nor does the main thread return
-  // from queuing a write, or from a wait or flush for one.
+  // their queued writes. This client cancels its other calls, and no wait for one of its calls ends. If the
+  // process has ever queued a write, no further callback runs, and no wait for a call with a callback ends.
+  // Nor does the main thread return from queuing a write, or from a wait or flush for one.
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;

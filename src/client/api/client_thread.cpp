@@ -145,6 +145,7 @@ Status ClientThread::run_call(Duration timeout, CallStarter start_call) {
 
 void ClientThread::schedule_operation(const OperationPointer& operation) {
   if (operation->phase == Phase::kCompleted) return;
+  if (exit_status_ && !operation->request.is_queued_write) return cancel_operation(operation);
   operations_.insert(operation);
   const bool is_waiting = wait_for_queued_writes(operation);
   if (operation->request.is_queued_write) {
@@ -394,6 +395,10 @@ Status ClientThread::finish_queued_writes() {
   engine_->core->abandon_running_callback();
   for (const OperationPointer& operation : std::exchange(completing_operations_, {}))
     end_operation_at_exit(*operation);
+  // Only queued writes own their buffers. Those of other calls may be destroyed thread_local objects.
+  for (const OperationPointer& operation : std::vector(operations_.begin(), operations_.end())) {
+    if (!operation->request.is_queued_write) cancel_operation(operation);
+  }
   EventLoop& loop = *engine_->loop;
   std::unique_ptr<Timer> timer;
   timer = loop.create_timer([&] {

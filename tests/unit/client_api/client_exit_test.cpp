@@ -144,6 +144,34 @@ TEST_F(ClientExit, InsideACallbackResumesNoOtherCodeOfTheApplication) {
   EXPECT_EXIT(exit_process(read_add_count("frozen")), ExitedWithCode(2), "");
 }
 
+TEST_F(ClientExit, InsideACallbackSendsNoDestroyedThreadLocalBuffer) {
+  static std::array<float, 2> values = kOnes;
+  struct BufferOwner {
+    ~BufferOwner() { values.fill(9); }
+  };
+  const auto run_program = [] {
+    alarm(100);
+    const Client client = connect_client();
+    const Table table = *client.create_table("thread_local", {2, 1});
+    const Table queued_table = *client.create_table("thread_local_queue", {2, 1});
+    std::ignore = table.put(kIds, std::as_bytes(std::span(values)));
+    std::promise<void> submission;
+    const auto put_and_exit = [&](const Status&) {
+      thread_local const BufferOwner buffer_owner;
+      submission.get_future().wait();
+      table.put_async(kIds, std::as_bytes(std::span(values)));
+      exit_process(3);
+    };
+    table.put_async({}, {}, {.on_complete = put_and_exit});
+    for (int index = 0; index < 2; ++index) std::ignore = enqueue_add(client, queued_table);
+    submission.set_value();
+    std::this_thread::sleep_for(1h);
+  };
+  EXPECT_EXIT(run_program(), ExitedWithCode(3), "");
+  EXPECT_EXIT(exit_process(read_add_count("thread_local")), ExitedWithCode(1), "");
+  EXPECT_EXIT(exit_process(read_add_count("thread_local_queue")), ExitedWithCode(2), "");
+}
+
 TEST_F(ClientExit, InsideACallbackFinishesTheWritesOfAnotherClient) {
   const auto run_program = [] {
     alarm(100);
