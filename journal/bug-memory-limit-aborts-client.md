@@ -17,3 +17,4 @@ allocation on the I/O thread still aborts.
 **Later bugs of this kind:**
 
 - [The index of a queued write aborted the process at a memory limit](bug-queued-write-index-aborts-client.md)
+- [A tight address space limit ends the process](bug-tight-address-space-limit-aborts-client.md)

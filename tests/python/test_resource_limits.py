@@ -44,6 +44,29 @@ try:
 except (MemoryError, batchstore.UnavailableError):
     print(table.get(0).tolist())
 """
+# Searches the lowest limit at which a forked child opens a table, and then tries the 800 KiB below it.
+TIGHT_LIMIT_SOURCE = """
+import bisect, os, pathlib, resource, signal, sys, batchstore
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def run_child(margin_kib):
+    if (process_id := os.fork()) == 0:
+        signal.alarm(10)
+        used_bytes = int(pathlib.Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (used_bytes + margin_kib * 1024,) * 2)
+        try:
+            batchstore.connect(sys.argv[1], cache_bytes=0, timeout=5).open_table(sys.argv[2])
+            os._exit(0)
+        finally:
+            os._exit(3)
+    status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    if status not in (0, 3):
+        print("a child ended with status", status)
+        sys.exit()
+    return status
+threshold_kib = bisect.bisect_left(range(2**20), True, key=lambda margin_kib: run_child(margin_kib) == 0)
+for margin_kib in range(threshold_kib - 800, threshold_kib, 20):
+    run_child(margin_kib)
+"""
 
 
 def run_source(source, table, *arguments):
@@ -68,3 +91,8 @@ def test_call_beyond_the_memory_limit_leaves_the_client_usable(create_table, met
 
 def test_file_size_limit_gives_a_private_cache(create_table):
     assert run_source(FILE_SIZE_LIMIT_SOURCE, create_table(dim=1)) == "[0.0]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed small allocation ends the process")
+def test_tight_address_space_limit_gives_an_error(create_table):
+    assert run_source(TIGHT_LIMIT_SOURCE, create_table()) == ""

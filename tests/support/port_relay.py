@@ -31,6 +31,9 @@ class PortRelay:
             key.fileobj.close()
         self._selector.close()
 
+    def get_port(self) -> int:
+        return self._listener.getsockname()[1]
+
     def _run_loop(self) -> None:
         while not self._is_stopping:
             for key, _ in self._selector.select(0.1):

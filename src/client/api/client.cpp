@@ -57,14 +57,33 @@ Result<TableSpec> find_state_table(const Result<std::vector<TableSpec>>& tables,
   return Status{ErrorCode::kNotFound, fmt::format("optimizer state '{}' was dropped", name)};
 }
 
-// After a drop with an unknown outcome, a group may still accept writes to `subject`, which `catalog` lacks.
-Status wait_for_earlier_drop(const Client::State& client, const Catalog& catalog, std::string_view subject) {
+// Unlike a list, never returns the cached catalog of a group that cannot reach etcd.
+Result<CatalogReply> read_current_catalog(const Client::State& client) {
+  Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
+  if (!listing.ok() || !listing->is_cached) return listing;
+  // No table has the id 0, so this changes no table, but its reply always follows a read of etcd.
+  return client::submit_command(client, DropTable{}, client.options.timeout);
+}
+
+// After a change with an unknown outcome, a group may still have `subject`, which `catalog` lacks.
+Status wait_for_earlier_change(const Client::State& client, const Catalog& catalog,
+                               std::string_view subject) {
   Status status = client::wait_for_all_groups(client, catalog.get_version());
   if (status.ok() || status.code == ErrorCode::kCancelled || status.code == ErrorCode::kPermissionDenied)
     return status;
   return {ErrorCode::kOutcomeUnknown,
-          fmt::format("{} does not exist, but an earlier drop may not have reached all groups: {}", subject,
+          fmt::format("{} does not exist, but an earlier change may not have reached all groups: {}", subject,
                       status.message)};
+}
+
+// Returns kNotFound only if the current catalog lacks `name`, and all groups have applied that catalog.
+Result<TableSpec> find_table_to_change(const Client::State& client, const std::string& name) {
+  const Result<CatalogReply> listing = read_current_catalog(client);
+  if (!listing.ok()) return listing.get_status();
+  Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
+  if (table.ok()) return table;
+  const Status status = wait_for_earlier_change(client, listing->catalog, fmt::format("table '{}'", name));
+  return status.ok() ? table.get_status() : status;
 }
 
 }  // namespace
@@ -134,7 +153,7 @@ Status Client::rename_table(const std::string& name, const std::string& new_name
   const client::DeadlineScope deadline_scope(state_->options.timeout);
   // The readers of `new_name` must not find the table without its queued writes.
   if (Status status = client::wait_for_write_queue(*state_); !status.ok()) return status;
-  const Result<TableSpec> table = find_table(update_catalog(*state_, ListTables{}), name);
+  const Result<TableSpec> table = find_table_to_change(*state_, name);
   if (!table.ok()) return table.get_status();
   if (Status status = client::check_no_queued_error(*state_, *table, "nothing was renamed"); !status.ok())
     return status;
@@ -210,12 +229,8 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
 
 Status Client::drop_table(const std::string& name) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
-  const Result<CatalogReply> listing = client::submit_command(*state_, ListTables{}, state_->options.timeout);
-  if (!listing.ok()) return listing.get_status();
-  const Result<TableSpec> table = find_table(client::list_published_tables(listing->catalog.tables), name);
-  if (table.ok()) return update_catalog(*state_, DropTable{*table}).get_status();
-  const Status status = wait_for_earlier_drop(*state_, listing->catalog, fmt::format("table '{}'", name));
-  return status.ok() ? table.get_status() : status;
+  const Result<TableSpec> table = find_table_to_change(*state_, name);
+  return table.ok() ? update_catalog(*state_, DropTable{*table}).get_status() : table.get_status();
 }
 
 Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
@@ -257,13 +272,13 @@ Status Table::drop_optimizer_state(OptimizerKind optimizer) const {
   const Client::State& client = *state_->client;
   // The drop would also discard the queued steps' changes of the rows.
   if (Status status = client::wait_for_write_queue(client); !status.ok()) return status;
-  const Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
+  const Result<CatalogReply> listing = read_current_catalog(client);
   if (!listing.ok()) return listing.get_status();
   const Result<TableSpec> spec = find_state_table(client::list_published_tables(listing->catalog.tables),
                                                   *state_->binding->get_spec(), optimizer);
   if (spec.ok()) return update_catalog(client, DropTable{*spec}).get_status();
   if (spec.get_status().code != ErrorCode::kNotFound) return spec.get_status();
-  return wait_for_earlier_drop(client, listing->catalog, "the optimizer state");
+  return wait_for_earlier_change(client, listing->catalog, "the optimizer state");
 }
 
 const ClientOptions& Client::get_options() const { return state_->options; }

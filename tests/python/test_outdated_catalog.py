@@ -1,0 +1,76 @@
+"""Catalog changes while one of two groups cannot reach etcd, and so lists an outdated catalog."""
+
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import batchstore
+import pytest
+from support.local_cluster import EXECUTABLE, wait_until
+from support.port_relay import PortRelay
+
+CALL_COUNT = 32  # Each call lists the catalog of a random group.
+
+
+@pytest.fixture(scope="module")
+def partitioned_cluster(start_module_cluster):
+    """Group 1 knows the initial tables, but neither "new" nor the Adagrad state of "parent"."""
+    cluster = start_module_cluster(6, "--code", "simplex3")
+    text = cluster.cluster_file.read_text()
+    port = int(re.search(r"https://127.0.0.1:(\d+)", text)[1])
+    with ExitStack() as stack:
+        with PortRelay(("127.0.0.1", 0), ("127.0.0.1", port)) as relay:
+            relayed_file = cluster.cluster_file.with_name("relayed.toml")
+            relayed_file.write_text(text.replace(f"127.0.0.1:{port}", f"127.0.0.1:{relay.get_port()}"))
+            for node in cluster.list_nodes(role="coordinator", group=1):
+                cluster.run_command("stop-node", node["name"])
+                command = [EXECUTABLE, "coordinator", "--cluster", relayed_file, "--name", node["name"]]
+                stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+            client = stack.enter_context(batchstore.connect(cluster.cluster_file, timeout=120))
+            for name in ("old", "parent", "source", "target"):
+                client.create_table(name, 64, 1)
+        with batchstore.connect(cluster.cluster_file, timeout=1) as short_client:
+
+            def create_new_entries():
+                with suppress(batchstore.Error):
+                    short_client.create_table("new", 64, 1)
+                with suppress(batchstore.Error):
+                    short_client.open_table("parent").open_optimizer_state("adagrad")
+                    return short_client.open_table("new")
+
+            wait_until(lambda: create_new_entries() is not None, "the catalog has the new entries")
+        yield cluster
+
+
+def assert_no_call_completes(call):
+    """No change can reach group 1, so neither success nor NotFoundError is correct."""
+    with ThreadPoolExecutor(CALL_COUNT) as executor:
+        for _ in range(2):  # The second round repeats a change that etcd has stored.
+            for future in [executor.submit(call) for _ in range(CALL_COUNT)]:
+                assert isinstance(future.exception(), batchstore.Error)
+                assert not isinstance(future.exception(), batchstore.NotFoundError)
+
+
+@pytest.fixture
+def client(partitioned_cluster):
+    with batchstore.connect(partitioned_cluster.cluster_file, timeout=1) as client:
+        yield client
+
+
+def test_the_drop_of_a_new_optimizer_state_does_not_succeed(client):
+    def open_table():
+        with suppress(batchstore.Error):
+            return [client.open_table("parent")]
+
+    (table,) = wait_until(open_table, "the table is open")
+    assert_no_call_completes(lambda: table.drop_optimizer_state("adagrad"))
+
+
+@pytest.mark.parametrize("name", ["new", "old"])
+def test_a_drop_reports_no_missing_table(client, name):
+    assert_no_call_completes(lambda: client.drop_table(name))
+
+
+def test_a_repeated_replacing_rename_reports_no_missing_table(client):
+    assert_no_call_completes(lambda: client.rename_table("source", "target", replace=True))
