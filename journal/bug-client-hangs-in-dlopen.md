@@ -10,5 +10,7 @@
 
 **Open.** An initializer that waits for a call with `on_complete` still hangs, which it did not with 0.5.0. No other hook runs at `exit` before all static destructors,
 and without the hook, an exit can store freed memory, which is worse.
+A second tester (a model) showed that the fix moved the wait for the lock to the client's first callback. A blocking call in an initializer hangs behind that callback,
+and an unrelated `dlopen` of 2 s delayed a lookup with a timeout of 0.5 s to 1.9 s. The fix stays, since without it every global `Table` of a loaded library hangs.
 
-**Tests.** `ClientExit.TheInitializerOfALoadedLibraryCanUseAClient` hung without the fix. `TheInitializerOfALoadedLibraryCanAwaitACallback` is expected to fail.
+**Tests.** `ClientExit.TheInitializerOfALoadedLibraryCanUseAClient` hung without the fix. `TheInitializerOfALoadedLibraryCanAwaitACallback` and `CanBlockBehindACallback` are expected to fail.

@@ -11,4 +11,10 @@ its last write returned, and the status was 0 in 3 of 50 runs. Conversely, a `fl
 
 **Limit.** Other threads, and blocking calls, continue during an exit as in any C++ program, so they must not use static objects.
 
+**Open.** A second tester (a model) found two gaps, for which no fix was attempted:
+
+- The main thread stops in `enqueue_writes` with its mutexes, so a static destructor that takes one hangs. The fix caused this, but stays, since storing freed memory is worse.
+- It still returns from `wait_for`, and from an `enqueue_writes` that waited for capacity. The queue calls `wait_for` under its own mutex, so stopping there would hang the exit.
+
 **Tests.** `ClientExit.InsideACallbackKeepsTheMainThreadInItsNextCallOnQueuedWrites` and `InsideACallbackLetsTheMainThreadFlushAnEmptyQueue` fail without the fix.
+`InsideACallbackLetsTheMainThreadQueueAWriteUnderAMutex` and `InsideACallbackKeepsTheMainThreadInATimedWait` are expected to fail.

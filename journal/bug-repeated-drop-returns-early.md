@@ -12,6 +12,6 @@
 
 **Cost.** The drop of a missing table took 10 to 33 ms with two groups. While a group has no leader, it ends with an unknown outcome at its timeout.
 
-**Not examined.** By the tester's reading, a repeated creation also returns before all groups have the change. [A rename did](bug-repeated-rename-returns-early.md).
+**Similar bugs.** A repeated [rename](bug-repeated-rename-returns-early.md) or [creation](bug-repeated-creation-returns-early.md) also returned before all groups had the change.
 
 **Test.** tests/python/test_repeated_drop.py.

@@ -74,3 +74,13 @@ def test_a_drop_reports_no_missing_table(client, name):
 
 def test_a_repeated_replacing_rename_reports_no_missing_table(client):
     assert_no_call_completes(lambda: client.rename_table("source", "target", replace=True))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a refused creation does not wait for all groups"
+)
+def test_a_repeated_creation_reports_no_table_that_a_group_lacks(client):
+    for _ in range(30):
+        with pytest.raises(batchstore.Error) as error:
+            client.create_table("repeated", 64, 1)
+        assert not isinstance(error.value, batchstore.AlreadyExistsError)

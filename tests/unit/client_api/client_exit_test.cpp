@@ -403,6 +403,56 @@ TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanAwaitACallback) {
   EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
 }
 
+// Expected to fail for the same reason, although the awaited call has no callback.
+TEST_F(ClientExit, TheInitializerOfALoadedLibraryCanBlockBehindACallback) {
+  static_initializer = [] {
+    const Table table = *connect_client().create_table("initializer_blocking", {2, 1});
+    alarm(2);
+    table.put_async({}, {}, {.on_complete = [](const Status&) {}});
+    std::ignore = table.put(kIds, std::as_bytes(std::span(kOnes)));
+    _exit(0);
+  };
+  const auto expect_exit = [] { EXPECT_EXIT(dlopen(INITIALIZER_MODULE, RTLD_NOW), ExitedWithCode(0), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+}
+
+// Expected to fail: the main thread is suspended while it holds the mutex.
+TEST_F(ClientExit, InsideACallbackLetsTheMainThreadQueueAWriteUnderAMutex) {
+  const auto run_program = [] {
+    alarm(100);
+    static std::mutex mutex;
+    std::ignore = std::atexit([] { const std::scoped_lock lock(mutex); });
+    const Client writer = connect_client();
+    const Table table = *writer.create_table("enqueue_mutex", {2, 1});
+    std::ignore = enqueue_add(writer, table)->wait();
+    const Table other_table = *connect_client().open_table("enqueue_mutex");
+    std::unique_lock lock(mutex);
+    begin_exit_in_callback(other_table);
+    alarm(2);
+    std::ignore = enqueue_add(writer, table);
+    lock.unlock();
+    pause();
+  };
+  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), fmt::format("Terminated by signal {}", SIGALRM));
+}
+
+// Expected to fail: wait_for does not suspend the main thread.
+TEST_F(ClientExit, InsideACallbackKeepsTheMainThreadInATimedWait) {
+  const auto run_program = [] {
+    alarm(100);
+    std::ignore = std::atexit([] { std::this_thread::sleep_for(20s); });
+    const Client writer = connect_client();
+    const Operation write = *enqueue_add(writer, *writer.create_table("main_timed_wait", {2, 1}));
+    const Table other_table = *connect_client().open_table("main_timed_wait");
+    begin_exit_in_callback(other_table);
+    std::ignore = write.wait_for(1s);
+    _exit(6);
+  };
+  const auto expect_exit = [&] { EXPECT_EXIT(run_program(), ExitedWithCode(3), ""); };
+  EXPECT_NONFATAL_FAILURE(expect_exit(), "Exited with exit status 6");
+}
+
 // Expected to fail: the exit skips the callback, so the thread's wait never ends.
 TEST_F(ClientExit, InsideACallbackLetsAStaticDestructorJoinAThreadThatAwaitsCallbacks) {
   const auto run_program = [] {
