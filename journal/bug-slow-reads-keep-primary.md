@@ -6,11 +6,9 @@
 
 **Cause.** A read queue that advances is no stall, so the server stayed primary. Its loads of the old values waited behind the lookups, without a timeout.
 
-**Fix.** A load of the primary's own symbol that takes longer than `eviction_timeout` is hedged by one coded read, and the first result counts. A failed hedge is not repeated,
-so that the load on a group whose disks are all slow stays bounded. The tester's puts now take 2 s each.
+**Open.** A fix must tell one slow disk from a group whose disks are all slow, which a server cannot do alone.
 
-**Cost.** With 10 ms per read on all 7 servers, three puts of 3,000 rows took 6.7 to 7.8 s each, against 6.9 to 7.5 s without hedges. Each load also takes an entry in a map, which was not measured.
+**Failed attempt.** A load of the primary's own symbol that took longer than `eviction_timeout` was hedged by one coded read. The tester's puts then took 2 s each. With 10 ms per read on all 7 servers,
+one writer's puts were as fast as before. But another independent tester (a model) ran eight writers there, and the hedges made adds and lookups take 3 times as long. The change was reverted.
 
-**Limit.** The server stays primary, so its rows' writes keep that delay.
-
-**Test.** `SlowDisk.APrimaryWithALongReadQueueLoadsItsRowsFromPeers`.
+**Test.** `SlowDisk.APrimaryWithALongReadQueueLoadsItsRowsFromPeers` expects the failure.

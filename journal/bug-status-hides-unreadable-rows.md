@@ -6,6 +6,7 @@ catching up do not count, since those are not readable anyway. A backlog of repa
 The tests are `test_status_fails_while_a_row_is_corrupt_on_all_holders` and `ClusterStatusTest.MissingSymbolsFailItOnlyIfARowIsUndecodable`.
 
 An independent tester (a model) then saw a false alarm on full disks, where the repairs that transient read errors request stay pending. A server whose repairs wait for space
-now lists none (`FullDisk.ReportsNoMissingSymbol*`), and `status` names the full disks.
+now lists none (`FullDisk.ReportsNoMissingSymbol*`), and `status` names the full disks. That applies only after a read error, since another tester showed that
+one full disk otherwise hid lost rows (`FullDisk.ReportsItsCorruptSymbolsAsMissing`).
 
 **Earlier bug of this kind:** [`cluster status` and `cluster down` reported false success](bug-status-hides-faults.md).

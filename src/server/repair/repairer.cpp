@@ -29,8 +29,9 @@ void Repairer::request_lost_symbols() {
 std::vector<MissingSymbol> Repairer::list_missing_symbols() const {
   constexpr size_t kMaxSymbolCount = 32;
   std::vector<MissingSymbol> symbols;
-  // Repairs then wait for space, also those of intact symbols after transient read errors.
-  if (replica_.get_store().get_space().needs_pause()) return symbols;
+  // After transient read errors, the repairs that wait for space may be those of intact symbols.
+  SymbolStore& store = replica_.get_store();
+  if (store.get_failed_read_count() != 0 && store.get_space().needs_pause()) return symbols;
   for (const auto& [id, table] : context_.state.get_tables().get_entries()) {
     if (!is_published(table.spec.state)) continue;
     for (std::optional<StripeId> stripe = repairs_.find_pending_stripe(id, 0);

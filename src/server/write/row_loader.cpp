@@ -20,25 +20,10 @@ void RowLoader::start_load(const Load& load) {
 }
 
 void RowLoader::read_own_symbol(const Load& load) {
-  const uint64_t sequence = ++last_sequence_;
-  const Duration hedge_time = context_.get_time() + context_.get_timing().eviction_timeout;
-  own_reads_.emplace(sequence, OwnRead{load, hedge_time});
-  if (!hedge_timer_->is_set()) hedge_timer_->set_deadline(hedge_time);
-  symbols_.load_symbol(get_stripe_key(load.key),
-                       [this, load, sequence](const TableEntry* table, Bytes stored) {
-                         if (own_reads_.erase(sequence) == 0) return;
-                         Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
-                         record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
-                       });
-}
-
-void RowLoader::start_hedges() {
-  for (auto read = own_reads_.upper_bound(last_hedged_sequence_); read != own_reads_.end(); ++read) {
-    auto [load, hedge_time] = read->second;
-    if (hedge_time > context_.get_time()) return hedge_timer_->set_deadline(hedge_time);
-    load.hedged_sequence = last_hedged_sequence_ = read->first;
-    queue_coded_read(load);
-  }
+  symbols_.load_symbol(get_stripe_key(load.key), [this, load](const TableEntry* table, Bytes stored) {
+    Buffer record = table == nullptr ? Buffer() : extract_record(*table, load, stored);
+    record.empty() ? queue_coded_read(load) : on_record_(load, std::move(record));
+  });
 }
 
 Buffer RowLoader::extract_record(const TableEntry& table, const Load& load, Bytes stored) const {
@@ -103,8 +88,6 @@ void RowLoader::finish_coded_read(const CodedRead& read, bool has_succeeded) {
   }
   for (size_t index = 0; index < read.loads.size(); ++index) {
     const Load& load = read.loads[index];
-    if (load.hedged_sequence != 0 && (!has_succeeded || own_reads_.erase(load.hedged_sequence) == 0))
-      continue;
     Buffer record(has_succeeded ? get_record_bytes(row_bytes) : 0);
     if (has_succeeded && read.versions[index] != 0) {
       const Bytes content = Bytes(read.contents).subspan(index * row_bytes, row_bytes);

@@ -1,8 +1,6 @@
 // Reads the newest committed values of rows for their primary.
 #pragma once
 
-#include <map>
-
 #include "client/read/peer_reader.h"
 #include "server/read/round_gate.h"
 #include "server/state/symbol_loader.h"
@@ -10,8 +8,7 @@
 namespace batchstore {
 
 // Uses the server's own symbol if that is the plain row, and a coded read otherwise. The coded reads of one
-// table and turn of the event loop share a call. A read of the own symbol that takes longer than
-// `eviction_timeout` is hedged by one coded read.
+// table and turn of the event loop share a call.
 class RowLoader {
  public:
   struct Load {
@@ -19,7 +16,6 @@ class RowLoader {
     uint64_t row = 0;
     TableId written_table = 0;  // This and `id` are only passed through.
     uint64_t id = 0;
-    uint64_t hedged_sequence = 0;  // Set by RowLoader in a hedge: the key in own_reads_.
   };
   // Receives the row's verified record, or an empty buffer if it cannot be read now.
   using RecordCallback = absl::AnyInvocable<void(const Load&, Buffer record)>;
@@ -36,10 +32,6 @@ class RowLoader {
   void start_load(const Load& load);
 
  private:
-  struct OwnRead {
-    Load load;
-    Duration hedge_time;
-  };
   struct CodedRead {
     TableSpec table;
     std::vector<Load> loads;
@@ -50,7 +42,6 @@ class RowLoader {
   };
 
   void read_own_symbol(const Load& load);
-  void start_hedges();
   // Returns an empty buffer if the `stored` symbol does not yield the row.
   Buffer extract_record(const TableEntry& table, const Load& load, Bytes stored) const;
   void queue_coded_read(const Load& load);
@@ -63,10 +54,6 @@ class RowLoader {
   PeerReader& peer_reader_;
   SymbolLoader& symbols_;
   RecordCallback on_record_;
-  std::map<uint64_t, OwnRead> own_reads_;  // Erased by the read's result, or by its hedge's success.
-  uint64_t last_sequence_ = 0;
-  uint64_t last_hedged_sequence_ = 0;
-  std::unique_ptr<Timer> hedge_timer_ = context_.environment.runtime.create_timer([this] { start_hedges(); });
   absl::btree_map<TableId, std::vector<Load>> queued_coded_loads_;
   std::unique_ptr<Timer> timer_ = context_.environment.runtime.create_timer([this] { start_coded_reads(); });
 };

@@ -244,6 +244,23 @@ TEST_F(FullDisk, ReportsNoMissingSymbolForTheReadErrorsThatItCannotRepair) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
+TEST_F(FullDisk, ReportsItsCorruptSymbolsAsMissing) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  for (int count = 0; count < 2; ++count, run_for(15s))
+    restart_cluster_after_power_loss();  // Empties the caches.
+  for (ServerNode& server : cluster_->servers)
+    server.get_disk().get_behavior().capacity_bytes = server.get_disk().get_allocated_bytes();
+  run_for(2s);
+  ServerNode& server = cluster_->servers[0];
+  for (int count = 0; count < 20; ++count) server.get_disk().flip_random_bit("symbols-");
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  run_for(5s);
+  ASSERT_GT(server.get_status().pending_repairs, 0);
+  EXPECT_GT(server.get_status().missing_symbols.size(), 0);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
 TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {
   create_source({.row_count = 300, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
