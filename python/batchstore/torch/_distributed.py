@@ -301,7 +301,7 @@ def skip_state_broadcast(weight: TableWeight, weight_name: str) -> None:
     ignored_names.add(weight_name)
     if is_first_name and call.get("src") == 0 and not find_method_call(DistributedDataParallel, "__init__"):
         weight.broadcast_names = ignored_names
-        weight.reset_replica(call["process_group"])
+        weight.reset_replica(call["process_group"], keeps_writes=True)
 
 
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:

@@ -11,7 +11,7 @@ _UNCOALESCED_RESULTS = frozenset(
     {"add", "sub", "mul", "div", "neg", "clone", "detach", "to", "float", "double", "cpu", "cuda", "__get__"}
 )
 # In torch, these leave a gradient uncoalesced unless the factor is sparse.
-_MULTIPLICATIONS = frozenset({"mul_", "__imul__", "_foreach_mul_"})
+_MULTIPLICATIONS = frozenset({"mul_", "multiply_", "__imul__", "_foreach_mul_"})
 
 
 def make_sparse_rows(ids: torch.Tensor, values: torch.Tensor, shape: torch.Size) -> torch.Tensor:

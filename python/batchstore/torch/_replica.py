@@ -128,8 +128,11 @@ class Replica:
         self._checked_rows: set[tuple[str, int]] = set()
         self._diverged_parts: set[str] = set()
 
-    def join_group(self, group: Any, previous: "Replica") -> None:
-        """All ranks of `group` call it before the same collective, from which on their replicas are equal."""
+    def join_group(self, group: Any, previous: "Replica", keeps_writes: bool) -> None:
+        """All ranks of `group` call it before the same collective, from which on their replicas are equal.
+
+        With `keeps_writes`, the next join compares the earlier writes of all ranks again, not only of rank 0.
+        """
         if not HAS_EXTENSION_API:
             return
         if group not in _logs:
@@ -144,6 +147,8 @@ class Replica:
         if writes and group.rank() == 0:
             self._own_writes["rows"], self._has_initial_rows = writes, True
         elif writes:
+            if keeps_writes:
+                self._own_writes["rows"] = writes
             row_id, checksum = (int(values[-1]) for values in writes[-1])
             self.log.append_change(
                 _RowChange(

@@ -151,6 +151,9 @@ class TableWeight(torch.nn.Parameter):
         self.ownership.is_shared = True
         return self
 
+    def is_shared(self) -> bool:
+        return self.ownership.is_shared
+
     @contextlib.contextmanager
     def require_gradient(self) -> Iterator[None]:
         """Lets graph nodes and hooks be attached to a frozen weight, which may be trained later."""
@@ -215,6 +218,7 @@ class TableWeight(torch.nn.Parameter):
                 "or delete the module and create a new one."
             )
         self.detach_views()
+        self.ownership.is_shared = False
         gradient, self.grad = self.grad, None
         torch.Tensor.data.__set__(
             self, TableWeight(self.table, self.save_rows, self.shape, dtype, device, False)
@@ -247,18 +251,19 @@ class TableWeight(torch.nn.Parameter):
     def join_group(self, group: Any) -> None:
         """From now on, the ranks of `group` train this weight as replicas of one model."""
         self.collective_counts.is_synchronous = True
-        self.reset_replica(group)
+        self.reset_replica(group, keeps_writes=False)
 
-    def reset_replica(self, group: Any) -> None:
-        """All ranks of `group` call it where they would adopt the rows of rank 0."""
+    def reset_replica(self, group: Any, keeps_writes: bool) -> None:
+        """All ranks of `group` call it where they would adopt the rows of rank 0. See Replica.join_group."""
         previous, self.replica = self.replica, Replica(self.table.creation_id)
-        self.replica.join_group(group, previous)
+        self.replica.join_group(group, previous, keeps_writes)
 
     def has_synchronous_trainer(self) -> bool:
         """Whether it has joined a group, and a DistributedDataParallel or a group's optimizer holds it."""
         has_model = self.parallel_model is not None and self.parallel_model() is not None
         has_optimizer = any(getattr(each, "_process_group", None) for each in self.optimizers)
-        return self.replica.log is not None and (has_model or has_optimizer)
+        has_joined = self.collective_counts.is_synchronous and self.replica.log is not None
+        return has_joined and (has_model or has_optimizer)
 
     def make_error(self, operation: str) -> UnsupportedOperationError:
         return UnsupportedOperationError(

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import datetime
 
 import pytest
 import torch
@@ -164,3 +165,50 @@ def evaluate_between_training_runs(rank, table):
 
 def test_state_broadcast_accepts_equal_loads_and_one_on_the_first_rank(create_table, tmp_path):
     run_ranks(tmp_path, evaluate_between_training_runs, create_table())
+
+
+def broadcast_state(module):
+    from torch.distributed.utils import _sync_module_states
+
+    barrier()
+    _sync_module_states(
+        torch.nn.Sequential(module, torch.nn.Linear(4, 1)), torch.distributed.group.WORLD, 2**20, 0, set()
+    )
+
+
+def check_put_between_state_broadcasts(rank, table, loading_ranks=(0, 1)):
+    module = Embedding(table, freeze=False)
+    if rank in loading_ranks:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    broadcast_state(module)
+    if rank == 0:
+        table.put(ALL_IDS, torch.full((100, 4), 3.0))
+    barrier()
+    module.state_dict()["weight"][0].zero_()
+    broadcast_state(module)
+    assert module(ALL_IDS[1:]).eq(3).all()
+
+
+def check_solo_load_before_the_first_step(rank, table):
+    module = Embedding(table, freeze=False)
+    _optimizer = SparseSGD(module, process_group=torch.distributed.group.WORLD)
+    torch.distributed.distributed_c10d._get_default_store().set_timeout(datetime.timedelta(seconds=30))
+    broadcast_state(module)
+    if rank == 0:
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    broadcast_state(module)
+    assert module(ALL_IDS).eq(1).all()
+
+
+@pytest.mark.parametrize(
+    "check_rank", [check_put_between_state_broadcasts, check_solo_load_before_the_first_step]
+)
+def test_state_broadcast_does_not_restrict_later_writes(create_table, tmp_path, check_rank):
+    run_ranks(tmp_path, check_rank, create_table())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="rank 0 verifies its load again"
+)
+def test_put_can_follow_a_solo_load_and_a_state_broadcast(create_table, tmp_path):
+    run_ranks(tmp_path, check_put_between_state_broadcasts, create_table(), (0,))

@@ -100,3 +100,10 @@ def check_forked_ranks(table, directory):
 @requires_torch_2
 def test_forked_ranks_train_an_inherited_module(create_table, tmp_path):
     torch.multiprocessing.spawn(run_check, (check_forked_ranks, create_table(), tmp_path))
+
+
+def test_conversion_ends_the_sharing_of_a_weight(table):
+    module = Embedding(table, freeze=False)
+    assert not module.weight.is_shared()
+    assert module.share_memory().float().weight.is_shared()
+    assert not module.double().weight.is_shared()

@@ -45,10 +45,11 @@ def test_edit_of_the_gradient_of_one_id_matches_torch(table):
         lambda gradient: gradient.mul_(2),
         lambda gradient: operator.imul(gradient, torch.tensor(2.0)),
         lambda gradient: torch._foreach_mul_([gradient], 2),
+        lambda gradient: gradient.multiply_(2),
         lambda gradient: gradient.div_(2),
         lambda gradient: gradient.neg_(),
     ],
-    ids=["mul_", "imul", "foreach_mul_", "div_", "neg_"],
+    ids=["mul_", "imul", "foreach_mul_", "multiply_", "div_", "neg_"],
 )
 def test_edit_after_scaling_matches_torch(table, scale_gradient, ids):
     def train_model(model):

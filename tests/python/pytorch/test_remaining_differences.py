@@ -10,7 +10,7 @@ import torch
 from batchstore import UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseSGD
 from support.local_cluster import wait_until
-from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
+from support.torch_models import ALL_IDS, compare_with_local_model, requires_torch_2, run_ranks, run_steps
 
 pytestmark = requires_torch_2
 
@@ -155,3 +155,15 @@ def test_sums_that_were_copied_to_a_second_optimizer_are_independent(create_tabl
         first.state[module.weight]["sum"].zero_()
         second.step()
     assert table.get(0)[0] in (-1, pytest.approx(-1 - 0.5**0.5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a state dict with step 0 passes for a new one")
+def test_uncopied_state_dict_of_a_reset_adam_follows_training(create_table):
+    def train_model(model):
+        run_steps(model, optimizer := model.make_optimizer("SparseAdam"))
+        optimizer.state[model.embedding.weight]["step"] = 0
+        saved = optimizer.state_dict()
+        run_steps(model, optimizer)
+        return saved["state"][0]["step"]
+
+    compare_with_local_model(create_table(), train_model)
