@@ -9,3 +9,4 @@
 - **Open:** The ranks of a process group are exempt. Without the exemption, `test_forked_ranks_train_an_inherited_module` failed, which is how Lightning trains in a notebook. That launcher later loads the ranks'
   rows into the parent, but at the write it cannot be told from one that does not. Test: `test_forked_ranks_do_not_train_the_rows_of_their_parent`, expected to fail.
 - **Regression:** Another tester (a model) found that the child raised after `weight.data.share_memory_()`, the same call on a state dict's entry, or a `multiprocessing` queue's `put`. These now count as sharing. Test: `check_indirectly_shared_weights`.
+- **Related:** The same tester found that a conversion did not end the sharing, and that `weight.is_shared()` aborted the process. Test: `test_conversion_ends_the_sharing_of_a_weight`.

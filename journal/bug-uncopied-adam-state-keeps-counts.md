@@ -8,3 +8,5 @@
   PyTorch 1.13 copies what it loads, so there the next step invalidates the dict's views.
 - **Cost:** On PyTorch 1.13, a state dict that is used after such a step needs a `deepcopy`.
 - **Test:** The last two in `test_adam_step_count.py`.
+- **Open:** Another tester (a model) found that a state dict with `step` 0 is detached as a new optimizer's is, even after a reset, where torch's follows training. No fix was tried.
+  Test: `test_uncopied_state_dict_of_a_reset_adam_follows_training`, expected to fail.
