@@ -10,7 +10,10 @@
 attempts of one part could have undone each other's batches for ever. The second failed its test in one of five runs, when the restart made the mismatch an unknown outcome. Any new version
 of the row now lets the import continue.
 
-**Limit.** If the copy is both taken and put back between two writes of the progress row, the version still matches, and one batch can be missing. The cluster must then stop in the
-milliseconds between that batch's acknowledgement and the next write. This is from reading; it was not staged.
+**Second fix.** If the copy is both taken and put back between two writes of the progress row, the version still matches. I had guessed that this needs a stop within milliseconds.
+A second tester kept one group down, so that the batch stayed half acknowledged, and lost up to 8,169 rows in 5 of 6 runs. A batch is now repeated if the client has lost a leader
+since before the last write of the progress row, which each cold copy causes.
 
-**Test.** `test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded` fails without the fix.
+**Cost.** A takeover repeats one batch. A part of version 0.5.0 still has the bug.
+
+**Tests.** `test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded` and `test_a_batch_that_spans_a_cold_copy_is_repeated` each fail without their fix.

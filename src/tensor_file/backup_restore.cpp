@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/api/catalog_access.h"
+#include "client/api/deadline_scope.h"
 #include "client/api/replacement_lease.h"
 #include "common/bytes.h"
 #include "protocol/import_part_messages.h"
@@ -154,6 +155,8 @@ class StagedRestore {
     PartProgress progress;
     const MutableBytes progress_row = std::as_writable_bytes(std::span(&progress, 1));
     uint64_t version = 0;
+    const client::ClientThread& thread = *client_.get_state().thread;
+    uint64_t loss_count = thread.get_leader_loss_count();  // From before `version` was read or written.
     const auto load_progress = [&] {
       return progress_->get({&progress_id, 1}, progress_row, {.versions = {&version, 1}});
     };
@@ -161,11 +164,13 @@ class StagedRestore {
     // counts.
     const auto store_progress = [&] {
       const uint64_t expected_version = version;
+      loss_count = thread.get_leader_loss_count();
       Status status = progress_->compare_and_set(progress_id, expected_version, progress_row,
                                                  {.versions = {&version, 1}});
       if (status.code != ErrorCode::kVersionMismatch && status.code != ErrorCode::kOutcomeUnknown)
         return status;
-      return load_progress().ok() && version != expected_version ? Status{} : status;
+      Status load_status = load_progress();
+      return load_status.ok() && version == expected_version ? status : load_status;
     };
     Status status = load_progress();
     BatchSizer sizer(max_row_bytes_);
@@ -183,7 +188,8 @@ class StagedRestore {
       const steady_clock::time_point start_time = steady_clock::now();
       if (status.ok()) status = put_rows(index, row_count);
       sizer.record_completion(row_count, start_time);
-      progress.row_count += row_count;
+      // A cold copy that was taken since then has `version` too, but may lack rows of this batch.
+      if (thread.get_leader_loss_count() == loss_count) progress.row_count += row_count;
       if (status.ok()) status = store_progress();
     }
     return status;
@@ -240,8 +246,14 @@ class StagedRestore {
   }
 
   bool is_table_published() const {
-    const Result<Table> table = client_.open_table(name_);
-    return table.ok() && table->get_creation_id() == staging_->get_creation_id();
+    const Client::State& client = client_.get_state();
+    const client::DeadlineScope deadline_scope(client.options.timeout);
+    const Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
+    const auto is_renamed = [&](const TableSpec& table) {
+      return table.name == name_ && table.creation_id == staging_->get_creation_id();
+    };
+    return listing.ok() && std::ranges::any_of(listing->catalog.tables, is_renamed) &&
+           client::wait_for_all_groups(client, listing->catalog.get_version()).ok();
   }
 
   // Part 0 waits for all rows. The others wait until it has dropped the progress table and renamed the other.

@@ -281,6 +281,7 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   {
     const std::scoped_lock lock(mutex_);
     statistics_ = engine_->core->get_statistics();
+    leader_loss_count_ = engine_->core->get_leader_loss_count();
   }
   operation->status = std::move(status);
   if (exit_status_) return end_operation_at_exit(*operation);
@@ -424,6 +425,11 @@ ClientStatistics ClientThread::get_statistics() const {
   if (!is_in_this_process()) return {};
   const std::scoped_lock lock(mutex_);
   return statistics_;
+}
+
+uint64_t ClientThread::get_leader_loss_count() const {
+  const std::scoped_lock lock(mutex_);
+  return leader_loss_count_;
 }
 
 }  // namespace batchstore::client

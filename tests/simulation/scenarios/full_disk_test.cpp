@@ -86,6 +86,24 @@ TEST_F(FullDisk, OfOneServerFailsNoWriteWhileTheOthersAreLow) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
+// Expected to fail: a leader that cannot store the eviction announces the full disk, so the write does not
+// wait.
+TEST_F(FullDisk, OfOneServerFailsNoWriteDuringAShortEtcdOutage) {
+  cluster_->world.metadata.is_available = false;
+  SimulatedDisk& full_disk = cluster_->servers[get_plain_server(kRow)].get_disk();
+  full_disk.get_behavior().capacity_bytes = full_disk.get_allocated_bytes();
+  run_for(3s);
+  const PendingCall write = start_write(WriteKind::kPut, {kRow});
+  run_for(1s);
+  cluster_->world.metadata.is_available = true;
+  const ErrorCode code = wait_for_call(write);
+  EXPECT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kDiskFull));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
+  run_for(5s);
+  write_row(WriteKind::kPut, kRow);
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
 // Expected to fail: the server's log and checkpoints exhaust its reserve, and it stays evicted.
 TEST_F(FullDisk, ALowServerCatchesUpUnderBulkWrites) {
   create_source({.row_count = 600, .dimension = 1024});
