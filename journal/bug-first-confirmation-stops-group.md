@@ -6,8 +6,9 @@
 
 **Cause.** To store the confirmation, the command skipped the check of the silent members, and so also applied the file.
 
-**Fix.** It stores the confirmation, and then returns the refusal.
+**Fix.** It stores the confirmation, and then returns the refusal if that group accepts reads. The first version refused for any group. Another independent tester (a model)
+showed that this left a group down which needed the moved servers, since only applying the file starts them.
 
 **Cost.** None.
 
-**Test.** `test_two_hosts_are_confirmed_while_another_server_is_down[False]`.
+**Test.** `test_the_first_of_two_confirmations_restarts_nodes_only_in_a_group_that_does_not_serve`.

@@ -1,5 +1,7 @@
 """Nodes that have moved to other addresses, while their earlier processes run on or return."""
 
+import os
+import shutil
 import signal
 
 import batchstore
@@ -130,8 +132,43 @@ def test_a_confirmation_covers_only_the_named_host(tmp_path, hosts, second_optio
         cluster.destroy()
 
 
-@pytest.mark.parametrize("is_plan_only", [True, False])
-def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts, is_plan_only):
+@pytest.mark.parametrize("is_serving", [True, False])
+def test_the_first_of_two_confirmations_restarts_nodes_only_in_a_group_that_does_not_serve(
+    tmp_path, hosts, is_serving
+):
+    cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
+    first_host, second_host, third_host = hosts[2:5]
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        table = create_filled_table(cluster)
+        names = [
+            node["name"] for node in cluster.list_nodes() if node["address"].startswith(f"{first_host}:")
+        ]
+        pids = [cluster.get_node(name)["pid"] for name in names]
+        secrets = shutil.copytree(cluster.directory / "secrets", tmp_path / "earlier-secrets")
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        cluster.run_command("replace-host", first_host, second_host, "--plan-only", "--ssh", "false")
+        cluster.run_command("replace-host", second_host, third_host, "--plan-only", "--ssh", "false")
+        confirm = ("replace-host", second_host, third_host, "--confirm-stopped", "--ssh", "false")
+        if is_serving:
+            # The running nodes share this directory, and must not see etcd's renewed certificate.
+            shutil.copytree(secrets, cluster.directory / "secrets", dirs_exist_ok=True)
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+            cluster.run_command("stop-node", "server-1")
+            table.put(IDS, ROWS)
+            assert "no node was restarted" in cluster.get_error(*confirm, "--timeout", 60)
+        else:
+            cluster.run_command("stop-node", *names, "server-1", *COORDINATORS)
+            cluster.run_command(*confirm, "--timeout", 60)
+        np.testing.assert_array_equal(table.get(IDS), ROWS)
+    finally:
+        cluster.destroy()
+
+
+def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts):
     cluster = plan_cluster(tmp_path, "".join(f"{host} 1\n" for host in hosts[:3]))
     first_host, second_host, third_host = hosts[2:5]
     plan_options = ("--plan-only", "--ssh", "false")
@@ -146,11 +183,7 @@ def test_two_hosts_are_confirmed_while_another_server_is_down(tmp_path, hosts, i
         cluster.run_command("replace-host", second_host, third_host, *plan_options)
         cluster.run_command("stop-node", "server-1")
 
-        confirm = ("replace-host", first_host, third_host, "--confirm-stopped")
-        if is_plan_only:
-            cluster.run_command(*confirm, *plan_options)
-        else:
-            assert "no node was restarted" in cluster.get_error(*confirm, "--ssh", "false", "--timeout", 10)
+        cluster.run_command("replace-host", first_host, third_host, "--confirm-stopped", *plan_options)
         assert "replacement_revision" in cluster.cluster_file.read_text()
         assert "do not reply" in cluster.get_error("replace-host", second_host, third_host, *plan_options)
         cluster.run_command("replace-host", second_host, third_host, "--confirm-stopped", *plan_options)
