@@ -9,3 +9,7 @@
 **Fix.** It waits until all groups have applied that catalog. In the tester's case both parts now fail, so the replacement's outcome is unknown, as it is for a rename.
 
 **Test.** `test_a_part_waits_until_all_groups_have_the_table` fails without the fix. Versions that stopped the second group's coordinators passed either way, because the part then could not read its progress table.
+
+**Follow-up.** Another tester showed that a failed wait was reported as a lack of progress, with the advice to repeat the import, and that it ignored Ctrl-C. It now ends with an unknown outcome that says that the table was imported.
+
+**Cost.** The part awaits the catalog that it has listed. If a group lacks a later, unrelated change, the part also reports an unknown outcome.

@@ -13,3 +13,7 @@ Without that last condition, the complete list `a/v0-p0 b/v0-p1 b/v0-p2` was ref
 
 **Open.** A counter that is joined to a hexadecimal hash, as in `part_099674ce2 part_34543263f`, is ignored with it. These are also valid names of a complete list that has only
 hashes, so no rule on names can accept that list and refuse this one. `ShardNumbers.FindsAGapInACounterThatIsJoinedToAHash` is expected to fail.
+
+**Follow-up.** A third tester found that the counter was missed if the directories' names had different counts of numbers, and that complete `I-of-N` lists were refused. The counter is now also sought from
+the start of the file's name and of its directory's, and a declared count ends the comparison. Of that tester's 1,062 generated lists, none with a gap is accepted. 113 complete ones are refused, and
+need `--order given`; 54 of them count from 1 or restart their row offsets, which the manual excludes.

@@ -17,3 +17,7 @@ since before the last write of the progress row, which each cold copy causes.
 **Cost.** A takeover repeats one batch. A part of version 0.5.0 still has the bug.
 
 **Tests.** `test_a_sparse_import_repeats_the_rows_that_a_cold_copy_has_discarded` and `test_a_batch_that_spans_a_cold_copy_is_repeated` each fail without their fix.
+
+**Third round.** A further tester found two gaps. A copy from before a resumed attempt had the version that the attempt read, and 16 rows were lost. The attempt now writes the progress row first
+(`test_a_resumed_import_outdates_earlier_cold_copies`). And with its connections reset every 0.2 s, an import repeated one batch for ever. A repeated batch is now halved, and the tester's import ends
+in 40 s, against 12 s before these fixes. That has no test of its own.

@@ -68,7 +68,12 @@ class StagedRestore {
     if (status.ok()) status = put_own_rows();
     if (status.ok()) status = wait_for_parts();
     if (status.ok() && options_.part.index == 0) status = publish_table();
-    if (status.ok() || (status.code == ErrorCode::kNotFound && is_table_published())) {
+    if (status.code == ErrorCode::kNotFound) publication_ = find_publication();
+    if (publication_) {
+      status = wait_for_publication(*publication_);
+      if (!status.ok()) return status;
+    }
+    if (status.ok()) {
       std::ignore = staging_->refresh_info();  // For the new name. The import has succeeded in any case.
       return *staging_;
     }
@@ -173,6 +178,8 @@ class StagedRestore {
       return load_status.ok() && version == expected_version ? status : load_status;
     };
     Status status = load_progress();
+    // A cold copy from before this attempt must not have `version`.
+    if (status.ok() && version != 0) status = store_progress();
     BatchSizer sizer(max_row_bytes_);
     while (status.ok()) {
       if (progress.staging_id != staging_->get_creation_id()) {
@@ -187,9 +194,11 @@ class StagedRestore {
       if (steady_clock::now() >= next_poll_time_) status = poll_progress();
       const steady_clock::time_point start_time = steady_clock::now();
       if (status.ok()) status = put_rows(index, row_count);
-      sizer.record_completion(row_count, start_time);
-      // A cold copy that was taken since then has `version` too, but may lack rows of this batch.
-      if (thread.get_leader_loss_count() == loss_count) progress.row_count += row_count;
+      // A cold copy that was taken since then has `version` too, but may lack rows of this batch. The
+      // repetition counts as slow, so that batches shrink until they fit between two losses.
+      const bool must_repeat = thread.get_leader_loss_count() != loss_count;
+      sizer.record_completion(row_count, must_repeat ? steady_clock::time_point{} : start_time);
+      if (!must_repeat) progress.row_count += row_count;
       if (status.ok()) status = store_progress();
     }
     return status;
@@ -245,15 +254,24 @@ class StagedRestore {
     return {ErrorCode::kCancelled, fmt::format("the import of table '{}' was cancelled", name_)};
   }
 
-  bool is_table_published() const {
+  // Returns the version of a catalog in which the staging table has its final name, if a listing shows one.
+  std::optional<CatalogVersion> find_publication() const {
     const Client::State& client = client_.get_state();
-    const client::DeadlineScope deadline_scope(client.options.timeout);
     const Result<CatalogReply> listing = client::submit_command(client, ListTables{}, client.options.timeout);
     const auto is_renamed = [&](const TableSpec& table) {
       return table.name == name_ && table.creation_id == staging_->get_creation_id();
     };
-    return listing.ok() && std::ranges::any_of(listing->catalog.tables, is_renamed) &&
-           client::wait_for_all_groups(client, listing->catalog.get_version()).ok();
+    if (!listing.ok() || std::ranges::none_of(listing->catalog.tables, is_renamed)) return std::nullopt;
+    return listing->catalog.get_version();
+  }
+
+  Status wait_for_publication(const CatalogVersion& version) const {
+    const client::DeadlineScope deadline_scope(client_.get_options().timeout);
+    Status status = client::wait_for_all_groups(client_.get_state(), version);
+    if (status.ok() || status.code == ErrorCode::kCancelled) return status;
+    return {ErrorCode::kOutcomeUnknown,
+            fmt::format("table '{}' was imported, but that may not have reached all groups: {}", name_,
+                        status.message)};
   }
 
   // Part 0 waits for all rows. The others wait until it has dropped the progress table and renamed the other.
@@ -263,7 +281,8 @@ class StagedRestore {
          std::this_thread::sleep_until(next_poll_time_)) {
       Status status = poll_progress();
       if (status.code == ErrorCode::kNotFound && options_.part.index != 0) {
-        if (is_table_published()) return {};
+        publication_ = find_publication();
+        if (publication_) return {};
       } else if (!status.ok() || (options_.part.index == 0 && started_part_count_ == options_.part.count &&
                                   restored_row_count_ == entry_count_)) {
         return status;
@@ -284,6 +303,7 @@ class StagedRestore {
   std::string progress_name_;
   std::optional<Table> staging_;
   std::optional<Table> progress_;
+  std::optional<CatalogVersion> publication_;  // Set if another process has renamed the staging table.
   const bool is_dense_ =
       backup_.get_rows().is_dense(backup_.options.row_count);  // The rows are imported in bulk.
   std::vector<BackupRows*> id_sources_;                        // The parts share the entries of these.

@@ -200,13 +200,33 @@ absl::Status check_declared_count(const std::vector<ShardRun>& runs, size_t dept
                                *count, shard_count, runs.back().back().path);
 }
 
+// Returns the index of the component in which the last `name_count` names of the path start.
+size_t get_name_depth(const ParsedShard& shard, int name_count) {
+  size_t depth = shard.components.size() - 1;
+  for (; depth > 0; --depth) {
+    name_count -= static_cast<int>(std::ranges::count(shard.components[depth].text, '/'));
+    if (name_count <= 0) break;
+  }
+  return depth;
+}
+
+// Returns whether the file name has the form I-of-N, with N equal to the number of shards in `run`.
+bool declares_own_size(ShardRun run) {
+  const ParsedShard& last = run.back();
+  for (size_t depth = get_name_depth(last, 1); depth + 1 < last.components.size(); ++depth) {
+    if (find_declared_count(last, depth) == run.size()) return true;
+  }
+  return false;
+}
+
 // Shards of equal size whose numbers restart in each of `runs` form a grid, such as nodes by GPUs.
 // `has_same_start` returns whether two runs start with the same numbers.
 absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_start) {
   for (size_t index = 1; index < runs.size(); ++index) {
     const ShardRun previous = runs[index - 1];
     const ShardRun run = runs[index];
-    if (previous.size() >= run.size() || !has_same_start(previous, run)) continue;
+    if (previous.size() >= run.size() || declares_own_size(previous) || !has_same_start(previous, run))
+      continue;
     const auto [smallest, largest] = std::ranges::minmax_element(
         ShardRun(previous.data(), previous.size() + run.size()), {}, &ParsedShard::row_count);
     if (largest->row_count - smallest->row_count > 1) continue;
@@ -216,21 +236,28 @@ absl::Status check_grid(const std::vector<ShardRun>& runs, const auto& has_same_
   return absl::OkStatus();
 }
 
-// Returns whether the number at `offset` from the start or the end of the path counts `run` from 0.
-bool is_counted_from_zero(ShardRun run, size_t offset, bool is_from_end) {
-  return std::ranges::all_of(run, [&](const ParsedShard& shard) {
-    const size_t count = shard.components.size();
-    return offset < count && shard.components[is_from_end ? count - 1 - offset : offset].number ==
-                                 static_cast<uint64_t>(&shard - run.data());
-  });
+enum class Anchor : uint8_t { kPathStart, kDirectoryStart, kFileNameStart, kPathEnd };
+
+// Returns the number at `offset` from `anchor`, if the path has one there.
+std::optional<uint64_t> find_anchored_number(const ParsedShard& shard, Anchor anchor, size_t offset) {
+  const size_t count = shard.components.size();
+  if (anchor == Anchor::kFileNameStart) offset += get_name_depth(shard, 1);
+  if (anchor == Anchor::kDirectoryStart) offset += get_name_depth(shard, 2);
+  if (offset >= count) return std::nullopt;
+  return shard.components[anchor == Anchor::kPathEnd ? count - 1 - offset : offset].number;
 }
 
+// Returns whether one number of the paths counts both `previous` and `run` from 0.
 bool has_restarted_counter(ShardRun previous, ShardRun run) {
   for (size_t offset = 0; offset < run.front().components.size(); ++offset) {
-    for (const bool is_from_end : {false, true}) {
-      if (is_counted_from_zero(previous, offset, is_from_end) &&
-          is_counted_from_zero(run, offset, is_from_end))
-        return true;
+    for (const Anchor anchor :
+         {Anchor::kPathStart, Anchor::kDirectoryStart, Anchor::kFileNameStart, Anchor::kPathEnd}) {
+      const auto is_counted = [&](ShardRun shards) {
+        return std::ranges::all_of(shards, [&](const ParsedShard& shard) {
+          return find_anchored_number(shard, anchor, offset) == static_cast<uint64_t>(&shard - shards.data());
+        });
+      };
+      if (is_counted(previous) && is_counted(run)) return true;
     }
   }
   return false;

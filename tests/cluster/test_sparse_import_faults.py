@@ -5,13 +5,12 @@ import shutil
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import batchstore
 import numpy as np
 import pytest
-from support.cold_copy import restore_cold_copy, take_cold_copy
+from support.cold_copy import copy_directory, restore_cold_copy
 from support.local_cluster import EXECUTABLE, wait_until
 from support.port_relay import PortRelay
 
@@ -39,66 +38,97 @@ def backup_file(client, tmp_path):
     return tmp_path / "items.safetensors"
 
 
-def stop_nodes_of_second_group(cluster, role):
-    cluster.run_command("stop-node", *(node["name"] for node in cluster.list_nodes(role=role, group=1)))
+@pytest.fixture
+def relay_stack(cluster, client):
+    """Closing it cuts the second group off from etcd."""
+    text = cluster.cluster_file.read_text()
+    etcd_port = int(re.search(r"https://127.0.0.1:(\d+)", text)[1])
+    with ExitStack() as process_stack, ExitStack() as relay_stack:
+        relay = relay_stack.enter_context(PortRelay(("127.0.0.1", 0), ("127.0.0.1", etcd_port)))
+        relayed_file = cluster.cluster_file.with_name("relayed.toml")
+        relayed_file.write_text(text.replace(f"127.0.0.1:{etcd_port}", f"127.0.0.1:{relay.get_port()}"))
+        for node in cluster.list_nodes(role="coordinator", group=1):
+            cluster.run_command("stop-node", node["name"])
+            command = [EXECUTABLE, "coordinator", "--cluster", relayed_file, "--name", node["name"]]
+            process_stack.callback(process_stack.enter_context(subprocess.Popen(command)).kill)
+        client.create_table("after_takeover", 1, 1)
+        yield relay_stack
+
+
+@pytest.fixture
+def waiting_part(cluster, client, backup_file, relay_stack):
+    """The process of part 1 of 2, which has put its rows, and the name of its staging table."""
+    options = ("--cluster", cluster.cluster_file, "--part", "1/2", "--timeout", "15")
+    with subprocess.Popen(
+        [EXECUTABLE, "import", "items", backup_file, *options], stderr=subprocess.PIPE, text=True
+    ) as process:
+
+        def find_staging_name():
+            names = sorted(table.name for table in client.list_tables() if table.name.startswith("restore-"))
+            return len(names) == 2 and client.open_table(names[1]).get(1)[1] == len(IDS) // 2 and names[0]
+
+        try:
+            yield process, wait_until(find_staging_name, "the part has put its rows")
+        finally:
+            process.kill()
+
+
+def apply_change_in_first_group(cluster, change, name):
+    """Repeats `change`, whose outcome is unknown, until the catalog has the table `name`."""
+    with batchstore.connect(cluster.cluster_file, timeout=1) as client:
+
+        def try_change():
+            with suppress(batchstore.Error):
+                change(client)
+            with suppress(batchstore.Error):
+                return name in [table.name for table in client.list_tables()]
+
+        wait_until(try_change, f"the catalog has the table {name}")
 
 
 def test_a_batch_that_spans_a_cold_copy_is_repeated(cluster, client, backup_file):
-    restoration = threading.Timer(3, restore_cold_copy, [cluster])
+    cluster.run_command("set-read-budget", 500)  # The import then takes over 10 s.
+    late_names = {node["name"] for node in cluster.list_nodes(role="server", group=1)}
+    other_names = {node["name"] for node in cluster.list_nodes()} - late_names
+    is_restored = threading.Event()
 
-    def interrupt_large_batch(row_count, _):
-        time.sleep(0.02)  # So the import reports its progress before each batch.
-        if restoration.ident is None and 1000 < row_count < len(IDS):
-            take_cold_copy(cluster)
-            stop_nodes_of_second_group(cluster, "server")
-            restoration.start()
+    def interrupt_batch(row_count, _):
+        if is_restored.is_set() or not 1000 < row_count < len(IDS):
+            return
+        cluster.run_command("down")
+        copy_directory(cluster.directory / "nodes", cluster.directory / "copy")
+        cluster.run_command("start-node", *other_names, "--timeout", 5, check=False)
+        time.sleep(5)  # The first group acknowledges its share of the batch.
+        restore_cold_copy(cluster)
+        is_restored.set()
 
-    imported = client.import_table("items", backup_file, progress=interrupt_large_batch)
-    restoration.join()
+    imported = client.import_table("items", backup_file, progress=interrupt_batch)
+    assert is_restored.is_set()
     assert (imported.get(IDS) == 1).all()
 
 
-def test_a_part_waits_until_all_groups_have_the_table(cluster, client, backup_file):
-    is_waiting = threading.Event()
+def test_a_resumed_import_outdates_earlier_cold_copies(client, backup_file):
+    """Otherwise a copy from before the resumption would have the version that its first batch expects."""
 
-    def record_own_rows(row_count, _):
+    def stop_after_own_rows(row_count, _):
         if row_count == len(IDS) // 2:
-            is_waiting.set()
+            raise InterruptedError
 
-    text = cluster.cluster_file.read_text()
-    etcd_port = int(re.search(r"https://127.0.0.1:(\d+)", text)[1])
-    with ExitStack() as stack:
-        # The second group reaches etcd only during this block.
-        with PortRelay(("127.0.0.1", 0), ("127.0.0.1", etcd_port)) as relay:
-            relayed_file = cluster.cluster_file.with_name("relayed.toml")
-            relayed_file.write_text(text.replace(f"127.0.0.1:{etcd_port}", f"127.0.0.1:{relay.get_port()}"))
-            stop_nodes_of_second_group(cluster, "coordinator")
-            for node in cluster.list_nodes(role="coordinator", group=1):
-                command = [EXECUTABLE, "coordinator", "--cluster", relayed_file, "--name", node["name"]]
-                stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-            client.create_table("after_takeover", 1, 1)
-            importer = stack.enter_context(batchstore.connect(cluster.cluster_file, timeout=15))
-            part = stack.enter_context(ThreadPoolExecutor()).submit(
-                importer.import_table,
-                "items",
-                backup_file,
-                part_index=1,
-                part_count=2,
-                progress=record_own_rows,
+    versions = set()
+    for _ in range(2):
+        with pytest.raises(InterruptedError):
+            client.import_table(
+                "items", backup_file, part_index=1, part_count=2, progress=stop_after_own_rows
             )
-            wait_until(is_waiting.is_set, "the part has put its rows")
-            # The last steps of part 0.
-            staging_name, progress_name = sorted(
-                table.name for table in client.list_tables() if table.name.startswith("restore-")
-            )
-            client.drop_table(progress_name)
-        renamer = stack.enter_context(batchstore.connect(cluster.cluster_file, timeout=1))
+        (name,) = (table.name for table in client.list_tables() if table.name.endswith("-progress"))
+        versions.add(int(client.open_table(name).get_versioned([1])[1][0]))
+    assert len(versions) == 2
 
-        def try_rename():
-            with suppress(batchstore.Error):
-                renamer.rename_table(staging_name, "items")
-            return "items" in [table.name for table in client.list_tables()]
 
-        wait_until(try_rename, "the first group has the new name")
-        with pytest.raises(batchstore.Error):
-            part.result()
+def test_a_part_waits_until_all_groups_have_the_table(cluster, client, relay_stack, waiting_part):
+    process, staging_name = waiting_part
+    client.drop_table(f"{staging_name}-progress")  # This and the rename are the last steps of part 0.
+    relay_stack.close()
+    apply_change_in_first_group(cluster, lambda other: other.rename_table(staging_name, "items"), "items")
+    assert "may not have reached all groups" in process.communicate(timeout=100)[1]
+    assert process.returncode != 0
