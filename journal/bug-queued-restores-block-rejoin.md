@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
+**Limit.** While restores continue, the wait has no bound. An independent tester (a model) restored once per second under a used-up read budget: the server had not joined after 150 s, and joined 13 s after the last restore.
+Without restores it joined after 125 s (one run each). No fix was tried.
+
 **Test.** `RepairBacklog.QueuedRestoresOfOneSnapshotShareTheirCopying`.

@@ -9,4 +9,6 @@ An independent tester (a model) then saw a false alarm on full disks, where the 
 now lists none (`FullDisk.ReportsNoMissingSymbol*`), and `status` names the full disks. That applies only after a read error, since another tester showed that
 one full disk otherwise hid lost rows (`FullDisk.ReportsItsCorruptSymbolsAsMissing`).
 
+[One earlier read error still hides them](bug-old-read-error-hides-lost-rows.md).
+
 **Earlier bug of this kind:** [`cluster status` and `cluster down` reported false success](bug-status-hides-faults.md).

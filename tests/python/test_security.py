@@ -45,6 +45,20 @@ def test_a_role_has_only_its_rights(local_cluster, create_table, tmp_path, role)
         assert_array_equal(table.get([1]), ONES * (2 if role == "writer" else 1))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=batchstore.PermissionDeniedError,
+    reason="after a cached list, the client reads the catalog with an administrator's command",
+)
+def test_a_writers_drop_of_a_missing_table_is_not_denied_without_etcd(local_cluster, pause_nodes, tmp_path):
+    with (
+        connect_worker(local_cluster, tmp_path, read_secret(local_cluster, "writer")) as worker,
+        pause_nodes("etcd"),
+        pytest.raises((batchstore.NotFoundError, batchstore.OutcomeUnknownError)),
+    ):
+        worker.drop_table("missing")
+
+
 def test_a_client_secret_without_a_public_key_keeps_its_rights(local_cluster, tmp_path):
     with connect_worker(
         local_cluster, tmp_path, read_secret(local_cluster, "client").split(":")[2]

@@ -1,5 +1,6 @@
 // Trap: a disk's files and pages may be of different ages, and a damaged store may be the last copy.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <ranges>
@@ -269,6 +270,71 @@ TEST_P(LastCopyInDamagedStore, IsKeptAlthoughTheRebuildNeedsItsSpace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TableOrSnapshot, LastCopyInDamagedStore, testing::Bool());
+
+// Row 0 of source_ has been written since the snapshot, which therefore has its own symbol.
+class RestoreOfACorruptRow : public SnapshotScenario {
+ protected:
+  void SetUp() override {
+    start_cluster({.code = "replica3", .layout_server_count = 5});
+    create_source({.row_count = 20, .dimension = 256});
+    ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+    snapshot_table_ = create_snapshot("checkpoint");
+    ASSERT_EQ(put_value({0}, 2), ErrorCode::kOk);
+    ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+    run_for(15s);
+    restart_cluster_after_power_loss();  // Empties the logs, whose replay could repair the damage.
+  }
+
+  // Server 0 does not hold the row.
+  void corrupt_row_on_all_replicas() {
+    size_t corrupt_symbol_count = 0;
+    for (ServerNode& server : cluster_->servers | std::views::drop(1)) {
+      edit_disk(server, [&](auto& entries) {
+        for (const auto& [name, inode] : entries) {
+          std::vector<float> elements(8192);
+          inode->read(0, std::as_writable_bytes(std::span(elements)));
+          const auto element = std::ranges::find(elements, 2.0F);
+          if (!name.starts_with("symbols-") || element == elements.end()) continue;
+          inode->corrupt_range(static_cast<size_t>(element - elements.begin()) * sizeof(float), Buffer(4));
+          ++corrupt_symbol_count;
+        }
+      });
+    }
+    ASSERT_EQ(corrupt_symbol_count, 3);
+    std::ranges::for_each(cluster_->servers | std::views::drop(1), &Node::start);
+    ASSERT_THAT(read_values(snapshot_table_), testing::Each(1));
+  }
+
+  // Dropping the table ends the restore.
+  void TearDown() override {
+    drop_table(snapshot_table_);
+    drop_table(source_);
+    EXPECT_TRUE(cluster_->wait_until_in_sync(kCallTimeout));
+    SnapshotScenario::TearDown();
+  }
+
+  TableSpec snapshot_table_;
+};
+
+// Expected to fail: a corrupt symbol has no version, so the snapshot's symbol does not replace it.
+TEST_F(RestoreOfACorruptRow, MakesItReadable) {
+  corrupt_row_on_all_replicas();
+  restore_snapshot(snapshot_table_.name);
+  EXPECT_NONFATAL_FAILURE(read_values(source_), "after reading 19 of 20 rows");
+}
+
+// Expected to fail: the restore awaits the row's repair, and its holders refuse digests until it has ended.
+TEST_F(RestoreOfACorruptRow, LetsAnEvictedServerWithoutThatRowRejoin) {
+  const auto get_member_state = [&] { return cluster_->get_view(0).members[0].state; };
+  cluster_->servers[0].crash();
+  wait_until([&] { return get_member_state() == MemberState::kOut; });
+  ASSERT_EQ(put_value(make_id_range(1, 19), 3), ErrorCode::kOk);
+  corrupt_row_on_all_replicas();
+  restore_snapshot(snapshot_table_.name);
+  cluster_->servers[0].start();
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_member_state(), MemberState::kInSync), "MemberState::kInSync");
+}
 
 TEST_F(Scenario, RejoinCostIsIndependentOfTheDeclaredTableSize) {
   constexpr int64_t kRowCount = int64_t{1} << 36U;

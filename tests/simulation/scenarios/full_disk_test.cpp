@@ -279,6 +279,34 @@ TEST_F(FullDisk, ReportsItsCorruptSymbolsAsMissing) {
   set_disk_capacities(DiskBehavior{}.capacity_bytes);
 }
 
+// Expected to fail: the count of failed reads is never reset, so the full server lists no symbol.
+TEST_F(FullDisk, ReportsItsCorruptSymbolsAfterAnEarlierReadError) {
+  create_source({.row_count = 600, .dimension = 1024});
+  ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
+  for (int count = 0; count < 2; ++count, run_for(15s))
+    restart_cluster_after_power_loss();  // Empties the caches.
+  ServerNode& server = cluster_->servers[0];
+  server.get_disk().get_behavior().read_error_probability = 1;
+  ids_.resize(30);  // The other rows stay uncached.
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  server.get_disk().get_behavior().read_error_probability = 0;
+  ASSERT_TRUE(cluster_->wait_until_quiescent(kCallTimeout));
+  run_for(15s);
+  ASSERT_EQ(server.get_status().pending_repairs, 0);
+
+  for (ServerNode& other : cluster_->servers)
+    other.get_disk().get_behavior().capacity_bytes = other.get_disk().get_allocated_bytes();
+  run_for(2s);
+  for (int count = 0; count < 20; ++count) server.get_disk().flip_random_bit("symbols-");
+  ids_ = make_id_range(0, source_.options.row_count);
+  EXPECT_THAT(read_values(source_), testing::Each(1));
+  run_for(5s);
+  ASSERT_GT(server.get_status().pending_repairs, 0);
+  const size_t missing_symbol_count = server.get_status().missing_symbols.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(missing_symbol_count, 0), "missing_symbol_count");
+  set_disk_capacities(DiskBehavior{}.capacity_bytes);
+}
+
 TEST_F(FullDisk, PostponesTheFoldsWhoseCopiesNoLongerFit) {
   create_source({.row_count = 300, .dimension = 1024});
   ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);

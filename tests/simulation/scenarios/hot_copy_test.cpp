@@ -1,4 +1,6 @@
 // Hot copies: where they are placed, and that they stay fresh through commits, takeovers and partitions.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "placement/placement.h"
@@ -207,6 +209,27 @@ TEST_F(HotCopies, OfAnEarlierLeaderAreNotRead) {
   grants_.clear();
   read_at_rate(6, 50);
   EXPECT_FALSE(grants_.empty());
+}
+
+// Expected to fail: the entry of a lost copy refuses the reads that overtake its next CopyLoad.
+TEST_F(HotCopies, ThatAreReloadedAfterALossRefuseNoRead) {
+  start_with_row({});
+  read_at_rate(6, 50);
+  // A holder discards its copy if it lacks the deltas up to `min_version`.
+  const ReadRequest request{.copy_items = {{.copy = grants_.back().copy, .min_version = ~Version{0}}}};
+  for (const Position holder : get_holders(kRow))
+    cluster_->message_client.send(cluster_->config.servers[holder].address, request);
+  run_for(20ms);
+  ASSERT_GT(get_probe_count("copy.delta_missing"), 0);
+  const uint64_t initial_refusal_count = get_probe_count("copy.read_refused");
+  should_hold_ = [](const FrameInfo& info) { return get_message_type(info.frame) == MessageType::kCopyLoad; };
+  cluster_->world.events.schedule_after(20ms, [this] {
+    should_hold_ = nullptr;
+    cluster_->world.links.retry_held_frames();
+  });
+  read_at_rate(6, 50);
+  const uint64_t refusal_count = get_probe_count("copy.read_refused") - initial_refusal_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 
 TEST_F(HotCopies, CostOnlyTimeWhenTheOtherGroupIsCutOff) {

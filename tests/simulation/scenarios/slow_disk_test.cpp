@@ -74,8 +74,12 @@ TEST_F(SlowDisk, APrimaryWithALongReadQueueLoadsItsRowsFromPeers) {
     writes.push_back(start_write(WriteKind::kAdd, {id}, 0, 5s));
     run_for(50ms);
   }
-  const ErrorCode code = wait_for_call(writes.back());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "ErrorCode::kOk");
+  std::vector<ErrorCode> codes;
+  codes.reserve(writes.size());
+  for (const PendingCall& write : writes) codes.push_back(wait_for_call(write));
+  EXPECT_EQ(codes.front(), ErrorCode::kOk);  // Its read found an empty queue.
+  EXPECT_THAT(codes, testing::Each(testing::AnyOf(ErrorCode::kOk, ErrorCode::kOutcomeUnknown)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::Each(ErrorCode::kOk)), "codes");
   EXPECT_FALSE(cluster_->get_view(0).members[kPrimary].is_lagging);
   EXPECT_EQ(get_eviction_count(), eviction_count);
   behavior = {};
