@@ -190,3 +190,9 @@ Two more failed among the first 40,000 or fewer from 9200000, at 053ea79. Both f
 
 Seed 9309322 was a fault of the check. After space is freed, it repeats a write that a full disk refused, since servers measure their space once per second. It did not when an earlier attempt
 of that write had met a failed connection, which makes the refusal an unknown outcome. The repetition must succeed, as before.
+
+## A write queue below its minimum in the phase without faults
+
+Seed 420050207 fails at bfa85be: a write of 6 ids of one row times out after 5 s without faults. It has `queued_write_bytes = 1`, which a cluster file rejects, and `unstable_commits = 2`.
+So its primary took one write at a time, for about 300 ms each, and answered BUSY to the others. The seed passes with 64 KiB, and also with the default of `unstable_commits`.
+The phase with survivable faults excuses such timeouts, as for seed 2067725, but the phase without faults does not. No fix was tried, and the seed still fails.
