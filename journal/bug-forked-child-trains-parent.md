@@ -10,3 +10,5 @@
   rows into the parent, but at the write it cannot be told from one that does not. Test: `test_forked_ranks_do_not_train_the_rows_of_their_parent`, expected to fail.
 - **Regression:** Another tester (a model) found that the child raised after `weight.data.share_memory_()`, the same call on a state dict's entry, or a `multiprocessing` queue's `put`. These now count as sharing. Test: `check_indirectly_shared_weights`.
 - **Related:** The same tester found that a conversion did not end the sharing, and that `weight.is_shared()` aborted the process. Test: `test_conversion_ends_the_sharing_of_a_weight`.
+- **Second regression:** A third tester (a model) found that a child's own `put` into a queue then let it train the parent's rows. Sharing now has no effect in a forked child, which would share only its private copy.
+  Test: `check_weight_that_the_child_shares`.

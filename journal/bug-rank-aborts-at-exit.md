@@ -10,3 +10,5 @@
 - **Test:** `tests/python/pytorch/test_rank_exit.py`.
 - **After a step:** An independent tester (a model) showed that a table makes the abort more frequent in a job that ends with a step, because the step ends with an `all_reduce`. The step now retains that collective.
   With Gloo's threads at idle priority, 10 of 152 ranks aborted before, and 0 of 192 after. Test: `test_step_retains_its_last_collective`.
+- **Open:** With the same priority, another tester (a model) counted 9 aborts in 266 ranks with a table, and 3 in 86 with `nn.Embedding`. With the step's `all_gather` retained too, it counted 0 in 184. That change is not in the product.
+  Test: `test_step_retains_its_earlier_collective`, expected to fail.

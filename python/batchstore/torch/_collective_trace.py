@@ -44,25 +44,19 @@ def _identify_run(store: Any) -> int:
     return zlib.crc32(store.get(_GLOO_ADDRESS_KEY)) if store.check([_GLOO_ADDRESS_KEY]) else 0
 
 
-def _announce_write(store: Any, entries: list[dict[str, Any]]) -> list[tuple[str, str]]:
-    """Returns two keys per rank, either of which shows that it has started a write too.
+def _announce_write(store: Any, entries: list[dict[str, Any]]) -> list[str]:
+    """Returns the key of each rank's write that pairs with this rank's first one since its last collective.
 
-    One is set after a rooted collective. The other serves ranks that are outside a subgroup's collective, and
-    pairs with this rank's first write since that, counted from the last collective of all ranks.
+    Writes are counted from the last collective of all ranks, which that of a subgroup may have followed.
     """
     prefix = f"batchstore/writers/{_identify_run(store)}/{_identify_last_collective(entries)}"
     own_prefix = f"{prefix}/{distributed.get_rank()}"
     write_count = store.add(f"{own_prefix}/count", 1)
     store.set(f"{own_prefix}/{write_count}", "1")
-    if entries[-1]["profiling_name"] in _ROOTED_COLLECTIVES:
-        store.set(f"{own_prefix}/rooted", "1")
     first_count = int(
         store.compare_set(f"{own_prefix}/first/{entries[-1]['record_id']}", "", str(write_count))
     )
-    return [
-        (f"{prefix}/{rank}/rooted", f"{prefix}/{rank}/{first_count}")
-        for rank in range(distributed.get_world_size())
-    ]
+    return [f"{prefix}/{rank}/{first_count}" for rank in range(distributed.get_world_size())]
 
 
 def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) -> None:
@@ -87,7 +81,7 @@ def wait_for_readers(table_name: str, collective_count: int, read_time_ns: int) 
         recorded_count = sum(entry["time_created_ns"] >= read_time_ns for entry in entries)
         if 0 < collective_count <= recorded_count and all(are_rooted[-collective_count:]):
             wait_until(
-                lambda: all(any(store.check([key]) for key in rank_keys) for rank_keys in keys),
+                lambda: store.check(keys),
                 store.timeout,
                 f"other ranks may still be reading table {table_name!r}, because broadcast, gather, reduce "
                 "and scatter are no barriers; call torch.distributed.barrier() on all ranks before the write",

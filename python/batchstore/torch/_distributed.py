@@ -35,8 +35,6 @@ _AVERAGING_HOOK_MODULES = {
 }
 
 _prepared_models: weakref.WeakSet[DistributedDataParallel] = weakref.WeakSet()
-# No attribute of the model, because a copy of that has local weights.
-_weights_by_model: weakref.WeakKeyDictionary[Any, list[TableWeight]] = weakref.WeakKeyDictionary()
 # Gloo's thread would otherwise free its tensor, which aborts the process if the interpreter is exiting.
 _last_work_by_group: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 
@@ -169,7 +167,9 @@ def _claim_weights(model: DistributedDataParallel, will_average: bool = True) ->
 
     A pass within no_sync leaves the weight to a wrapper that is about to average it.
     """
-    for weight in _weights_by_model.get(model, ()):
+    for weight in model.averaged_weights:
+        if not isinstance(weight, TableWeight):  # A deep copy of the model has local weights.
+            continue
         if will_average or not getattr(_get_parallel_model(weight), "pending_parameter_ids", None):
             weight.parallel_model = weakref.ref(model)
 
@@ -277,7 +277,7 @@ def join_data_parallel() -> None:
         if name not in ignored_names and parameter.requires_grad and parameter.numel()
     ]
     model.averaged_parameters = [*dense_parameters, *averaged_weights]
-    _weights_by_model[model], model.pending_parameter_ids = averaged_weights, None
+    model.averaged_weights, model.pending_parameter_ids = averaged_weights, None
     _claim_weights(model)
     model.register_forward_hook(_record_forward_pass)
     hook = _AveragingHook(model, averaged_weights)
@@ -301,7 +301,7 @@ def skip_state_broadcast(weight: TableWeight, weight_name: str) -> None:
     ignored_names.add(weight_name)
     if is_first_name and call.get("src") == 0 and not find_method_call(DistributedDataParallel, "__init__"):
         weight.broadcast_names = ignored_names
-        weight.reset_replica(call["process_group"], keeps_writes=True)
+        weight.reset_replica(call["process_group"])
 
 
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:

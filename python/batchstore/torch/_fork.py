@@ -16,6 +16,11 @@ class ForkOwnership:
     def claim_weight(self) -> None:
         self._process_id = os.getpid()
 
+    def share_weight(self) -> None:
+        """Has no effect in a forked child, which would share only its private copy."""
+        if self._process_id == os.getpid():
+            self.is_shared = True
+
     def check_writer(self, table_name: str) -> None:
         """Ranks are exempt, because launchers such as Lightning's fork them after the model's creation."""
         if not self.is_shared and self._process_id != os.getpid() and not count_ranks():

@@ -190,7 +190,6 @@ def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
         matrix._check_no_pending_read()
     if first.is_written_by_all_ranks and (weight.requires_grad or isinstance(first, StateMatrix)):
         weight.ownership.check_writer(weight.table.name)
-        is_paired = False
         if weight.replica.log:
             checksum = compute_write_checksum(
                 tensor
@@ -201,8 +200,8 @@ def _begin_write(ids: torch.Tensor, parts: Mapping[Any, torch.Tensor]) -> None:
             write = RankWrite(
                 f"{weight.table.creation_id} {names}", checksum, f"the {names} of table {weight.table.name!r}"
             )
-            is_paired = weight.replica.log.wait_for_writers(write, weight.has_synchronous_trainer)
-        if not is_paired and count_ranks() > 1:  # A rank without a trainer may wait for this one's write.
+            weight.replica.log.wait_for_writers(write, weight.has_synchronous_trainer)
+        if count_ranks() > 1:  # Another rank may have freed its trainer, and wait for this one's write.
             counts, name = weight.collective_counts, first.part_name
             collective_count = 0 if weight.has_synchronous_trainer() else counts.count_since_read(name)
             wait_for_readers(weight.table.name, collective_count, counts.get_read_time_ns(name))

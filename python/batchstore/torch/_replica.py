@@ -64,11 +64,10 @@ class _ChangeLog:
     def record_join(self) -> None:
         self.write_barrier.record_join(self._find_store())
 
-    def wait_for_writers(self, write: RankWrite, is_synchronous: Callable[[], bool]) -> bool:
-        """Returns whether the write is paired with one of each other rank."""
+    def wait_for_writers(self, write: RankWrite, is_synchronous: Callable[[], bool]) -> None:
         self.fetch_changes()  # Closes the log if its store has stopped.
-        store = self._find_store()
-        return store is not None and self.write_barrier.wait_for_ranks(store, write, is_synchronous)
+        if (store := self._find_store()) is not None:
+            self.write_barrier.wait_for_ranks(store, write, is_synchronous)
 
     def record_failed_write(self) -> None:
         """This rank alone may repeat the write."""
@@ -128,11 +127,8 @@ class Replica:
         self._checked_rows: set[tuple[str, int]] = set()
         self._diverged_parts: set[str] = set()
 
-    def join_group(self, group: Any, previous: "Replica", keeps_writes: bool) -> None:
-        """All ranks of `group` call it before the same collective, from which on their replicas are equal.
-
-        With `keeps_writes`, the next join compares the earlier writes of all ranks again, not only of rank 0.
-        """
+    def join_group(self, group: Any, previous: "Replica") -> None:
+        """All ranks of `group` call it before the same collective, from which on their replicas are equal."""
         if not HAS_EXTENSION_API:
             return
         if group not in _logs:
@@ -147,8 +143,6 @@ class Replica:
         if writes and group.rank() == 0:
             self._own_writes["rows"], self._has_initial_rows = writes, True
         elif writes:
-            if keeps_writes:
-                self._own_writes["rows"] = writes
             row_id, checksum = (int(values[-1]) for values in writes[-1])
             self.log.append_change(
                 _RowChange(
@@ -252,6 +246,12 @@ class Replica:
                 "which all ranks share, with values that this rank has not loaded. Load the same values on "
                 "all ranks, or on one rank before you create DistributedDataParallel."
             )
+
+    def check_before_column_write(self, matrix: "TableMatrix") -> None:
+        """After the write, this rank expects the columns that it kept, which another rank may have loaded."""
+        fetch_changes([self])
+        if matrix.part_name == "rows" and (self._has_other_initial_rows or "rows" in self._diverged_parts):
+            self.check_rows(matrix)
 
     def begin_step(self) -> None:
         self._checked_rows = set(self._find_unexpected_rows())

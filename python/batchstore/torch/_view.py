@@ -300,6 +300,9 @@ class TableView(torch.Tensor):
         rows = {key: view._read_rows(key not in written_keys).to(view.device) for key, view in views.items()}
         for view in () if func.overloadpacket.__name__ in _OVERWRITING_OPERATORS else written_views:
             view._matrix.check_not_inherited(view._get_id_range().start, rows[id(view)].cpu())
+        for view in written_views:
+            if view.numel() < rows[id(view)].numel():
+                view._matrix.weight.replica.check_before_column_write(view._matrix)
         old_rows = {id(view): rows[id(view)].to("cpu", copy=True) for view in written_views}
         copies = {key: view._select_elements(rows[key]) for key, view in views.items()}
         args, kwargs = tree_map(lambda value: copies.get(id(value), value), (args, kwargs))

@@ -148,7 +148,7 @@ class TableWeight(torch.nn.Parameter):
         return self
 
     def share_memory_(self) -> "TableWeight":
-        self.ownership.is_shared = True
+        self.ownership.share_weight()
         return self
 
     def is_shared(self) -> bool:
@@ -251,12 +251,12 @@ class TableWeight(torch.nn.Parameter):
     def join_group(self, group: Any) -> None:
         """From now on, the ranks of `group` train this weight as replicas of one model."""
         self.collective_counts.is_synchronous = True
-        self.reset_replica(group, keeps_writes=False)
+        self.reset_replica(group)
 
-    def reset_replica(self, group: Any, keeps_writes: bool) -> None:
-        """All ranks of `group` call it where they would adopt the rows of rank 0. See Replica.join_group."""
+    def reset_replica(self, group: Any) -> None:
+        """All ranks of `group` call it where they would adopt the rows of rank 0."""
         previous, self.replica = self.replica, Replica(self.table.creation_id)
-        self.replica.join_group(group, previous, keeps_writes)
+        self.replica.join_group(group, previous)
 
     def has_synchronous_trainer(self) -> bool:
         """Whether it has joined a group, and a DistributedDataParallel or a group's optimizer holds it."""

@@ -91,14 +91,14 @@ class WriteBarrier:
     def _get_unpaired_key(self, store: Any) -> str:
         return self._list_keys(store, f"unpaired{self._step_count}")[0]
 
-    def wait_for_ranks(self, store: Any, write: RankWrite, is_synchronous: Callable[[], bool]) -> bool:
+    def wait_for_ranks(self, store: Any, write: RankWrite, is_synchronous: Callable[[], bool]) -> None:
         """Raises unless all ranks start a write, and those with equal targets have equal checksums.
 
-        A rank whose synchronous training has ended may write alone. Returns False if one has done so.
+        A rank whose synchronous training has ended may write alone.
         """
         if not is_synchronous():
             self.disable_pairing(store)
-            return False
+            return
         keys = self._list_keys(store, f"write{self._step_count}/{self._write_count}")
         join_keys, unpaired_key = self._list_keys(store, "join"), self._get_unpaired_key(store)
         collection_time = time.monotonic() + _COLLECTION_SECONDS
@@ -108,11 +108,9 @@ class WriteBarrier:
             if time.monotonic() > collection_time:
                 gc.collect()  # Frees an unreachable DistributedDataParallel.
                 collection_time = math.inf
-            if store.check(keys):
-                return True
             if not is_synchronous():
                 self.disable_pairing(store)
-            if store.check([unpaired_key]):
+            if store.check(keys) or store.check([unpaired_key]):
                 return True
             return self._rank == 0 and all(
                 store.check([key]) or store.check([join_key])
@@ -133,9 +131,7 @@ class WriteBarrier:
         checksums: dict[str, set[int]] = defaultdict(set)
         for target, checksum in (json.loads(store.get(key)) for key in keys if store.check([key])):
             checksums[target].add(checksum)
-        is_paired = not store.check([unpaired_key])
-        if is_paired and any(len(each) > 1 for each in checksums.values()):
+        if any(len(each) > 1 for each in checksums.values()) and not store.check([unpaired_key]):
             raise UnsupportedOperationError(
                 f"the ranks have different values for {write.description}, and wrote none. {_WRITE_RULE}"
             )
-        return is_paired

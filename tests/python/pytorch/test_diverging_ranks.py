@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import datetime
+import gc
 
 import pytest
 import torch
@@ -176,7 +177,7 @@ def broadcast_state(module):
     )
 
 
-def check_put_between_state_broadcasts(rank, table, loading_ranks=(0, 1)):
+def check_put_between_state_broadcasts(rank, table, loading_ranks):
     module = Embedding(table, freeze=False)
     if rank in loading_ranks:
         module.load_state_dict({"weight": torch.ones(100, 4)})
@@ -200,8 +201,22 @@ def check_solo_load_before_the_first_step(rank, table):
     assert module(ALL_IDS).eq(1).all()
 
 
+def check_put_after_a_solo_load_between_state_broadcasts(rank, table):
+    module = Embedding(table, freeze=False)
+    load_values(module, 1)
+    broadcast_state(module)
+    if rank == 0:
+        module.load_state_dict({"weight": torch.full((100, 4), 2.0)})
+    broadcast_state(module)
+    if rank == 0:
+        table.put(ALL_IDS, torch.full((100, 4), 3.0))
+    barrier()
+    assert module(ALL_IDS).eq(3).all()
+
+
 @pytest.mark.parametrize(
-    "check_rank", [check_put_between_state_broadcasts, check_solo_load_before_the_first_step]
+    "check_rank",
+    [check_put_after_a_solo_load_between_state_broadcasts, check_solo_load_before_the_first_step],
 )
 def test_state_broadcast_does_not_restrict_later_writes(create_table, tmp_path, check_rank):
     run_ranks(tmp_path, check_rank, create_table())
@@ -210,5 +225,67 @@ def test_state_broadcast_does_not_restrict_later_writes(create_table, tmp_path, 
 @pytest.mark.xfail(
     strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="rank 0 verifies its load again"
 )
-def test_put_can_follow_a_solo_load_and_a_state_broadcast(create_table, tmp_path):
-    run_ranks(tmp_path, check_put_between_state_broadcasts, create_table(), (0,))
+@pytest.mark.parametrize("loading_ranks", [(0,), (0, 1)])
+def test_put_can_follow_a_load_and_a_state_broadcast(create_table, tmp_path, loading_ranks):
+    run_ranks(tmp_path, check_put_between_state_broadcasts, create_table(), loading_ranks)
+
+
+def write_column_after_different_loads(rank, table, last_rank):
+    module = Embedding(table, freeze=False)
+    for loading_rank in (1 - last_rank, last_rank):
+        if rank == loading_rank:
+            module.load_state_dict({"weight": torch.full((100, 4), 1.0 + rank)})
+        barrier()
+    _model = DistributedDataParallel(module)
+    column = module.state_dict()["weight"][:, 1]
+    if last_rank == 0:
+        column.zero_()
+        assert module(ALL_IDS).eq(torch.tensor([1, 0, 1, 1])).all()
+    elif rank == 0:
+        torch.distributed.distributed_c10d._get_default_store().set_timeout(datetime.timedelta(seconds=5))
+        for _ in range(2):
+            with pytest.raises(UnsupportedOperationError, match="another rank has overwritten"):
+                column.zero_()
+        assert table.get(ALL_IDS).eq(2).all()
+
+
+@pytest.mark.parametrize("last_rank", [0, 1])
+def test_column_write_keeps_only_the_initial_rows_of_the_first_rank(create_table, tmp_path, last_rank):
+    run_ranks(tmp_path, write_column_after_different_loads, create_table(), last_rank)
+
+
+def check_put_after_two_loads_and_a_state_broadcast(rank, table):
+    module = Embedding(table, freeze=False)
+    load_values(module, 1)
+    if rank == 0:
+        module.load_state_dict({"weight": torch.full((100, 4), 2.0)})
+    broadcast_state(module)
+    if rank == 0:
+        table.put(ALL_IDS, torch.full((100, 4), 3.0))
+    barrier()
+    assert module(ALL_IDS).eq(3).all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="rank 0 still expects its load"
+)
+def test_put_can_follow_different_loads_and_a_state_broadcast(create_table, tmp_path):
+    run_ranks(tmp_path, check_put_after_two_loads_and_a_state_broadcast, create_table())
+
+
+def check_solo_load_after_training_with_a_wrapper(rank, table):
+    module = Embedding(table, freeze=False)
+    _optimizer = SparseSGD(module, process_group=torch.distributed.group.WORLD)
+    step_all_rows(DistributedDataParallel(module), SparseSGD(module))
+    gc.collect()
+    barrier()
+    if rank == 0:
+        torch.distributed.distributed_c10d._get_default_store().set_timeout(datetime.timedelta(seconds=1))
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="any trainer's step counts"
+)
+def test_unstepped_optimizer_allows_a_solo_load_after_training(create_table, tmp_path):
+    run_ranks(tmp_path, check_solo_load_after_training_with_a_wrapper, create_table())

@@ -66,6 +66,19 @@ def check_indirectly_shared_weights(table):
         assert table.get(ALL_IDS).eq(-count).all()
 
 
+def check_weight_that_the_child_shares(table):
+    module = Embedding(table, freeze=False)
+
+    def check_child():
+        for share_weight in (ForkingPickler.dumps, torch.nn.Module.share_memory):
+            share_weight(module)
+            with pytest.raises(UnsupportedOperationError, match="share_memory"):
+                step_all_rows(module)
+
+    run_in_forked_child(check_child)
+    assert not table.get(ALL_IDS).any()
+
+
 def check_module_of_the_child(table):
     module = Embedding(table, freeze=False)
     run_in_forked_child(lambda: step_all_rows(Embedding(table, freeze=False)))
@@ -80,7 +93,13 @@ def run_check(_, check, *arguments):
 
 @pytest.mark.parametrize(
     "check",
-    [check_private_weight, check_shared_weights, check_indirectly_shared_weights, check_module_of_the_child],
+    [
+        check_private_weight,
+        check_shared_weights,
+        check_indirectly_shared_weights,
+        check_weight_that_the_child_shares,
+        check_module_of_the_child,
+    ],
 )
 def test_forked_child(create_table, check):
     torch.multiprocessing.spawn(run_check, (check, create_table()))
@@ -107,3 +126,13 @@ def test_conversion_ends_the_sharing_of_a_weight(table):
     assert not module.weight.is_shared()
     assert module.share_memory().float().weight.is_shared()
     assert not module.double().weight.is_shared()
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="Adagrad has no share_memory")
+def test_adagrad_can_share_its_state(create_table):
+    Adagrad(Embedding(create_table(), freeze=False).share_memory()).share_memory()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weight records the sharing")
+def test_view_of_a_shared_weight_is_shared(table):
+    assert Embedding(table, freeze=False).share_memory().weight.data.is_shared()

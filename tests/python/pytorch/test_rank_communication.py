@@ -187,6 +187,17 @@ def check_copy_of_a_wrapper(_, table):
     assert not hasattr(wrapper.module[0].weight, "parallel_model")
 
 
+def check_unpickled_wrapper(rank, table):
+    """It has no hook that averages the gradients, so a step would apply their sum."""
+    torch.save(DistributedDataParallel(Embedding(table, freeze=False, save_rows=False)), file := io.BytesIO())
+    file.seek(0)
+    wrapper = torch.load(file, weights_only=False)
+    (wrapper(ALL_IDS) * (rank + 1)).sum().backward()
+    with pytest.raises(UnsupportedOperationError, match="has not averaged"):
+        SparseSGD(wrapper.module, lr=1).step()
+    assert not table.get(ALL_IDS).any()
+
+
 def check_second_wrapper_without_synchronization(rank, table):
     module = Embedding(table, freeze=False)
     second, first = DistributedDataParallel(module), DistributedDataParallel(module)
@@ -199,7 +210,8 @@ def check_second_wrapper_without_synchronization(rank, table):
 
 
 @pytest.mark.parametrize(
-    "check_rank", [check_copy_of_a_wrapper, check_second_wrapper_without_synchronization]
+    "check_rank",
+    [check_copy_of_a_wrapper, check_unpickled_wrapper, check_second_wrapper_without_synchronization],
 )
 def test_two_wrappers(create_table, tmp_path, check_rank):
     run_ranks(tmp_path, check_rank, create_table())

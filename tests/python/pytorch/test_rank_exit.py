@@ -40,21 +40,28 @@ def test_failed_queued_write_fails_the_rank(create_table, tmp_path):
         run_ranks(tmp_path, enqueue_write_to_dropped_table, create_table(), rank_count=1)
 
 
-def check_last_collective_of_a_step(_, table):
+def check_last_collective_of_a_step(_, table, name):
     """If Gloo's thread held the last reference to it, that thread would need the GIL to free its tensor."""
-    module, all_reduce, references = Embedding(table, freeze=False), torch.distributed.all_reduce, []
+    module, collective, references = Embedding(table, freeze=False), getattr(torch.distributed, name), []
 
     def record_work(*arguments, **options):
-        work = all_reduce(*arguments, **options)
+        work = collective(*arguments, **options)
         references.append(work and weakref.ref(work))
         return work
 
     module(torch.arange(4)).sum().backward()
-    with mock.patch.object(torch.distributed, "all_reduce", record_work):
+    with mock.patch.object(torch.distributed, name, record_work):
         SparseSGD(module, process_group=torch.distributed.group.WORLD).step()
     assert references[-1] is not None
     assert references[-1]() is not None
 
 
 def test_step_retains_its_last_collective(create_table, tmp_path):
-    run_ranks(tmp_path, check_last_collective_of_a_step, create_table())
+    run_ranks(tmp_path, check_last_collective_of_a_step, create_table(), "all_reduce")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=torch.multiprocessing.ProcessRaisedException, reason="only the last one is retained"
+)
+def test_step_retains_its_earlier_collective(create_table, tmp_path):
+    run_ranks(tmp_path, check_last_collective_of_a_step, create_table(), "all_gather")

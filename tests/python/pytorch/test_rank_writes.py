@@ -14,6 +14,7 @@ from batchstore.torch._matrix import StepCountMatrix
 from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, requires_torch_2, run_ranks
 from torch import distributed
+from torch.multiprocessing import ProcessRaisedException
 from torch.nn.parallel import DistributedDataParallel
 
 pytestmark = requires_torch_2
@@ -236,7 +237,7 @@ def test_earlier_load_does_not_end_the_wait_after_a_collective_of_a_subgroup(cre
 
 def check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup(rank, table):
     (group, _), module = distributed.new_subgroups(1), Embedding(table, freeze=False)
-    set_store_timeout(60)
+    set_store_timeout(3)
     distributed.barrier()
     if rank == 0:
         module.load_state_dict({"weight": torch.zeros(100, 4)})
@@ -244,6 +245,49 @@ def check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup(rank, table):
     distributed.broadcast(torch.ones(1), rank, group)
     module.load_state_dict({"weight": torch.ones(100, 4)})
     assert module(ALL_IDS).eq(1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessRaisedException, reason="the ranks' counts of writes differ")
+def test_loads_can_follow_a_solo_load_and_a_broadcast_in_a_subgroup(create_table, tmp_path):
+    run_ranks(tmp_path, check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup, create_table())
+
+
+def check_second_load_after_two_broadcasts_in_a_subgroup(rank, table):
+    """Rank 1 has started only one load, so it may still be reading when rank 0 starts its second."""
+    (group, _), module = distributed.new_subgroups(1), Embedding(table, freeze=False)
+    distributed.barrier()
+    module(ALL_IDS)
+    distributed.broadcast(torch.ones(1), rank, group)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    if rank == 0:
+        module(ALL_IDS)
+        distributed.broadcast(torch.ones(1), rank, group)
+        set_store_timeout(1)
+        with pytest.raises(UnsupportedOperationError, match="no barriers"):
+            module.load_state_dict({"weight": torch.zeros(100, 4)})
+
+
+def test_each_load_waits_after_a_collective_of_a_subgroup(create_table, tmp_path):
+    run_ranks(tmp_path, check_second_load_after_two_broadcasts_in_a_subgroup, create_table())
+
+
+def check_solo_load_after_a_paired_load(rank, table, other_table):
+    """The paired load of rank 1 shows that it has stopped reading."""
+    trained, other = Embedding(table, freeze=False), Embedding(other_table, freeze=False)
+    step_all_rows(_model := DistributedDataParallel(trained), SparseSGD(trained))
+    set_store_timeout(60)
+    distributed.barrier()
+    other(ALL_IDS)
+    distributed.broadcast(torch.ones(1), 0)
+    trained.load_state_dict({"weight": torch.ones(100, 4)})
+    if rank == 0:
+        other.load_state_dict({"weight": torch.ones(100, 4)})
+    distributed.barrier()
+    assert other(ALL_IDS).eq(1).all()
+
+
+def test_paired_load_ends_the_wait_of_a_solo_load(create_table, tmp_path):
+    run_ranks(tmp_path, check_solo_load_after_a_paired_load, create_table(), create_table())
 
 
 def check_paired_write_skips_the_flight_recorder(_, table):
@@ -255,6 +299,11 @@ def check_paired_write_skips_the_flight_recorder(_, table):
     with mock.patch("batchstore.torch._collective_trace._list_collectives", side_effect=AssertionError):
         module.load_state_dict({"weight": torch.ones(100, 4)})
     assert module(ALL_IDS).eq(1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessRaisedException, reason="an unpaired write may wait for it")
+def test_paired_write_skips_the_flight_recorder(create_table, tmp_path):
+    run_ranks(tmp_path, check_paired_write_skips_the_flight_recorder, create_table())
 
 
 def check_put_after_a_second_load(rank, table):
@@ -438,8 +487,6 @@ def check_state_broadcast(rank, table):
         check_load_on_one_rank,
         check_timeout_of_a_second_group,
         check_different_loads,
-        check_loads_after_a_solo_load_and_a_broadcast_in_a_subgroup,
-        check_paired_write_skips_the_flight_recorder,
         check_put_after_a_second_load,
         check_repeated_adam_load_on_one_rank,
         check_loads_after_one_rank_has_freed_its_wrapper,

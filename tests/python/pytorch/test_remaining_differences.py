@@ -11,6 +11,7 @@ from batchstore import UnsupportedOperationError
 from batchstore.torch import Adagrad, Embedding, SparseSGD
 from support.local_cluster import wait_until
 from support.torch_models import ALL_IDS, compare_with_local_model, requires_torch_2, run_ranks, run_steps
+from torch.multiprocessing import ProcessRaisedException
 
 pytestmark = requires_torch_2
 
@@ -167,3 +168,46 @@ def test_uncopied_state_dict_of_a_reset_adam_follows_training(create_table):
         return saved["state"][0]["step"]
 
     compare_with_local_model(create_table(), train_model)
+
+
+def load_after_a_barrier_in_a_temporary_group(_, table):
+    module = Embedding(table, freeze=False)
+    module(ALL_IDS)
+    torch.distributed.barrier(group := torch.distributed.new_group(backend="gloo"))
+    torch.distributed.destroy_process_group(group)
+    module.load_state_dict({"weight": torch.ones(100, 4)})
+    assert module(ALL_IDS).eq(1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessRaisedException, reason="only existing groups are counted")
+def test_collective_of_a_destroyed_group_is_a_barrier(create_table, tmp_path):
+    run_ranks(tmp_path, load_after_a_barrier_in_a_temporary_group, create_table())
+
+
+def load_after_a_gather_and_an_unpaired_load(rank, table, early_table):
+    """Rank 1 has not read the first checkpoint yet, so the second load of rank 2 must wait and time out."""
+    early_module, module = Embedding(early_table, freeze=False), Embedding(table, freeze=False)
+    store = torch.distributed.distributed_c10d._get_default_store()
+    torch.nn.parallel.DistributedDataParallel(early_module)
+    gc.collect()
+    _model = torch.nn.parallel.DistributedDataParallel(module)
+    for each in (early_module, module):
+        each.load_state_dict({"weight": torch.ones(100, 4)})
+    torch.distributed.barrier()
+    if rank == 1:
+        store.wait(["has_loaded"])
+    output = module(ALL_IDS).detach()
+    torch.distributed.gather(output, [output.clone() for _ in range(3)] if rank == 0 else None)
+    if rank == 2:
+        store.set_timeout(datetime.timedelta(seconds=1))
+        with contextlib.suppress(UnsupportedOperationError):
+            module.load_state_dict({"weight": torch.full((100, 4), 2.0)})
+        store.set("has_loaded", "1")
+    assert output.eq(1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessRaisedException, reason="only a step resumes the pairing")
+def test_load_under_a_wrapper_waits_after_a_load_of_an_earlier_table(create_table, tmp_path):
+    run_ranks(
+        tmp_path, load_after_a_gather_and_an_unpaired_load, create_table(), create_table(), rank_count=3
+    )
