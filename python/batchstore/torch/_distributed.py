@@ -302,6 +302,8 @@ def skip_state_broadcast(weight: TableWeight, weight_name: str) -> None:
     if is_first_name and call.get("src") == 0 and not find_method_call(DistributedDataParallel, "__init__"):
         weight.broadcast_names = ignored_names
         weight.reset_replica(call["process_group"])
+        # Waits for a load on rank 0. A model without dense parameters has no other collective here.
+        _has_any_failed(call["process_group"], weight.device, False)
 
 
 def _has_any_failed(group: Any, device: torch.device, has_failed: bool) -> bool:

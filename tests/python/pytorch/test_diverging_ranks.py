@@ -4,6 +4,7 @@ import contextlib
 import copy
 import datetime
 import gc
+import time
 
 import pytest
 import torch
@@ -166,6 +167,23 @@ def evaluate_between_training_runs(rank, table):
 
 def test_state_broadcast_accepts_equal_loads_and_one_on_the_first_rank(create_table, tmp_path):
     run_ranks(tmp_path, evaluate_between_training_runs, create_table())
+
+
+def evaluate_after_a_late_load(rank, table):
+    from torch.distributed.utils import _sync_module_states
+
+    module = Embedding(table, freeze=False)
+    module(ALL_IDS)
+    barrier()
+    if rank == 0:
+        time.sleep(1)
+        module.load_state_dict({"weight": torch.ones(100, 4)})
+    _sync_module_states(torch.nn.Sequential(module), torch.distributed.group.WORLD, 2**20, 0, set())
+    assert module(ALL_IDS).eq(1).all()
+
+
+def test_state_broadcast_of_only_tables_waits_for_the_first_rank(create_table, tmp_path):
+    run_ranks(tmp_path, evaluate_after_a_late_load, create_table())
 
 
 def broadcast_state(module):
