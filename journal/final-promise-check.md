@@ -21,5 +21,5 @@ Each run also checked the audit logs against the read budget.
 
 ## Fixes cause bugs
 
-Each of the eight testers who were asked to break the last fixes found regressions. Most were in the exit of C++ programs, in the coordination of PyTorch's ranks and in the rules for shard names.
+Each of the nine testers who were asked to break the last fixes found regressions. Most were in the exit of C++ programs, in the coordination of PyTorch's ranks and in the rules for shard names.
 Each of these guesses the user's intent from indirect evidence, and each added rule moved the boundary of the guess. One fix, hedged loads on slow disks, was undone.
