@@ -6,9 +6,11 @@
 
 **Cause.** To store the confirmation, the command skipped the check of the silent members, and so also applied the file.
 
-**Fix.** It stores the confirmation, and then returns the refusal if that group accepts reads. The first version refused for any group. Another independent tester (a model)
-showed that this left a group down which needed the moved servers, since only applying the file starts them.
+**Fix.** It stores the confirmation, and then returns the refusal.
 
-**Cost.** None.
+**Failed attempt.** Another independent tester (a model) showed that the refusal leaves a group down which needs the moved servers, since only applying the file starts them.
+Refusing only for groups that accept reads fixed that. But a third tester paused the coordinators during the command, so that a serving group passed for a stopped one, and the command stopped it. That was undone.
+
+**Open.** The group that needs the moved servers requires `cluster deploy` before the command is repeated. The test's case `[False]` is expected to fail.
 
 **Test.** `test_the_first_of_two_confirmations_restarts_nodes_only_in_a_group_that_does_not_serve`.

@@ -17,3 +17,5 @@ hashes, so no rule on names can accept that list and refuse this one. `ShardNumb
 **Follow-up.** A third tester found that the counter was missed if the directories' names had different counts of numbers, and that complete `I-of-N` lists were refused. The counter is now also sought from
 the start of the file's name and of its directory's, and a declared count ends the comparison. Of that tester's 1,062 generated lists, none with a gap is accepted. 113 complete ones are refused, and
 need `--order given`; 54 of them count from 1 or restart their row offsets, which the manual excludes.
+
+That exception first accepted any `I-of-N` with N equal to the run's size, so a fourth tester imported `rank-R-of-2-part-P` with a part missing. I must now vary within the run.

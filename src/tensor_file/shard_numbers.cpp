@@ -210,11 +210,13 @@ size_t get_name_depth(const ParsedShard& shard, int name_count) {
   return depth;
 }
 
-// Returns whether the file name has the form I-of-N, with N equal to the number of shards in `run`.
+// Returns whether the file name has the form I-of-N, where I counts the N shards of `run`.
 bool declares_own_size(ShardRun run) {
   const ParsedShard& last = run.back();
   for (size_t depth = get_name_depth(last, 1); depth + 1 < last.components.size(); ++depth) {
-    if (find_declared_count(last, depth) == run.size()) return true;
+    const bool counts_run =
+        run.size() == 1 || find_similar_number(last, depth, last.previous) != last.components[depth].number;
+    if (counts_run && find_declared_count(last, depth) == run.size()) return true;
   }
   return false;
 }

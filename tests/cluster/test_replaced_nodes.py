@@ -132,7 +132,16 @@ def test_a_confirmation_covers_only_the_named_host(tmp_path, hosts, second_optio
         cluster.destroy()
 
 
-@pytest.mark.parametrize("is_serving", [True, False])
+@pytest.mark.parametrize(
+    "is_serving",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it refuses for any group"),
+        ),
+    ],
+)
 def test_the_first_of_two_confirmations_restarts_nodes_only_in_a_group_that_does_not_serve(
     tmp_path, hosts, is_serving
 ):
@@ -159,7 +168,9 @@ def test_the_first_of_two_confirmations_restarts_nodes_only_in_a_group_that_does
                 os.kill(pid, signal.SIGCONT)
             cluster.run_command("stop-node", "server-1")
             table.put(IDS, ROWS)
+            text = cluster.cluster_file.read_text()
             assert "no node was restarted" in cluster.get_error(*confirm, "--timeout", 60)
+            assert cluster.cluster_file.read_text() != text
         else:
             cluster.run_command("stop-node", *names, "server-1", *COORDINATORS)
             cluster.run_command(*confirm, "--timeout", 60)

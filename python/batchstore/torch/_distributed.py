@@ -185,9 +185,23 @@ def _expect_gradients(model: DistributedDataParallel, output: Any) -> None:
     model.require_forward_param_sync = int(model.require_forward_param_sync)
 
 
+def _refuse_backward_pass(_: torch.Tensor) -> None:
+    raise UnsupportedOperationError(
+        "a copy of a DistributedDataParallel does not average the gradients of its copied tables; "
+        "copy only the module, and wrap it again"
+    )
+
+
 @disable_compilation
 def _record_forward_pass(model: DistributedDataParallel, _: object, output: Any) -> None:
     if torch.is_grad_enabled():
+        # The reducer of a copied wrapper still ignores the weights, which are now local.
+        if model.process_group.size() > 1 and any(
+            each.requires_grad and not isinstance(each, TableWeight) for each in model.averaged_weights
+        ):
+            for tensor in _find_tensors(output):
+                if tensor.grad_fn is not None:
+                    tensor.register_hook(_refuse_backward_pass)
         _claim_weights(model, model.require_backward_grad_sync)
         if model.require_backward_grad_sync:  # False within no_sync.
             _expect_gradients(model, output)

@@ -126,9 +126,7 @@ absl::Status check_etcd_majority(const ClusterConfig& config, const ClusterStatu
 }
 
 // No leader with `config` opens its term while the silent and the replaced members form a quorum.
-// With `serving_status`, it checks only the groups that accept reads in it.
-absl::Status check_earlier_leader_deposable(ClusterSession& session, const ClusterConfig& config,
-                                            const ClusterStatus* serving_status = nullptr) {
+absl::Status check_earlier_leader_deposable(ClusterSession& session, const ClusterConfig& config) {
   const std::vector<NodeReply> replies =
       session.get_client().query_metadata(list_nodes(session.get_config(), NodeRole::kServer));
   std::vector<GroupView> views(config.group_count);
@@ -138,7 +136,6 @@ absl::Status check_earlier_leader_deposable(ClusterSession& session, const Clust
     if (reply != nullptr && reply->view.epoch > view.epoch) view = reply->view;
   }
   for (GroupId group = 0; group < views.size(); ++group) {
-    if (serving_status != nullptr && !serving_status->groups[group].leader_status.accepts_reads) continue;
     GroupView& view = views[group];
     if (view.members.empty()) {
       for (const ServerId server :
@@ -204,12 +201,9 @@ absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const Cluster
     const auto lists_host = [&](const NodeConfig& server) {
       return std::ranges::count(server.unconfirmed_hosts, host) != 0;
     };
-    if (is_confirmed_stopped && std::ranges::any_of(config.servers, lists_host)) {
-      // A group that does not serve may need the moved servers, which only applying the edit starts.
-      edit.refusal = check_earlier_leader_deposable(session, edit.config, &status);
-      return edit;
-    }
-    BATCHSTORE_RETURN_IF_ERROR(check_earlier_leader_deposable(session, edit.config));
+    edit.refusal = check_earlier_leader_deposable(session, edit.config);
+    if (is_confirmed_stopped && std::ranges::any_of(config.servers, lists_host)) return edit;
+    BATCHSTORE_RETURN_IF_ERROR(edit.refusal);
     return edit;
   }
   BATCHSTORE_ASSIGN_OR_RETURN(std::vector<Node> nodes, find_host_nodes(config, host));

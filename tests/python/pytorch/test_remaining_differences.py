@@ -211,3 +211,38 @@ def test_load_under_a_wrapper_waits_after_a_load_of_an_earlier_table(create_tabl
     run_ranks(
         tmp_path, load_after_a_gather_and_an_unpaired_load, create_table(), create_table(), rank_count=3
     )
+
+
+def train_copy_of_wrapper(rank, table):
+    model = torch.nn.Sequential(Embedding(table, freeze=False), torch.nn.Linear(4, 1))
+    copied_model = copy.deepcopy(torch.nn.parallel.DistributedDataParallel(model))
+    output = copied_model(torch.tensor([rank]))
+    with pytest.raises(UnsupportedOperationError, match="wrap it again"):
+        output.sum().backward()
+    wrapped_again = torch.nn.parallel.DistributedDataParallel(copy.deepcopy(copied_model.module))
+    wrapped_again(torch.tensor([rank])).sum().backward()
+    assert wrapped_again.module[0].weight.grad.to_dense().any(dim=1).sum() == 2
+
+
+def test_copy_of_a_wrapper_refuses_gradients_that_it_would_not_average(create_table, tmp_path):
+    run_ranks(tmp_path, train_copy_of_wrapper, create_table())
+
+
+def write_column_after_different_loads(rank, table):
+    module = Embedding(table, freeze=False)
+    for loading_rank in (1, 0):
+        if rank == loading_rank:
+            module.load_state_dict({"weight": torch.full((100, 4), rank + 1.0)})
+        torch.distributed.barrier()
+    torch.distributed.utils._sync_module_states(
+        torch.nn.Sequential(module, torch.nn.Linear(1, 1)), torch.distributed.group.WORLD, 1 << 20, 0, set()
+    )
+    torch.distributed.barrier()
+    if rank == 0:
+        wait_until(lambda: not table.get(range(100))[:, 1].any(), "rank 1 has written the column")
+    module.state_dict()["weight"][:, 1].zero_()
+
+
+@pytest.mark.xfail(strict=True, raises=ProcessRaisedException, reason="the check includes the written column")
+def test_column_write_follows_different_loads_and_a_state_broadcast(create_table, tmp_path):
+    run_ranks(tmp_path, write_column_after_different_loads, create_table())

@@ -89,6 +89,8 @@ TEST(ShardNumbers, NamesTheGapOrTheRepeat) {
        "a shard is missing after eu/p-1-b"},
       {{"eu/p0/32d41caf", "eu/p1/5a4e1521", "us-1/p0/350276ab", "us-1/p1/8e537251", "us-1/p2/742d97c2"},
        "a shard is missing after eu/p1"},
+      {{"r-0-of-2-p0", "r-0-of-2-p1", "r-1-of-2-p0", "r-1-of-2-p1", "r-1-of-2-p2"},
+       "a shard is missing after r-0-of-2-p1"},
       {{"a/p0", "b/p0", "b/p1"}, "a shard is missing after a/p0"},
       {{"a/p0/x", "a/p1/x", "b/p0/x", "b/p1/x", "b/p2/x"}, "a shard is missing after a/p1/x"},
       {{"part0t2cxz", "part1mrg7c", "part3vvwjn"}, "is missing"},
