@@ -20,6 +20,15 @@ def mount_image(directory: Path) -> subprocess.CompletedProcess[bytes]:
     return subprocess.run(["mount", "-o", "loop,commit=600", directory.with_suffix(".ext4"), directory])
 
 
+def remount_image(directory: Path) -> None:
+    """Mounts a copy, since another process's mount namespace can keep the stopped file system in use."""
+    subprocess.run(["umount", directory], check=True)
+    copied_file = directory.with_suffix(".copy")
+    subprocess.run(["cp", "--sparse=always", directory.with_suffix(".ext4"), copied_file], check=True)
+    copied_file.replace(directory.with_suffix(".ext4"))
+    mount_image(directory).check_returncode()
+
+
 def discard_unsynced_writes(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
@@ -60,8 +69,7 @@ def test_acknowledged_writes_survive_power_losses_of_all_nodes(
         unsynced_file.write_text("data")
         discard_unsynced_writes(data_directory)
         cluster.kill_nodes(nodes)
-        subprocess.run(["umount", data_directory], check=True)
-        mount_image(data_directory).check_returncode()
+        remount_image(data_directory)
         assert not unsynced_file.exists() or unsynced_file.read_text() != "data"
         cluster.run_command("up")
         new_run.wait_for_recovery()
