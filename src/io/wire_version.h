@@ -11,6 +11,6 @@ struct WireVersionRange {
 
 // A connection uses the newest version that both ends have. A field appended to a message needs no new
 // version; any other change to the framing or to src/protocol does. See docs/formats/wire.md.
-inline constexpr WireVersionRange kWireVersions{.oldest = 5, .newest = 5};
+inline constexpr WireVersionRange kWireVersions{.oldest = 6, .newest = 6};
 
 }  // namespace batchstore

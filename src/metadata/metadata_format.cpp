@@ -19,7 +19,7 @@ absl::Status decode_any_version(Bytes encoded, std::string_view description, Val
     value = Value{migrate_value(stored)};
     return absl::OkStatus();
   }
-  if (format_version == kMetadataFormatVersion && wire::decode(encoded, value)) return absl::OkStatus();
+  if (format_version >= 2 && wire::decode(encoded, value)) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("{} is not valid in format version {}", description, format_version));
 }

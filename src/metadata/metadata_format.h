@@ -9,7 +9,9 @@
 
 namespace batchstore {
 
-inline constexpr uint32_t kMetadataFormatVersion = 2;
+// Version 3 has the encoding of version 2. A node that ignored its fields would be unsafe, so it must refuse
+// it.
+inline constexpr uint32_t kMetadataFormatVersion = 3;
 inline constexpr const char* kCatalogKey = "catalog";
 inline constexpr const char* kCatalogBaseKey = "catalog-base";
 inline constexpr const char* kRebuildAdvice =

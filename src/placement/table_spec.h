@@ -67,6 +67,7 @@ struct TableSpec {
   // all have released it, or with its table.
   uint32_t lease_milliseconds = 0;
   std::vector<uint32_t> released_parts;  // The parts of a temporary snapshot's export that have ended.
+  uint32_t pool = 0;                     // The index of the pool whose groups store the rows.
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 

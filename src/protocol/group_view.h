@@ -86,6 +86,7 @@ struct GroupView {
   std::vector<SnapshotCut> snapshot_cuts;
   std::vector<RestoreCut> restore_cuts;  // Per table at most one that is final, and then one that is not.
   std::vector<Branch> branches;
+  uint64_t history_id = 0;  // Changes when a command takes the cluster back in time.
   std::string unknown_fields;
 
   Lineage get_lineage() const { return {epoch, branches}; }

@@ -17,7 +17,7 @@ BATCHSTORE_DEFINE_PROTOBUF(RestoreCut, snapshot, table, generation, first_epoch,
 
 BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
                            witnesses, snapshot_cuts, restore_cuts, branches, address_revision, move_revision,
-                           address_hash, read_budget, opened_revision)
+                           address_hash, read_budget, opened_revision, history_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)
@@ -26,7 +26,7 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
-                           restore_source_id, restore_generation, lease_milliseconds, released_parts)
+                           restore_source_id, restore_generation, lease_milliseconds, released_parts, pool)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
                            rebuild_generation, released_names)
@@ -49,7 +49,8 @@ BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 BATCHSTORE_DEFINE_PROTOBUF(TopologyNode, name, address, group)
 
 BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
-                           servers, coordinators, queued_reads, datagram_bytes, gateways, address_revision)
+                           servers, coordinators, queued_reads, datagram_bytes, gateways, address_revision,
+                           witnesses, history_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained, drain_sequence)
 

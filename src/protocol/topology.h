@@ -32,6 +32,8 @@ struct Topology {
   uint32_t datagram_bytes = 0;
   std::vector<TopologyNode> gateways;
   uint32_t address_revision = 0;
+  std::vector<TopologyNode> witnesses;
+  uint64_t history_id = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(Topology);
 
