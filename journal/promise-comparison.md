@@ -5,7 +5,7 @@ The comparison is from reading. It lists each promise that has become weaker or 
 
 ## Open bugs
 
-Each has a row in the README's [known issues](../README.md#known-issues), and a strict expected failure. A *regression* came with a fix.
+Each has a row in the [known issues](../docs/known-issues.md), and a strict expected failure. A *regression* came with a fix.
 
 | 0.5.0 | today |
 |---|---|
