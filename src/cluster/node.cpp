@@ -11,7 +11,7 @@
 namespace batchstore {
 
 const char* get_role_name(NodeRole role) {
-  constexpr std::array kNames = {"server", "coordinator", "gateway", "etcd"};
+  constexpr std::array kNames = {"server", "coordinator", "gateway", "etcd", "witness"};
   return kNames.at(static_cast<size_t>(role));
 }
 
@@ -26,6 +26,7 @@ std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
   if (role == NodeRole::kCoordinator) configs = &config.coordinators;
   if (role == NodeRole::kGateway) configs = &config.gateways;
   if (role == NodeRole::kEtcd) configs = &config.etcd.members;
+  if (role == NodeRole::kWitness) configs = &config.witnesses;
   std::vector<Node> nodes;
   for (uint32_t index = 0; index < configs->size(); ++index)
     nodes.push_back({role, index, &(*configs)[index]});
@@ -35,7 +36,7 @@ std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role) {
 std::vector<Node> list_nodes(const ClusterConfig& config) {
   std::vector<Node> nodes;
   for (const NodeRole role :
-       {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kGateway, NodeRole::kEtcd}) {
+       {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kGateway, NodeRole::kWitness, NodeRole::kEtcd}) {
     const std::vector<Node> role_nodes = list_nodes(config, role);
     nodes.insert(nodes.end(), role_nodes.begin(), role_nodes.end());
   }

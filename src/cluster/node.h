@@ -1,4 +1,4 @@
-// A uniform reference to the servers, coordinators, gateways and etcd members of a configuration.
+// A uniform reference to the servers, coordinators, gateways, witnesses and etcd members of a configuration.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -28,7 +28,7 @@ std::string get_host(const NodeConfig& node);
 bool is_on_host(const NodeConfig& node, const std::string& host);
 
 std::vector<Node> list_nodes(const ClusterConfig& config, NodeRole role);
-// Returns the servers, then the coordinators, the gateways and the etcd members.
+// Returns the servers, then the coordinators, the gateways, the witnesses and the etcd members.
 std::vector<Node> list_nodes(const ClusterConfig& config);
 // Omits the removed servers.
 std::vector<Node> list_deployed_nodes(const ClusterConfig& config);

@@ -10,13 +10,16 @@
 
 namespace batchstore {
 
-enum class NodeRole : uint8_t { kServer, kCoordinator, kGateway, kEtcd };
+enum class NodeRole : uint8_t { kServer, kCoordinator, kGateway, kEtcd, kWitness };
 
 constexpr bool has_group(NodeRole role) {
   return role == NodeRole::kServer || role == NodeRole::kCoordinator;
 }
 constexpr bool has_data_directory(NodeRole role) {
   return role == NodeRole::kServer || role == NodeRole::kEtcd;
+}
+constexpr bool confirms_terms(NodeRole role) {
+  return role == NodeRole::kServer || role == NodeRole::kWitness;
 }
 
 struct NodeConfig {
@@ -29,9 +32,9 @@ struct NodeConfig {
   std::string peer_address;              // etcd members only.
   std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
   bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.
-  // Servers only. The address revision that has replaced a process which may resume, or 0.
+  // Servers and witnesses only. The address revision that has replaced a process which may resume, or 0.
   uint32_t replacement_revision = 0;
-  std::vector<std::string> unconfirmed_hosts;  // Servers only. The hosts of those processes.
+  std::vector<std::string> unconfirmed_hosts;  // The hosts of those processes.
 };
 
 struct EtcdConfig {
@@ -51,7 +54,7 @@ struct Timing {
   Duration lag_timeout = std::chrono::milliseconds(100);
   // After this long it is evicted, even if no write waits for it.
   Duration eviction_timeout = std::chrono::milliseconds(2000);
-  // A successor that cannot reach the witnesses waits this long after the last heartbeat.
+  // A leader stops serving this long after the last heartbeat that a majority has answered.
   Duration lease_duration = std::chrono::milliseconds(400);
   // Committed deltas stay unfolded at least this long, so that planned reads find their snapshot.
   Duration delta_retention = std::chrono::milliseconds(1000);
@@ -99,6 +102,8 @@ struct ClusterConfig {
   std::vector<NodeConfig> gateways;  // Without any, clients ask the leaders.
   uint32_t address_revision = 0;     // Increases when nodes move or the read budget changes.
   EtcdConfig etcd;
+  // Shared by all groups. A witness's identity is its index. Without any, the servers confirm each lookup.
+  std::vector<NodeConfig> witnesses;
   std::filesystem::path node_secret_file;
   std::filesystem::path client_secret_file;
   std::string encryption = "remote";  // "always", "remote" (except over loopback) or "never".

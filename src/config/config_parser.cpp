@@ -164,6 +164,7 @@ absl::StatusOr<ClusterConfig> parse_config(std::string_view text, const std::fil
   });
   reader.read_nodes("coordinators", Presence::kRequired, NodeRole::kCoordinator, config.coordinators);
   reader.read_nodes("gateways", Presence::kOptional, NodeRole::kGateway, config.gateways);
+  reader.read_nodes("witnesses", Presence::kOptional, NodeRole::kWitness, config.witnesses);
   reader.read_nodes("servers", Presence::kRequired, NodeRole::kServer, config.servers);
   reader.check_keys();
   if (status.ok())

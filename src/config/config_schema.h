@@ -85,8 +85,8 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
     visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);
-  if (role != NodeRole::kServer) return;
-  visitor.visit_value("removed", node.is_removed, Presence::kOptional);
+  if (role == NodeRole::kServer) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
+  if (!confirms_terms(role)) return;
   visitor.visit_number("replacement_revision", node.replacement_revision, {0, UINT32_MAX},
                        Presence::kOmittedIfZero);
   visitor.visit_value("unconfirmed_hosts", node.unconfirmed_hosts, Presence::kOmittedIfZero);

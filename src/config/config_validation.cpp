@@ -58,7 +58,8 @@ class NodeChecker {
 
 absl::Status validate_nodes(const ClusterConfig& config) {
   NodeChecker checker;
-  for (const auto* nodes : {&config.etcd.members, &config.coordinators, &config.gateways, &config.servers}) {
+  for (const auto* nodes :
+       {&config.etcd.members, &config.witnesses, &config.coordinators, &config.gateways, &config.servers}) {
     for (const NodeConfig& node : *nodes) {
       absl::Status status = checker.check_node(node);
       if (node.group >= config.group_count) {

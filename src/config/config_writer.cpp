@@ -91,6 +91,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::filesy
   writer.write_line("\n[etcd]");
   visit_etcd_keys(writer, config.etcd);
   writer.write_nodes("etcd.members", NodeRole::kEtcd, config.etcd.members);
+  writer.write_nodes("witnesses", NodeRole::kWitness, config.witnesses);
   writer.write_nodes("coordinators", NodeRole::kCoordinator, config.coordinators);
   writer.write_nodes("gateways", NodeRole::kGateway, config.gateways);
   writer.write_line(

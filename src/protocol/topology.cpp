@@ -29,7 +29,8 @@ Topology make_topology(const ClusterConfig& config, GroupId sender_group) {
                     .queued_reads = config.limits.queued_reads,
                     .datagram_bytes = config.limits.datagram_bytes,
                     .gateways = convert_nodes(config.gateways),
-                    .address_revision = config.address_revision};
+                    .address_revision = config.address_revision,
+                    .witnesses = convert_nodes(config.witnesses)};
   topology.hash = hash_bytes(encode_protobuf(topology)) | 1U;
   topology.sender_group = sender_group;
   return topology;
