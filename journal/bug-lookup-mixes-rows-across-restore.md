@@ -23,9 +23,9 @@ The first version waited without a limit. Another tester found that this stopped
 which breaks the promise that lookups do not pause. Now an attempt that starts 5 s after its client first met that restore is not repeated. A limit of 1 s was too short:
 a third tester found that a group which must first evict a crashed server switches over a second late.
 
-**Cost.** 16 bytes per plan. An overlapping lookup is read twice, and waits for up to 5 s while only some groups have switched.
+The limit traded a right answer for availability: after it, one lookup returned 300 old and 300 new rows. One group has discarded its rows, and the other cannot
+commit to the snapshot's without etcd, so only waiting avoids that. The limit is gone again, and such a lookup times out. Lookups within one group continue.
 
-**Open.** After that, lookups mix the sides again until all groups have switched. One group has discarded its rows, and the other cannot commit to the
-snapshot's without etcd, so only waiting avoids that. `HalfSwitchedRestore.ReturnsRowsFromOneSide` expects the failure.
+**Cost.** 16 bytes per plan. An overlapping lookup is read twice, and waits while only some groups have switched.
 
 **Tests.** tests/python/test_lookup_during_restore.py and tests/simulation/scenarios/restore_lookup_test.cpp.

@@ -8,7 +8,6 @@
 #include "client/links/reply_timeout.h"
 #include "client/links/topology_tracker.h"
 #include "client/read/flow_controller.h"
-#include "client/read/restore_wait.h"
 #include "client/table_context.h"
 #include "protocol/peer_link.h"
 
@@ -31,7 +30,6 @@ struct ClientContext {
   // How often a leader or a gateway was lost or replaced. The cluster may have another history afterwards.
   uint64_t leader_loss_count = 0;
   GenerationHistory generations;
-  RestoreWait restore_wait;
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config, layout};

@@ -47,8 +47,7 @@ MutableBytes LookupCall::get_output(size_t index) const {
 
 void LookupCall::stop() {
   fence_non_temporal_stores();
-  if (arguments_.generations != nullptr)
-    merge_generations(*arguments_.generations, get_generations(), get_start_time());
+  if (arguments_.generations != nullptr) arguments_.generations->intersect_with(get_generations());
   ReadCall::stop();
 }
 

@@ -45,27 +45,14 @@ void ReadCall::submit_targets() {
 }
 
 void ReadCall::start_parts() {
-  attempt_start_time_ = context_.runtime.get_time();
   open_part_count_ =
       std::ranges::count_if(parts_, [](const ReadPart& part) { return !part.targets.empty(); });
   context_.flow_controller.add_call(flow_entry_);
 }
 
-void ReadCall::merge_generations(GenerationRange& range, const GenerationRange& other,
-                                 Duration start_time) const {
-  // Covers the eviction of a server that has just failed, which load can delay by another eviction timeout.
-  const Timing& timing = context_.config.timing;
-  const Duration timeout = 2 * timing.eviction_timeout + timing.get_settle_timeout();
-  GenerationRange intersection = range;
-  intersection.intersect_with(other);
-  if (!intersection.is_empty() ||
-      !context_.restore_wait.has_expired(intersection, start_time, context_.runtime.get_time(), timeout))
-    range = intersection;
-}
-
 void ReadCall::record_generations(const GenerationRange& generations) {
   if (generations_.is_empty() || is_finished()) return;
-  merge_generations(generations_, generations, attempt_start_time_);
+  generations_.intersect_with(generations);
   if (!generations_.is_empty()) return;
   Runtime& runtime = context_.runtime;
   if (!repeat_timer_) repeat_timer_ = runtime.create_timer([this] { repeat_parts(); });

@@ -25,8 +25,6 @@ class ReadCall : public Call, protected ReadSink {
   // Runs before all targets are read again, because their plans were from both sides of a restore.
   virtual void discard_results() {}
   const GenerationRange& get_generations() const { return generations_; }
-  // Intersects `range` with `other`, unless that is empty and RestoreWait has expired for `start_time`.
-  void merge_generations(GenerationRange& range, const GenerationRange& other, Duration start_time) const;
 
  private:
   void start_parts();
@@ -43,8 +41,7 @@ class ReadCall : public Call, protected ReadSink {
   FlowController::Entry flow_entry_{options_, parts_};
   uint64_t end_row_ = 0;  // The highest row of a target, plus 1.
   size_t open_part_count_ = 0;
-  GenerationRange generations_;    // Common to all plans since start_parts.
-  Duration attempt_start_time_{};  // Of the last start_parts.
+  GenerationRange generations_;  // Common to all plans since start_parts.
   uint32_t repeat_count_ = 0;
   std::unique_ptr<Timer> repeat_timer_;  // Null unless the call has overlapped a restore.
 };

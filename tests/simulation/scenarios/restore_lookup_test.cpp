@@ -1,6 +1,5 @@
 // Lookups that overlap a restore.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -68,6 +67,15 @@ class HalfSwitchedRestore : public SnapshotScenario {
     run_for(1s);
   }
 
+  Status run_lookup(Duration timeout) {
+    std::vector<float> values(ids_.size());
+    const auto start_lookup = [&](StatusCallback on_complete) {
+      get_core().get_rows(source_, ids_, std::as_writable_bytes(std::span(values)), {}, get_deadline(timeout),
+                          std::move(on_complete));
+    };
+    return cluster_->run_call<Status>(start_lookup, 2 * timeout);
+  }
+
   void TearDown() override {
     cluster_->world.metadata.is_available = true;
     run_for(5s);
@@ -75,17 +83,21 @@ class HalfSwitchedRestore : public SnapshotScenario {
   }
 };
 
-TEST_F(HalfSwitchedRestore, DelaysOnlyTheFirstLookups) {
-  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
-  const Duration start_time = cluster_->world.events.get_time();
-  EXPECT_THAT(read_values(source_), testing::Each(testing::AnyOf(1, 2)));
-  EXPECT_LT(cluster_->world.events.get_time() - start_time, 200ms);
+TEST_F(HalfSwitchedRestore, TimesOutEveryLookupOfBothGroups) {
+  for (const Duration timeout : {20s, 2s}) {
+    const Status status = run_lookup(timeout);
+    EXPECT_EQ(status.code, ErrorCode::kTimeout);
+    EXPECT_THAT(status.message, testing::HasSubstr("restore"));
+  }
+  cluster_->world.metadata.is_available = true;
+  EXPECT_THAT(read_values(source_), testing::Each(1));
 }
 
-// Expected to fail: lookups must continue, and neither group can serve the other's side.
-TEST_F(HalfSwitchedRestore, ReturnsRowsFromOneSide) {
-  const std::vector<float> values = read_values(source_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, testing::Each(values.front())), "values");
+TEST_F(HalfSwitchedRestore, DelaysNoLookupOfOneGroup) {
+  ids_ = {0};
+  EXPECT_EQ(run_lookup(200ms).message, "");
+  ids_ = {1};
+  EXPECT_EQ(run_lookup(200ms).message, "");
 }
 
 }  // namespace

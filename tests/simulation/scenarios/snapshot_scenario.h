@@ -7,6 +7,11 @@ namespace batchstore::simulation {
 
 class SnapshotScenario : public CatalogScenario {
  protected:
+  ClientCore& get_core() { return cluster_->clients[1].get_core(); }
+  Duration get_deadline(Duration timeout = kCallTimeout) {
+    return cluster_->clients[1].get_process()->get_runtime().get_time() + timeout;
+  }
+
   void create_source(const TableOptions& options) {
     const auto start_creation = [&](TableCallback on_complete) {
       cluster_->clients[0].start_creation("source", options, kCallTimeout, std::move(on_complete));
@@ -69,12 +74,6 @@ class SnapshotScenario : public CatalogScenario {
   TableSpec source_;
   std::vector<int64_t> ids_;
   std::optional<Result<TableSpec>> snapshot_;  // The result of the last start_snapshot.
-
- private:
-  ClientCore& get_core() { return cluster_->clients[1].get_core(); }
-  Duration get_deadline() {
-    return cluster_->clients[1].get_process()->get_runtime().get_time() + kCallTimeout;
-  }
 };
 
 }  // namespace batchstore::simulation
