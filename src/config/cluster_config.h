@@ -29,6 +29,7 @@ struct NodeConfig {
   GroupId group = 0;                     // Servers and coordinators only.
   std::filesystem::path data_directory;  // Servers and etcd members only.
   std::string rack;                      // Optional failure domain above the host.
+  std::string zone;                      // Optional failure domain above the rack.
   std::string peer_address;              // etcd members only.
   std::string listen_address;            // "host:port" to bind, or empty to bind `address`.
   bool is_removed = false;  // Servers only. The entry stays, because a server's identity is its index.

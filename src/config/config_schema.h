@@ -85,6 +85,7 @@ void visit_node_keys(auto& visitor, auto& node, NodeRole role) {
     visitor.visit_value("data_directory", node.data_directory, Presence::kRequired);
   }
   visitor.visit_value("rack", node.rack, Presence::kOptional);
+  visitor.visit_value("zone", node.zone, Presence::kOptional);
   if (role == NodeRole::kServer) visitor.visit_value("removed", node.is_removed, Presence::kOptional);
   if (!confirms_terms(role)) return;
   visitor.visit_number("replacement_revision", node.replacement_revision, {0, UINT32_MAX},
