@@ -27,6 +27,19 @@ struct ClientOptions {
   // The clients of one user, host and cluster share a cache if their cache_name and cache_bytes are equal.
   // An empty name gives this client a cache of its own.
   std::string cache_name = "default";
+  // A lookup that takes longer prints its phases to standard error, at most every 10 s. 0 turns that off.
+  std::chrono::nanoseconds slow_lookup_threshold = std::chrono::seconds(1);
+};
+
+// Partitions the time from a lookup's call to its completion by what the lookup was waiting for. Where waits
+// overlap, read goes before plan, and plan before confirmation.
+struct LookupPhases {
+  // This client: its earlier calls, or its I/O thread, which lacked CPU time or was doing other work.
+  std::chrono::nanoseconds client_queue{};
+  std::chrono::nanoseconds plan{};          // A leader's plan, including failovers and delays after BUSY.
+  std::chrono::nanoseconds confirmation{};  // The proof that the leader was still in office.
+  std::chrono::nanoseconds read{};          // The servers' replies, including the wait for their tokens.
+  std::chrono::nanoseconds decode{};        // Combining, verifying and copying rows. Estimated from samples.
 };
 
 struct CallOptions {
@@ -41,6 +54,8 @@ struct CallOptions {
   std::function<void(const Status&)> on_complete;
   // For lookups: takes 3% of the tokens and those that other lookups leave, and bypasses the cache.
   bool is_background = false;
+  // For lookups: if set, receives the phases before the call completes, also after a timeout.
+  LookupPhases* phases = nullptr;
 };
 
 // Totals since the client connected.
@@ -53,6 +68,8 @@ struct ClientStatistics {
   uint64_t decode_failures = 0;  // Decodes that failed verification and were read again.
   uint64_t write_retries = 0;
   uint64_t datagram_reads = 0;  // Symbols requested over UDP instead of TCP.
+  uint64_t lookups = 0;         // Completed or failed. A call on several tables counts once.
+  LookupPhases lookup_phases;   // Summed over `lookups`.
 };
 
 // A call in progress. The call's buffers must stay valid until it completes or cancel() returns.

@@ -32,6 +32,10 @@ void Measurements::record_read(const Phase& phase, const CallOutcome& outcome) c
   add_atomically(totals.verified_rows, verified_rows);
   raise_atomically(totals.end_nanoseconds, outcome.end_time.count());
   totals.batch_latency.add_sample(latency);
+  LookupPhases lookup_phases = outcome.lookup_phases;
+  lookup_phases.client_queue += latency - client::sum_phases(lookup_phases);
+  for (size_t index = 0; index < client::kPhaseFields.size(); ++index)
+    totals.lookup_phases[index].add_sample(lookup_phases.*client::kPhaseFields[index].member);
   if (phase.load.finds_goodput && latency > convert_to_duration(phase.load.latency_bound_ms / 1000)) {
     add_atomically(totals.late_batches, 1);
   }

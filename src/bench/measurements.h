@@ -6,6 +6,7 @@
 #include "bench/histogram.h"
 #include "bench/verifier.h"
 #include "bench/workload.h"
+#include "client/phases/phase_names.h"
 
 namespace batchstore {
 
@@ -17,6 +18,7 @@ struct Totals {
   SharedHistogram batch_latency;  // Includes bursts and failed batches.
   SharedHistogram burst_latency;
   SharedHistogram write_latency;
+  std::array<SharedHistogram, client::kPhaseFields.size()> lookup_phases;  // Of the batches.
   uint64_t verified_rows = 0;
   uint64_t written_rows = 0;
   uint64_t failed_reads = 0;
@@ -48,6 +50,7 @@ struct CallOutcome {
   size_t row_count = 0;
   std::optional<std::string_view> error;
   Verdict verdict;
+  LookupPhases lookup_phases;  // From the client, so without the worker's delay in starting the call.
 };
 
 class Measurements {

@@ -54,20 +54,34 @@ BenchReport describe_totals(const Totals& totals, double seconds) {
           {"client_cpu_seconds", compute_ratio(totals.cpu_nanoseconds, 1e9)}};
 }
 
-}  // namespace
-
-void add_latency(const std::string& name, const SharedHistogram& histogram, bool has_histogram,
-                 BenchReport& report) {
+void add_quantiles(const std::string& prefix, const SharedHistogram& histogram, bool has_histogram,
+                   BenchReport& report) {
   for (const auto& [suffix, quantile] :
-       {std::pair{"_p50_ms", 0.5}, {"_p99_ms", 0.99}, {"_p999_ms", 0.999}, {"_max_ms", 1.0}}) {
-    report[name + suffix] = histogram.get_quantile_ms(quantile);
+       {std::pair{"p50_ms", 0.5}, {"p99_ms", 0.99}, {"p999_ms", 0.999}, {"max_ms", 1.0}}) {
+    report[prefix + suffix] = histogram.get_quantile_ms(quantile);
   }
   if (!has_histogram) return;
-  BenchReport& buckets = report[name + "_histogram"] = BenchReport::array();
+  BenchReport& buckets = report[prefix + "histogram"] = BenchReport::array();
   for (size_t bucket = 0; bucket < histogram.counts.size(); ++bucket) {
     if (histogram.counts[bucket] == 0) continue;
     buckets.push_back({histogram.get_upper_bound(bucket), histogram.counts[bucket]});
   }
+}
+
+BenchReport describe_lookup_phases(const Totals& totals, bool has_histograms) {
+  BenchReport phases;
+  for (size_t index = 0; index < client::kPhaseFields.size(); ++index) {
+    add_quantiles("", totals.lookup_phases[index], has_histograms,
+                  phases[std::string(client::kPhaseFields[index].name)]);
+  }
+  return phases;
+}
+
+}  // namespace
+
+void add_latency(const std::string& name, const SharedHistogram& histogram, bool has_histogram,
+                 BenchReport& report) {
+  add_quantiles(name + "_", histogram, has_histogram, report);
 }
 
 BenchReport make_phase_report(const BenchContext& context, const Phase& phase) {
@@ -82,6 +96,7 @@ BenchReport make_phase_report(const BenchContext& context, const Phase& phase) {
   if (phase.load.is_lock_step && phase.load.in_flight == 0 && phase.load.rate != 0) {
     add_latency("step", context.measurements.get_step_latency(phase), options.has_histograms, report);
   }
+  report["phases"] = describe_lookup_phases(totals, options.has_histograms);
   report["offered_rate"] = phase.load.rate;
   report["start_time"] = convert_to_seconds(get_wall_time() - get_steady_time() + phase.start_time);
   if (totals.error_count != 0) report["first_error"] = totals.first_error.data();

@@ -119,6 +119,7 @@ std::optional<Duration> Worker::find_wake_time(Duration now) const {
 void Worker::start_call(Call& call) {
   const std::vector<int64_t>& ids = call.request.ids;
   const size_t row_bytes = context_.options.row_bytes;
+  call.lookup_phases = {};
   call.versions.assign(ids.size(), 0);
   call.minimum_versions.resize(ids.size());
   const Duration timeout = call.request.time + context_.options.client.timeout - get_phase_time();
@@ -138,8 +139,10 @@ void Worker::start_call(Call& call) {
   }
   context_.verifier.get_minimum_versions(ids, call.minimum_versions);
   call.wall_start_time = get_wall_time();
-  CallOptions options{timeout, call.versions,
-                      [this, &call](const Status& status) { finish_call(call, status); }};
+  CallOptions options{.timeout = timeout,
+                      .versions = call.versions,
+                      .on_complete = [this, &call](const Status& status) { finish_call(call, status); },
+                      .phases = &call.lookup_phases};
   if (is_write) {
     table_.put_async(ids, rows, std::move(options));
   } else {
@@ -154,6 +157,7 @@ void Worker::finish_call(Call& call, const Status& status) {
   const CallRecord record{ids, call.minimum_versions, call.versions,
                           static_cast<uint64_t>(call.wall_start_time.count() / 1000),
                           static_cast<uint64_t>(get_wall_time().count() / 1000 + 1)};
+  outcome.lookup_phases = call.lookup_phases;
   if (!status.ok()) outcome.error = status.message;
   if (stream.kind == RequestKind::kWrite) {
     outcome.verdict = context_.verifier.check_write(record, call.tag);

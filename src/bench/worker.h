@@ -43,6 +43,7 @@ class Worker {
     std::vector<uint64_t> minimum_versions;
     std::vector<uint64_t> versions;
     Buffer rows;
+    LookupPhases lookup_phases;
   };
 
   // These require mutex_.

@@ -24,6 +24,7 @@ void send_reply(int socket, std::string_view reply) {
 
 Status serve_phases(const BenchContext& context, uint32_t index, int socket) {
   ClientOptions options = context.options.client;
+  options.slow_lookup_threshold = {};  // The report has the phases.
   const uint32_t host_size = context.options.workers_per_host;
   const uint64_t worker_index =
       context.options.trace ? context.options.trace->workers[index].worker_index : index;

@@ -83,8 +83,13 @@ void print_report(const BenchReport& report, bool prints_json) {
   };
   if (prints_json) return fmt::print("{}\n", format_json(report));
   for (const auto& [key, value] : report.items()) {
-    if (!value.is_array()) fmt::print("{:<20} {}\n", key, format_json(value));
+    if (value.is_primitive()) fmt::print("{:<20} {}\n", key, format_json(value));
   }
+  if (!report.contains("phases")) return;
+  constexpr std::string_view kPhaseLine = "{:<20} {:>10} {:>10} {:>10}\n";
+  fmt::print(kPhaseLine, "phase", "p50_ms", "p99_ms", "max_ms");
+  for (const auto& [name, phase] : report["phases"].items())
+    fmt::print(kPhaseLine, name, phase["p50_ms"].dump(), phase["p99_ms"].dump(), phase["max_ms"].dump());
 }
 
 absl::Status run_bench(BenchArguments& arguments) {

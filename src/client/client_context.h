@@ -7,6 +7,7 @@
 #include "client/flow/retry_budget.h"
 #include "client/links/reply_timeout.h"
 #include "client/links/topology_tracker.h"
+#include "client/phases/lateness_probe.h"
 #include "client/read/flow_controller.h"
 #include "client/table_context.h"
 #include "protocol/peer_link.h"
@@ -33,6 +34,7 @@ struct ClientContext {
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config, layout};
+  LatenessProbe lateness_probe{runtime};
   RetryBudget retry_budget;
   ReplyTimeout reply_timeout;
   CallRegistry calls{runtime};

@@ -21,12 +21,19 @@
 
 namespace batchstore {
 
+struct LookupTiming {
+  LookupPhases* phases = nullptr;  // If set, receives the phases before the callback runs.
+  Duration queue_time{};           // From the application's call to the start of this one.
+  Duration late_time{};            // The part of queue_time before the client's thread saw the call.
+};
+
 struct LookupArguments {
   std::span<const int64_t> ids;
   MutableBytes rows;
   std::span<uint64_t> versions;
   bool is_background = false;
   GenerationRange* generations = nullptr;  // If set, the call intersects it with the range of its rows.
+  LookupTiming timing;
 };
 
 // Orders a write that starts later than its caller has made it, and the restores of its table.

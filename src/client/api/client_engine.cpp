@@ -45,6 +45,7 @@ Result<std::unique_ptr<ClientEngine>> ClientEngine::create(std::shared_ptr<const
   if (!loop.ok()) return convert_status(ErrorCode::kUnavailable, loop.status());
   auto engine = std::make_unique<ClientEngine>();
   engine->access = std::move(access);
+  engine->lookup_recorder = LookupRecorder(options.slow_lookup_threshold);
   engine->loop = *std::move(loop);
   const absl::Status network_status = catch_thread_error([&] {
     engine->network =

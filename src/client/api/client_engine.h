@@ -3,6 +3,7 @@
 
 #include "cache/shared_segment.h"
 #include "client/client_core.h"
+#include "client/phases/lookup_recorder.h"
 #include "io/event_loop.h"
 #include "io/tcp_network.h"
 
@@ -30,6 +31,7 @@ struct ClientEngine {
   std::unique_ptr<Network> network;
   std::unique_ptr<cache::SharedSegment> cache_segment;  // Null without a cache.
   std::unique_ptr<ClientCore> core;
+  LookupRecorder lookup_recorder;
 };
 
 }  // namespace batchstore::client

@@ -1,13 +1,16 @@
 #include "client/api/client_thread.h"
 
+#include <fmt/core.h>
 #include <pthread.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdio>
 
 #include "client/api/call_time_scope.h"
 #include "client/api/cancellation_scope.h"
 #include "client/api/deadline_scope.h"
+#include "client/phases/phase_names.h"
 #include "client/row_ids.h"
 #include "io/background_thread.h"
 #include "io/backoff.h"
@@ -119,6 +122,7 @@ Operation ClientThread::submit_operation(OperationRequest request) {
     for (const int64_t id : part.ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
     part.max_id = static_cast<int64_t>(max_id);
   }
+  operation->submission_time = now;
   operation->deadline = now + std::clamp(request.timeout, Duration{}, kMaxTimeout);
   operation->request = std::move(request);
   engine_->loop->post([this, operation] { schedule_operation(operation); });
@@ -147,6 +151,7 @@ void ClientThread::schedule_operation(const OperationPointer& operation) {
   if (operation->phase == Phase::kCompleted) return;
   if (exit_status_ && !operation->request.is_queued_write) return cancel_operation(operation);
   operations_.insert(operation);
+  operation->late_time = engine_->loop->get_time() - operation->submission_time;
   const bool is_waiting = wait_for_queued_writes(operation);
   if (operation->request.is_queued_write) {
     QueuedWrite& write = queued_writes_.emplace_back(QueuedWrite{operation.get()});
@@ -245,6 +250,8 @@ void ClientThread::start_parts(const OperationPointer& operation) {
   if (operation->pending_count == 0) return complete_operation(operation, {});
   for (CallPart& part : operation->request.parts) {
     part.generations = &operation->generations;
+    part.timing = {&operation->phases, engine_->loop->get_time() - operation->submission_time,
+                   operation->late_time};
     part.call = part.start_call(*engine_->core, part, operation->deadline, [this, operation](Status status) {
       merge_status(operation->status, std::move(status));
       if (--operation->pending_count == 0) finish_parts(operation);
@@ -278,9 +285,11 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   operation->phase = Phase::kCompleted;
   operation->waiting_timer.reset();
   operations_.erase(operation);
+  record_lookup(*operation);
   {
     const std::scoped_lock lock(mutex_);
     statistics_ = engine_->core->get_statistics();
+    engine_->lookup_recorder.fill_statistics(statistics_);
     leader_loss_count_ = engine_->core->get_leader_loss_count();
   }
   operation->status = std::move(status);
@@ -301,6 +310,21 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
   }
   operation->completion.notify_all();
   if (operation->request.is_queued_write) release_dependents(*operation);
+}
+
+void ClientThread::record_lookup(Operation::State& operation) {
+  const OperationRequest& request = operation.request;
+  if (request.parts.empty() || !request.parts[0].binding || request.parts[0].written_table) return;
+  const Duration now = engine_->loop->get_time();
+  operation.phases.client_queue += now - operation.submission_time - sum_phases(operation.phases);
+  // During an exit, the caller's buffers may have been destroyed.
+  if (request.phases != nullptr && !exit_status_) *request.phases = operation.phases;
+  size_t id_count = 0;
+  for (const CallPart& part : request.parts) id_count += part.ids.size();
+  const std::shared_ptr<const TableSpec> table = request.parts[0].binding->get_spec();
+  const std::optional<std::string> line = engine_->lookup_recorder.record_lookup(
+      {operation.phases, table->name, request.parts.size(), id_count, request.is_background}, now);
+  if (line) std::ignore = std::fputs(fmt::format("batchstore: {}\n", *line).c_str(), stderr);
 }
 
 void ClientThread::run_callback(Operation::State& operation) {

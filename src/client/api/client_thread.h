@@ -32,6 +32,7 @@ struct CallPart {
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;   // The binding's.
   GenerationRange* generations = nullptr;  // The operation's.
+  LookupTiming timing;                     // Its `phases` are the operation's.
   CallId call = 0;
 };
 using CallParts = absl::InlinedVector<CallPart, 1>;
@@ -43,6 +44,8 @@ struct OperationRequest {
   std::function<void(const Status&)> on_complete;
   bool is_queued_write = false;        // Later operations on its rows start after it has completed.
   bool has_internal_callback = false;  // on_complete runs no code of the application.
+  bool is_background = false;
+  LookupPhases* phases = nullptr;  // See CallOptions.
 };
 
 // Keeps the first error, except that an unknown outcome replaces any other.
@@ -115,6 +118,8 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   // operation.
   OperationPointer register_cancellation_wait(const OperationPointer& operation);
   void complete_operation(const OperationPointer& operation, Status status);
+  // Does nothing unless `operation` is a lookup.
+  void record_lookup(Operation::State& operation);
   void run_callback(Operation::State& operation);
   // Waits for the end of the loop, unless a callback is blocked, as on a mutex that the exiting thread holds.
   // Then returns true, and the thread never continues after that callback, because the calls' buffers may be
@@ -153,6 +158,8 @@ struct Operation::State {
   enum class Phase : uint8_t { kWaiting, kRefreshing, kRunning, kCancelling, kCompleted };
   Phase phase = Phase::kWaiting;
   client::OperationRequest request;
+  Duration submission_time{};
+  Duration late_time{};  // From then until the I/O thread saw it.
   Duration deadline{};
   bool is_submitted_at_exit = false;  // By the exiting thread.
   // kWaiting: the queued writes and restore generations that it awaits. kRunning: its calls in progress.
@@ -162,6 +169,7 @@ struct Operation::State {
   uint32_t restart_count = 0;
   Status status;                // Of the calls that have ended.
   GenerationRange generations;  // Of the lookups that have ended.
+  LookupPhases phases;          // Of the lookup that ended last.
 
   std::mutex mutex;
   std::condition_variable completion;

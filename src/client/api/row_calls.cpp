@@ -56,8 +56,9 @@ Status check_writable(const TableBinding& binding) {
 CallPart make_lookup_part(const Table::State& table, std::span<const int64_t> ids, MutableBytes rows,
                           std::span<uint64_t> versions, bool is_background) {
   return {[=](ClientCore& core, const CallPart& part, Duration deadline, StatusCallback on_complete) {
-            return core.get_rows(*part.spec, {ids, rows, versions, is_background, part.generations}, deadline,
-                                 std::move(on_complete));
+            return core.get_rows(*part.spec,
+                                 {ids, rows, versions, is_background, part.generations, part.timing},
+                                 deadline, std::move(on_complete));
           },
           get_written_table(*table.binding)->id, ids, table.binding};
 }
@@ -128,8 +129,11 @@ CallPart make_write_part(const TableWrite& write) {
 }
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {
-  return client.thread->submit_operation(
-      {std::move(parts), options.timeout.value_or(client.options.timeout), std::move(options.on_complete)});
+  return client.thread->submit_operation({.parts = std::move(parts),
+                                          .timeout = options.timeout.value_or(client.options.timeout),
+                                          .on_complete = std::move(options.on_complete),
+                                          .is_background = options.is_background,
+                                          .phases = options.phases});
 }
 
 Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,

@@ -117,13 +117,17 @@ bool FlowController::advance_call(Entry& call, bool is_overtaking) {
       readers_[part.group]->start_targets(part, std::span(part.targets).subspan(first_index, row_count));
       if (part.admitted_count < part.targets.size()) has_more_steps = true;
     }
+    call.options.phase_timer->set_wait(call.wait, Wait::kNone);
     if (!has_more_steps) return true;
   }
   BATCHSTORE_PROBE("client.lookup_held");
   if (!call.has_started) call.has_waited = true;
+  Wait wait = Wait::kNone;
   for (const ReadPart& part : call.parts) {
-    if (part.admitted_count < part.targets.size()) readers_[part.group]->require_route();
+    if (part.admitted_count < part.targets.size() && !readers_[part.group]->require_route())
+      wait = Wait::kPlan;
   }
+  call.options.phase_timer->set_wait(call.wait, wait);
   return false;
 }
 

@@ -25,6 +25,7 @@ class FlowController {
     bool has_started = false;
     bool has_waited = false;  // For earlier calls, a window or a route, before its first step.
     bool is_overdue = false;  // Over half of its timeout passed before its first step.
+    Wait wait = Wait::kNone;  // kPlan while its next step needs a group that has no route.
   };
 
   // `config` and `layout` are read at each use.

@@ -27,7 +27,8 @@ GroupCache::GroupCache(ClientContext& context, GroupId group, WaitEndHandler on_
       poll_timer_(context.runtime.create_timer([this] { poll_waiters(); })) {}
 
 void GroupCache::remove_part(const ReadPart& part) {
-  waiters_.erase(part.options->call);
+  if (auto entry = waiters_.extract(part.options->call))
+    part.options->phase_timer->set_wait(entry.mapped().wait, Wait::kNone);
   schedule_poll();  // Other parts may be waiting for its reads.
 }
 
@@ -160,6 +161,7 @@ void GroupCache::add_waiter(ReadPart& part, const CachedTarget& waiter) {
   waiter.target->has_waited = true;
   PartWaiters& entry = waiters_[part.options->call];
   entry.part = &part;
+  part.options->phase_timer->set_wait(entry.wait, Wait::kRead);
   entry.waiters.push_back(waiter);
   poll_timer_->set_deadline(Duration{});
 }
@@ -191,6 +193,7 @@ void GroupCache::poll_waiters() {
     if (!missed_targets.empty()) BATCHSTORE_PROBE("client.shared_read_failed");
     if (ended_count != 0) on_wait_end_(part, missed_targets);
     if (!waiters.empty()) interval = std::min(interval, get_poll_interval(part));
+    if (waiters.empty()) part.options->phase_timer->set_wait(entry->second.wait, Wait::kNone);
     waiter_count += std::ssize(waiters);
     entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
   }

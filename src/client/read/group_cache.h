@@ -42,6 +42,7 @@ class GroupCache {
   struct PartWaiters {
     ReadPart* part = nullptr;
     std::vector<CachedTarget> waiters;
+    Wait wait = Wait::kNone;
   };
 
   // Returns for how long a read is awaited after its plan request, and again after its round.

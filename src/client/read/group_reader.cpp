@@ -82,8 +82,9 @@ void GroupReader::repeat_refused_plans(const ReadPart& part) {
   }
 }
 
-Status GroupReader::describe_delay(const ReadPart& part, RetryCause cause) const {
+Status GroupReader::describe_delay(const ReadPart& part) const {
   if (Status status = leader_.check_leader(); !status.ok()) return status;
+  RetryCause cause = RetryCause::kNone;
   for (const BatchId id : part.batches)
     cause = std::max(cause, batches_.find_batch(id)->get_retry_state().cause);
   return describe_retry_cause(cause, group_);
@@ -334,6 +335,7 @@ bool GroupReader::handle_symbol(ServerId server, const SymbolReply& reply) {
     if (reply.code == ReplyCode::kBusy && !attempt.is_hedge) ++context_.statistics.busy_replies;
     retrier_.retry_attempt(*batch, attempt, get_read_failure(reply.code), read.source);
   } else {
+    const PhaseTimer::DecodeScope decode_scope(*batch->get_options().phase_timer, /*symbol_count=*/1);
     const Bytes content = batch->get_part().sink->add_symbol(attempt, read.source.position, reply.symbol);
     if (++attempt.received_count == attempt.set_size) finish_attempt(*batch, attempt, content);
   }

@@ -22,8 +22,7 @@ class GroupReader final : private PlanListener {
   // Ends the retry delays that the leader gave `part` before its call had grants.
   void repeat_refused_plans(const ReadPart& part);
   // Explains why `part` is incomplete, as kUnavailable, kBusy or kTimeout.
-  // `cause` applies unless one of its batches has a more specific one.
-  Status describe_delay(const ReadPart& part, RetryCause cause = RetryCause::kNone) const;
+  Status describe_delay(const ReadPart& part) const;
 
   void on_view_change();
   // Returns false if the reply is malformed.

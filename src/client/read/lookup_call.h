@@ -18,7 +18,10 @@ class LookupCall final : public ReadCall {
                   .uses_cache = context.options.cache_bytes != 0 && !arguments.is_background,
                   .allows_copies = !arguments.is_background},
                  std::move(on_complete)),
-        arguments_(arguments) {}
+        arguments_(arguments) {
+    if (arguments.timing.phases != nullptr) get_phase_timer().start_probe();
+    get_phase_timer().add_queue_time(arguments.timing.queue_time, arguments.timing.late_time);
+  }
 
  private:
   // A hedge races an attempt that decodes in the caller's buffer, so it needs its own.
@@ -35,6 +38,9 @@ class LookupCall final : public ReadCall {
   void deliver_row(uint32_t index, Bytes content, Version version);
   void start() override;
   void stop() override;
+  void record_phases(const LookupPhases& phases) override {
+    if (arguments_.timing.phases != nullptr) *arguments_.timing.phases = phases;
+  }
   Status get_final_status() const override;
   void discard_results() override { unwritten_id_.reset(); }
   bool has_large_output() const;

@@ -19,6 +19,7 @@ void ReadBatch::assign_part(BatchId id, ReadPart& part, const RetryState& retry)
 
 void ReadBatch::clear() {
   get_flow().get_window().remove_open_cost(std::exchange(window_row_count_, 0));
+  get_options().phase_timer->set_wait(wait_, Wait::kNone);
   phase_ = Phase::kDelayed;
   timer_->cancel();
   part_ = nullptr;
@@ -40,6 +41,14 @@ void ReadBatch::update_window() {
   CongestionWindow& window = get_flow().get_window();
   window.remove_open_cost(std::exchange(window_row_count_, row_count));
   window.add_open_cost(row_count);
+  get_options().phase_timer->set_wait(wait_, get_wait());
+}
+
+Wait ReadBatch::get_wait() const {
+  if (phase_ == Phase::kReading) return open_count_ != 0 ? Wait::kRead : Wait::kConfirmation;
+  const bool follows_failed_read =
+      retry_.cause == RetryCause::kServerFailure || retry_.cause == RetryCause::kVerification;
+  return phase_ == Phase::kDelayed && follows_failed_read ? Wait::kRead : Wait::kPlan;
 }
 
 PositionSet ReadBatch::get_excluded_positions() const {

@@ -70,7 +70,7 @@ class ReadBatch {
   void assign_part(BatchId id, ReadPart& part, const RetryState& retry);
   // Ends the use. The vectors keep their capacity, so a steady load allocates nothing.
   void clear();
-  // Makes the part's window count the rows that are unfinished now.
+  // Makes the part's window count the rows that are unfinished now, and updates the call's PhaseTimer.
   void update_window();
 
   // Requires a phase before kReading.
@@ -130,10 +130,13 @@ class ReadBatch {
   std::vector<BatchId> successors;  // The batches that collect its failed attempts.
 
  private:
+  Wait get_wait() const;
+
   std::unique_ptr<Timer> timer_;
   BatchId id_ = 0;
   ReadPart* part_ = nullptr;
   Phase phase_ = Phase::kDelayed;
+  Wait wait_ = Wait::kNone;
   bool excludes_suspects_ = false;
   bool is_unconfirmed_ = false;
   RetryState retry_;

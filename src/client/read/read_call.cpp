@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/phases/phase_names.h"
 #include "io/backoff.h"
 
 namespace batchstore::client {
@@ -22,6 +23,7 @@ ReadCall::ReadCall(ClientContext& context, const GroupClients& groups, ReadOptio
       groups_(groups),
       options_(std::move(options)),
       parts_(std::max<size_t>(groups.size(), options_.table->group_count)) {
+  options_.phase_timer = &phase_timer_;
   for (GroupId group = 0; group < parts_.size(); ++group) {
     parts_[group].options = &options_;
     parts_[group].sink = this;
@@ -73,7 +75,10 @@ void ReadCall::complete_part(Status result) {
   if (--open_part_count_ == 0 && !generations_.is_empty()) defer_finish(get_final_status());
 }
 
-void ReadCall::stop() { remove_parts(); }
+void ReadCall::stop() {
+  record_phases(phase_timer_.stop());
+  remove_parts();
+}
 
 void ReadCall::remove_parts() {
   context_.flow_controller.remove_call(flow_entry_);
@@ -82,31 +87,53 @@ void ReadCall::remove_parts() {
   }
 }
 
-Status ReadCall::describe_timeout() const {
-  if (options_.target_count == 0) {
-    return {ErrorCode::kTimeout,
-            fmt::format("timed out locating the rows of table '{}'; use a longer timeout or fewer ids",
-                        get_table().spec.name)};
+Status ReadCall::describe_delay() const {
+  // Such a client has not read its input, so it knows nothing current about the groups.
+  if (const Duration late_time = phase_timer_.get_late_time();
+      2 * late_time > sum_phases(phase_timer_.get_phases())) {
+    return {ErrorCode::kTimeout, fmt::format("the client's I/O thread was late for {} ms, because it lacked "
+                                             "CPU time or was busy with other work",
+                                             late_time / std::chrono::milliseconds(1))};
   }
   Status status{ErrorCode::kTimeout, ""};
+  const auto describe_part = [&](const ReadPart& part) {
+    if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size())
+      status = groups_[part.group]->get_reader().describe_delay(part);
+  };
   const ReadPart* const blocked_part = context_.flow_controller.find_blocked_part(flow_entry_);
-  if (blocked_part != nullptr && !flow_entry_.has_started)
-    status = groups_[blocked_part->group]->get_reader().describe_delay(*blocked_part, RetryCause::kBusy);
-  const RetryCause cause =
-      flow_entry_.has_waited && flow_entry_.is_overdue ? RetryCause::kBusy : RetryCause::kNone;
-  size_t done_count = 0;
-  for (const ReadPart& part : parts_) {
-    done_count += part.done_count;
-    if (status.code == ErrorCode::kTimeout && part.done_count < part.targets.size()) {
-      status = groups_[part.group]->get_reader().describe_delay(part, cause);
-    }
+  const bool is_held = blocked_part != nullptr && !flow_entry_.has_started;
+  if (is_held) describe_part(*blocked_part);
+  std::ranges::for_each(parts_, describe_part);
+  if (status.code != ErrorCode::kTimeout) return status;  // A group has refused the call, or is down.
+  if (is_held) {
+    status = {ErrorCode::kBusy,
+              fmt::format("group {} is overloaded: this client's earlier lookups still wait "
+                          "for it, so this one requested no plan",
+                          blocked_part->group)};
+  } else if (flow_entry_.has_waited && flow_entry_.is_overdue) {
+    status = {
+        ErrorCode::kBusy,
+        "the cluster is overloaded: over half of the timeout passed behind this client's earlier lookups"};
   }
+  return status;
+}
+
+Status ReadCall::describe_timeout() const {
+  const std::string phases = describe_phases(phase_timer_.get_phases());
+  if (options_.target_count == 0) {
+    return {ErrorCode::kTimeout,
+            fmt::format("timed out locating the rows of table '{}'; use a longer timeout or fewer ids; {}",
+                        get_table().spec.name, phases)};
+  }
+  Status status = describe_delay();
   if (repeat_count_ != 0) {
     status.message +=
         fmt::format("{}a restore of the table made the call start again", status.message.empty() ? "" : "; ");
   }
-  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}", done_count,
-                               options_.target_count, get_table().spec.name, status.message);
+  size_t done_count = 0;
+  for (const ReadPart& part : parts_) done_count += part.done_count;
+  status.message = fmt::format("timed out after reading {} of {} rows of table '{}': {}; {}", done_count,
+                               options_.target_count, get_table().spec.name, status.message, phases);
   return status;
 }
 

@@ -13,6 +13,7 @@ class ReadCall : public Call, protected ReadSink {
   ClientContext& get_context() const { return context_; }
   const TableContext& get_table() const { return *options_.table; }
   size_t get_reply_bytes() const { return options_.reply_bytes; }
+  PhaseTimer& get_phase_timer() { return phase_timer_; }
   void reserve_targets(size_t target_count);
   void add_target(GroupId group, const PlanItem& item, size_t index, uint64_t row = 0) {
     parts_[group].targets.push_back({item, row, static_cast<uint32_t>(index)});
@@ -20,6 +21,8 @@ class ReadCall : public Call, protected ReadSink {
   }
   void submit_targets();
   void stop() override;
+  // Runs once, in stop().
+  virtual void record_phases(const LookupPhases& /*phases*/) {}
   // The result of a call that has read all its targets.
   virtual Status get_final_status() const { return {}; }
   // Runs before all targets are read again, because their plans were from both sides of a restore.
@@ -33,9 +36,11 @@ class ReadCall : public Call, protected ReadSink {
   void record_generations(const GenerationRange& generations) override;
   void complete_part(Status result) override;
   Status describe_timeout() const override;
+  Status describe_delay() const;
 
   ClientContext& context_;
   const GroupClients& groups_;
+  PhaseTimer phase_timer_{context_.runtime, context_.lateness_probe};
   ReadOptions options_;
   std::vector<ReadPart> parts_;  // By group.
   FlowController::Entry flow_entry_{options_, parts_};

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "cache/claim_table.h"
+#include "client/phases/phase_timer.h"
 #include "client/read/peer_reader.h"
 #include "client/read/read_flow.h"
 #include "client/table_context.h"
@@ -53,6 +54,7 @@ struct ReadOptions {
   std::optional<Position> excluded_position;
   ExtentCheck extent_check;
   CallId call = 0;
+  PhaseTimer* phase_timer = nullptr;
   Duration start_time{};
   Duration deadline{};
   size_t target_count = 0;  // In all groups.
