@@ -32,6 +32,7 @@ enum class MessageType : uint8_t {
   kGatewayStatus,
   kRowListRequest,
   kRowListReply,
+  kWitnessStatus,
   // Accepted only from Role::kNode.
   kFence = 64,
   kFenceReply,
@@ -61,6 +62,8 @@ enum class MessageType : uint8_t {
   kProgressRequest,
   kProgressReply,
   kCatalogNotice,
+  kWitnessFence,
+  kWitnessFenceReply,
 };
 
 constexpr bool requires_node_role(MessageType type) { return type >= MessageType::kFence; }

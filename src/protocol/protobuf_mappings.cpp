@@ -16,8 +16,8 @@ BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 BATCHSTORE_DEFINE_PROTOBUF(RestoreCut, snapshot, table, generation, first_epoch, end_epoch, is_final)
 
 BATCHSTORE_DEFINE_PROTOBUF(GroupView, epoch, term, roster_epoch, leader_id, members, drained, skip_limit,
-                           witnesses, snapshot_cuts, restore_cuts, branches, address_revision, move_revision,
-                           address_hash, read_budget, opened_revision, history_id)
+                           witnesses, witness_count, snapshot_cuts, restore_cuts, branches, address_revision,
+                           move_revision, address_hash, read_budget, opened_revision, history_id)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableOptions, row_count, dimension, data_type, unwritten_rows, initial_seed,
                            initial_scale)
@@ -74,11 +74,14 @@ BATCHSTORE_DEFINE_PROTOBUF(CoordinatorStatus, server_count, is_leader, accepts_r
                            granted_tokens, busy_replies, commits, view_changes, evictions, metadata_errors,
                            planning_time, metadata_error, etcd, has_closed_rows, topology_hash, full_disks,
                            paused_tables, awaits_silent_holders, hot_copies, copy_reads, copy_loads,
-                           lent_rounds, diverged_servers, drain_sequence, backlogged)
+                           lent_rounds, diverged_servers, drain_sequence, valid_witness_count,
+                           awaits_witnesses, confirmation_time, backlogged)
 
 BATCHSTORE_DEFINE_PROTOBUF(GatewayStatus, client_count, unserved_groups, tick_nanoseconds, queued_requests,
                            plan_requests, leader_messages, resent_requests, dropped_requests, leader_latency,
                            server_count, assignment_hash)
+
+BATCHSTORE_DEFINE_PROTOBUF(WitnessStatus, session_count, probe_count)
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPartRequest, request_id, table, part, process_id, timeout_nanoseconds,
                            is_registered, started_membership, row_count, progress_count, is_sent, source_id,

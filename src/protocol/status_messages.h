@@ -23,7 +23,7 @@ struct LatencyHistogram {
 };
 BATCHSTORE_DECLARE_PROTOBUF(LatencyHistogram);
 
-// A server answers with ServerStatus, a coordinator with CoordinatorStatus, and a gateway with GatewayStatus.
+// Each node answers with the status message of its role.
 struct StatusRequest {
   static constexpr MessageType kType = MessageType::kStatusRequest;
   BATCHSTORE_FIELDS()
@@ -101,9 +101,12 @@ struct CoordinatorStatus {
   uint64_t unstable_commits = 0;
   std::vector<uint32_t> backlog_rounds;  // By position.
   uint64_t plan_requests = 0;
-  uint64_t plan_request_batches = 0;  // The messages that carried them.
-  uint64_t plan_batches = 0;          // The messages with plans or watermarks.
-  uint64_t term_probes = 0;           // One per witness.
+  uint64_t plan_request_batches = 0;   // The messages that carried them.
+  uint64_t plan_batches = 0;           // The messages with plans or watermarks.
+  uint64_t term_probes = 0;            // One per witness or server.
+  uint32_t valid_witness_count = 0;    // Of a leader: the witnesses whose replies confirm its term.
+  bool awaits_witnesses = false;       // A new leader serves nothing until more of them have answered.
+  LatencyHistogram confirmation_time;  // From a request to the confirmation of the term, or its failure.
   uint64_t direct_reads = 0;
   uint64_t coded_reads = 0;
   uint64_t granted_tokens = 0;
@@ -154,5 +157,12 @@ struct GatewayStatus {
   uint64_t assignment_hash = 0;     // See hash_group_assignment.
 };
 BATCHSTORE_DECLARE_PROTOBUF(GatewayStatus);
+
+struct WitnessStatus {
+  static constexpr MessageType kType = MessageType::kWitnessStatus;
+  uint64_t session_count = 0;  // At most one per group.
+  uint64_t probe_count = 0;
+};
+BATCHSTORE_DECLARE_PROTOBUF(WitnessStatus);
 
 }  // namespace batchstore

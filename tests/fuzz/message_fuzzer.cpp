@@ -15,6 +15,7 @@
 #include "protocol/row_list_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/topology.h"
+#include "protocol/witness_messages.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore {
@@ -89,6 +90,9 @@ void check_input(Bytes input) {
     BATCHSTORE_MESSAGE_CASE(HistoryRequest)
     BATCHSTORE_MESSAGE_CASE(HistoryReply)
     BATCHSTORE_MESSAGE_CASE(TermProbe)
+    BATCHSTORE_MESSAGE_CASE(WitnessFence)
+    BATCHSTORE_MESSAGE_CASE(WitnessFenceReply)
+    BATCHSTORE_MESSAGE_CASE(WitnessStatus)
     BATCHSTORE_MESSAGE_CASE(DeltaRequest)
     BATCHSTORE_MESSAGE_CASE(DeltaReply)
     BATCHSTORE_MESSAGE_CASE(CopyLoad)

@@ -15,6 +15,7 @@
 #include "protocol/leader_messages.h"
 #include "protocol/plan_messages.h"
 #include "protocol/row_list_messages.h"
+#include "protocol/witness_messages.h"
 #include "protocol/write_messages.h"
 
 namespace batchstore::simulation {
@@ -119,6 +120,8 @@ void trace_frame(const FrameInfo& info) {
   TRACE_TYPE(CommitRequest);
   TRACE_TYPE(CommitReply);
   TRACE_TYPE(TermProbe);
+  TRACE_TYPE(WitnessFence);
+  TRACE_TYPE(WitnessFenceReply);
   TRACE_TYPE(DeltaRequest);
   TRACE_TYPE(DeltaReply);
   TRACE_TYPE(CopyLoad);
