@@ -75,6 +75,7 @@ struct ClientCore::State {
   client::ServerRouter router{context, groups};
   client::ServerPool& servers = router.get_servers();
   client::ReadSender read_sender{context, servers};
+  client::RowListLinks row_list_links{context};
   client::TableRegistry tables{context, groups};
   std::optional<client::ClusterFinder> finder;
 };
@@ -158,8 +159,8 @@ CallId ClientCore::import_table(const std::string& name, const TableOptions& opt
 CallId ClientCore::list_written_rows(const TableSpec& table, const RowListArguments& arguments,
                                      RowList& result, Duration deadline, StatusCallback on_complete) {
   const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, entry, entry, arguments,
-                                                       result, std::move(on_complete));
+  return state_->start_table_call<client::RowListCall>(Role::kReader, deadline, entry, state_->row_list_links,
+                                                       entry, arguments, result, std::move(on_complete));
 }
 
 CallId ClientCore::open_connections(Duration deadline, StatusCallback on_complete) {

@@ -21,12 +21,13 @@ bool can_list_every_row(const Layout& layout, const PositionSet& positions) {
 
 }  // namespace
 
-RowListCall::RowListCall(ClientContext& context, const GroupClients& groups,
+RowListCall::RowListCall(ClientContext& context, const GroupClients& groups, RowListLinks& links,
                          std::shared_ptr<const TableContext> table, const RowListArguments& arguments,
                          RowList& result, StatusCallback on_complete)
     : Call(std::move(on_complete)),
       context_(context),
       groups_(groups),
+      links_(links),
       table_(std::move(table)),
       arguments_(arguments),
       result_(result),
@@ -41,7 +42,7 @@ void RowListCall::start() {
 
 void RowListCall::stop() {
   timer_->cancel();
-  for (const auto& [server, link] : links_) link->close();
+  links_.remove_call(get_id());
 }
 
 Status RowListCall::describe_timeout() const {
@@ -50,10 +51,18 @@ Status RowListCall::describe_timeout() const {
     if (Status status = groups_[group]->get_leader().check_leader(); !status.ok() && list.view_request_time)
       return status;
     if (!list.view_request_time && list.cursors.empty()) continue;
-    return {
-        ErrorCode::kTimeout,
+    std::string message =
         fmt::format("timed out listing the written rows of table '{}': too few servers of group {} answer",
-                    table_->spec.name, group)};
+                    table_->spec.name, group);
+    absl::btree_set<ServerId> servers = list.failed_servers;
+    if (servers.empty()) {
+      for (const auto& [server, cursor] : list.cursors) servers.insert(server);
+    }
+    if (!servers.empty()) {
+      message += fmt::format("; {} of them did not, such as {}", servers.size(),
+                             links_.get_link(*servers.begin()).describe_peer());
+    }
+    return {ErrorCode::kTimeout, std::move(message)};
   }
   return {ErrorCode::kTimeout, "timed out listing the written rows"};
 }
@@ -105,8 +114,11 @@ void RowListCall::resend_requests(GroupId group) {
   GroupList& list = lists_[group];
   PositionSet late_positions;
   for (auto& [server, cursor] : list.cursors) {
-    if (context_.runtime.get_time() - cursor.progress_time > reply_timeout_)
+    if (context_.runtime.get_time() - cursor.progress_time > reply_timeout_) {
       late_positions.insert(cursor.position);
+      list.failed_servers.insert(server);
+      if (cursor.request_id != 0) links_.get_link(server).report_silence();
+    }
     if (cursor.request_id == 0) send_request(group, server, cursor);
   }
   if (late_positions.empty()) return;
@@ -116,26 +128,12 @@ void RowListCall::resend_requests(GroupId group) {
 }
 
 void RowListCall::send_request(GroupId group, ServerId server, Cursor& cursor) {
-  std::unique_ptr<PeerLink>& link = links_[server];
-  if (!link) {
-    link = std::make_unique<PeerLink>(context_.links, context_.config.servers[server], server,
-                                      static_cast<PeerLink::Observer&>(*this));
-  }
-  if (!link->open()) return;
   RowListRequest& request = lists_[group].request;
-  request.request_id = cursor.request_id = next_request_id_++;
   request.end_row = result_.end_row;
   request.first_stripe = cursor.next_stripe;
   request.position = cursor.position;
-  link->send(request);
+  cursor.request_id = links_.send_request(get_id(), *this, server, request);
 }
-
-bool RowListCall::on_peer_frame(PeerLink& peer, Bytes frame) {
-  return dispatch_message<RowListReply>(
-      frame, [&](const RowListReply& reply) { handle_reply(peer.get_index(), reply); });
-}
-
-void RowListCall::on_peer_failure(PeerLink& peer) { replace_server(peer.get_index()); }
 
 void RowListCall::handle_reply(ServerId server, const RowListReply& reply) {
   const GroupId group = context_.config.servers[server].group;
@@ -166,9 +164,11 @@ void RowListCall::handle_reply(ServerId server, const RowListReply& reply) {
 // Other holders take its rows, so all of them start again.
 void RowListCall::replace_server(ServerId server) {
   const GroupId group = context_.config.servers[server].group;
+  if (group >= lists_.size()) return;
   const auto entry = lists_[group].cursors.find(server);
   if (entry == lists_[group].cursors.end()) return;
   lists_[group].failed_positions.insert(entry->second.position);
+  lists_[group].failed_servers.insert(server);
   restart_list(group);
 }
 

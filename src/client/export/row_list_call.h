@@ -5,18 +5,20 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "client/export/row_list.h"
+#include "client/export/row_list_links.h"
 #include "client/group_client.h"
-#include "protocol/row_list_messages.h"
 
 namespace batchstore::client {
 
-class RowListCall final : public Call, private PeerLink::Observer {
+class RowListCall final : public Call, private RowListLinks::Requester {
  public:
   // `result` must outlive the call.
-  RowListCall(ClientContext& context, const GroupClients& groups, std::shared_ptr<const TableContext> table,
-              const RowListArguments& arguments, RowList& result, StatusCallback on_complete);
+  RowListCall(ClientContext& context, const GroupClients& groups, RowListLinks& links,
+              std::shared_ptr<const TableContext> table, const RowListArguments& arguments, RowList& result,
+              StatusCallback on_complete);
 
   void on_group_change() override { timer_->set_deadline({}); }
 
@@ -33,32 +35,30 @@ class RowListCall final : public Call, private PeerLink::Observer {
     std::optional<Duration> view_request_time;  // Set while it waits for a view.
     PositionSet failed_positions;
     RowListRequest request;
+    absl::btree_set<ServerId> failed_servers;   // For the message. Unlike failed_positions, never reset.
     absl::btree_map<ServerId, Cursor> cursors;  // Of the unfinished servers.
   };
 
   void start() override;
   void stop() override;
   Status describe_timeout() const override;
-  bool on_peer_frame(PeerLink& peer, Bytes frame) override;
-  void on_peer_failure(PeerLink& peer) override;
+  void handle_reply(ServerId server, const RowListReply& reply) override;
+  void replace_server(ServerId server) override;
 
   void run_tick();
   void restart_list(GroupId group);
   void start_list(GroupId group);
   void resend_requests(GroupId group);
   void send_request(GroupId group, ServerId server, Cursor& cursor);
-  void handle_reply(ServerId server, const RowListReply& reply);
-  void replace_server(ServerId server);
   void compact_rows();
 
   ClientContext& context_;
   const GroupClients& groups_;
+  RowListLinks& links_;
   std::shared_ptr<const TableContext> table_;
   RowListArguments arguments_;
   RowList& result_;
   std::vector<GroupList> lists_;
-  absl::btree_map<ServerId, std::unique_ptr<PeerLink>> links_;
-  uint64_t next_request_id_ = 1;
   Duration reply_timeout_ = std::chrono::seconds(1);  // Doubles when it expires.
   std::unique_ptr<Timer> timer_;
 };
