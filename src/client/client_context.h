@@ -24,16 +24,17 @@ struct ClientContext {
   ClientOptions options;
   const ClusterConfig& config = topology.get_config();
   const std::shared_ptr<const Layout>& layout =
-      topology.get_layout();        // Null while the client has no groups.
-  ClusterFinder* finder = nullptr;  // Set if the client started without a layout.
-  GatewayLink* gateways = nullptr;  // Null in a node, which asks the leaders.
+      topology.get_layout();                            // Null while the client has no groups.
+  const PoolLayouts& layouts = topology.get_layouts();  // Empty while the client has no groups.
+  ClusterFinder* finder = nullptr;                      // Set if the client started without a layout.
+  GatewayLink* gateways = nullptr;                      // Null in a node, which asks the leaders.
   bool is_gateway = false;  // It follows the leaders without any call, and passes on their topologies.
   // How often a leader or a gateway was lost or replaced. The cluster may have another history afterwards.
   uint64_t leader_loss_count = 0;
   GenerationHistory generations;
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
-  FlowController flow_controller{runtime, config, layout};
+  FlowController flow_controller{runtime, config};
   LatenessProbe lateness_probe{runtime};
   RetryBudget retry_budget;
   ReplyTimeout reply_timeout;

@@ -7,10 +7,14 @@
 namespace batchstore::client {
 
 struct TableContext {
-  TableContext(const TableSpec& table, const LayoutParameters& layout)
-      : spec(table), placement(spec, layout), row_bytes(get_row_bytes(spec.options)) {}
+  TableContext(const TableSpec& table, std::shared_ptr<const Layout> pool_layout)
+      : spec(table),
+        layout(std::move(pool_layout)),
+        placement(spec, layout->get_parameters()),
+        row_bytes(get_row_bytes(spec.options)) {}
 
   TableSpec spec;
+  std::shared_ptr<const Layout> layout;
   Placement placement;
   size_t row_bytes;
   uint32_t group_count = spec.get_group_count();

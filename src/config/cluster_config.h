@@ -90,6 +90,26 @@ struct Limits {
   uint32_t open_symbol_files = 512;        // Not in the file: a server derives it from its descriptor limit.
 };
 
+using PoolId = uint32_t;  // Index into ClusterConfig::list_pools().
+
+inline constexpr const char* kDefaultPoolName = "default";
+
+// Groups with one code and read budget. A table is stored in one pool. ClusterConfig describes the fields.
+struct PoolConfig {
+  std::string pool_name = kDefaultPoolName;
+  std::string code;
+  uint32_t read_budget = 0;
+  uint32_t layout_server_count = 0;
+};
+
+// Returns zero without a read budget.
+inline Duration compute_round_duration(uint32_t read_budget) {
+  return read_budget == 0 ? Duration{} : Duration(std::chrono::seconds(1)) / read_budget;
+}
+
+// pool_name, code, read_budget and layout_server_count are those of `own_pool`. That is the first pool,
+// except in the copy that a server or a coordinator gets from narrow_config. Other code names the pool or the
+// group.
 struct ClusterConfig {
   std::string cluster_id;  // Random; also the key prefix in etcd.
   std::string code;
@@ -111,11 +131,34 @@ struct ClusterConfig {
   bool audit_log = false;
   Timing timing;
   Limits limits;
+  std::string pool_name = kDefaultPoolName;
+  PoolId own_pool = 0;                  // Not in the file.
+  std::vector<PoolConfig> other_pools;  // In the order of their ids. Pools are only appended.
+  std::vector<PoolId> group_pools;      // By group. The groups past its end are in the first pool.
+  // The groups that the cluster was created with. With one pool, 0 stands for those of its layout.
+  uint32_t initial_group_count = 0;
 
-  // Zero without a read budget.
-  Duration get_round_duration() const {
-    return read_budget == 0 ? Duration{} : Duration(std::chrono::seconds(1)) / read_budget;
+  uint32_t count_pools() const { return other_pools.size() + 1; }
+  PoolConfig get_pool(PoolId pool) const;
+  std::vector<PoolConfig> list_pools() const;
+  void set_pools(std::vector<PoolConfig> pools);
+  PoolId get_pool_id(GroupId group) const { return group < group_pools.size() ? group_pools[group] : 0; }
+  // Returns the groups of `pool` below `end_group`, in ascending order.
+  std::vector<GroupId> list_groups(PoolId pool, GroupId end_group = kMaxGroupCount) const;
+
+  uint32_t get_read_budget(PoolId pool) const {
+    return pool == own_pool ? read_budget : other_pools[get_other_index(pool)].read_budget;
   }
+  void set_read_budget(PoolId pool, uint32_t budget) {
+    (pool == own_pool ? read_budget : other_pools[get_other_index(pool)].read_budget) = budget;
+  }
+  Duration get_round_duration() const { return compute_round_duration(read_budget); }
+  Duration get_group_round_duration(GroupId group) const {
+    return compute_round_duration(get_read_budget(get_pool_id(group)));
+  }
+
+ private:
+  size_t get_other_index(PoolId pool) const { return pool < own_pool ? pool : pool - 1; }
 };
 
 }  // namespace batchstore

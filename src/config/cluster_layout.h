@@ -1,4 +1,4 @@
-// The layout that a cluster configuration names.
+// The pools and layouts that a cluster configuration names.
 #pragma once
 
 #include <algorithm>
@@ -8,14 +8,40 @@
 
 namespace batchstore {
 
-// Fails if the code is malformed, gives a larger group_count, or needs more servers than a group has.
-absl::StatusOr<std::shared_ptr<const Layout>> make_cluster_layout(const ClusterConfig& config);
+using PoolLayouts = std::vector<std::shared_ptr<const Layout>>;  // By PoolId.
+
+// Fails if the code is malformed, gives more groups than the pool has, or needs more servers than a group
+// has.
+absl::StatusOr<std::shared_ptr<const Layout>> make_pool_layout(const ClusterConfig& config, PoolId id);
+absl::StatusOr<PoolLayouts> make_pool_layouts(const ClusterConfig& config);
+// Returns the layout of ClusterConfig::own_pool.
+inline absl::StatusOr<std::shared_ptr<const Layout>> make_cluster_layout(const ClusterConfig& config) {
+  return make_pool_layout(config, config.own_pool);
+}
+
+absl::Status check_group_pools(const ClusterConfig& config);
+
+// Returns the configuration whose own pool is that of `group`.
+ClusterConfig narrow_config(ClusterConfig config, GroupId group);
+
+// An empty `name` stands for the pool "default", or the first if there is none. The error lists the pools.
+absl::StatusOr<PoolId> find_pool(const ClusterConfig& config, std::string_view name);
+
+// Its leader takes the commands on the tables of `pool`, and completes their imports, snapshots and restores.
+inline GroupId get_operation_group(const ClusterConfig& config, PoolId pool) {
+  return config.list_groups(pool).front();
+}
+inline bool is_operation_group(const ClusterConfig& config, GroupId group) {
+  return group == get_operation_group(config, config.get_pool_id(group));
+}
 
 // Returns the number of groups that may store rows, given Catalog::group_count. Any further groups are still
 // being added.
 inline uint32_t get_active_group_count(const ClusterConfig& config, const LayoutParameters& parameters,
                                        uint32_t catalog_group_count) {
-  return std::max(catalog_group_count, config.layout_server_count / parameters.position_count);
+  return std::max(catalog_group_count, config.initial_group_count != 0
+                                           ? config.initial_group_count
+                                           : config.layout_server_count / parameters.position_count);
 }
 
 // Returns the proven batch size of a group in which `readable_count` positions serve reads.

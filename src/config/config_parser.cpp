@@ -52,14 +52,16 @@ class TableReader {
     if (const toml::node* node = find_node(key, presence)) read_child(key, *node, visit_keys);
   }
 
-  void read_nodes(std::string_view key, Presence presence, NodeRole role, std::vector<NodeConfig>& nodes) {
+  void read_tables(std::string_view key, Presence presence, const auto& visit_keys) {
     const toml::node* node = find_node(key, presence);
     if (node == nullptr) return;
     if (!node->is_array()) return report_error(*node, fmt::format("{} must be an array of tables", key));
-    for (const toml::node& element : *node->as_array()) {
-      read_child(key, element,
-                 [&](TableReader& child) { visit_node_keys(child, nodes.emplace_back(), role); });
-    }
+    for (const toml::node& element : *node->as_array()) read_child(key, element, visit_keys);
+  }
+
+  void read_nodes(std::string_view key, Presence presence, NodeRole role, std::vector<NodeConfig>& nodes) {
+    read_tables(key, presence,
+                [&](TableReader& child) { visit_node_keys(child, nodes.emplace_back(), role); });
   }
 
   // A misspelled key is reported before the required key that is missing because of it.
@@ -112,6 +114,16 @@ class TableReader {
     for (const toml::node& element : *node.as_array()) read_value(key, element, values.emplace_back());
   }
 
+  void read_value(std::string_view key, const toml::node& node, std::vector<PoolId>& pools) {
+    const std::string rule = fmt::format("{} must be an array of integers below {}", key, kMaxPoolCount);
+    if (!node.is_array()) return report_error(node, rule);
+    for (const toml::node& element : *node.as_array()) {
+      const int64_t pool = element.value_exact<int64_t>().value_or(-1);
+      if (pool < 0 || pool >= kMaxPoolCount) return report_error(element, rule);
+      pools.push_back(static_cast<PoolId>(pool));
+    }
+  }
+
   void report_error(const toml::node& node, std::string_view message) {
     status_.Update(absl::InvalidArgumentError(fmt::format("line {}: {}", node.source().begin.line, message)));
   }
@@ -157,6 +169,8 @@ absl::StatusOr<ClusterConfig> parse_config(std::string_view text, const std::fil
   absl::Status status;
   TableReader reader(*table, base_directory, status, use);
   visit_cluster_keys(reader, config);
+  reader.read_tables("pools", Presence::kOptional,
+                     [&](TableReader& child) { visit_pool_keys(child, config.other_pools.emplace_back()); });
   read_tuning_tables(reader, config);
   reader.read_table("etcd", Presence::kRequired, [&](TableReader& child) {
     visit_etcd_keys(child, config.etcd);

@@ -7,23 +7,38 @@ namespace batchstore {
 
 inline constexpr uint32_t kConfigFormatVersion = 1;
 inline constexpr uint32_t kMaxServerCount = 65536;
+inline constexpr uint32_t kMaxPoolCount = 64;
 inline constexpr uint32_t kMaxGatewayCount = 1024;
 inline constexpr uint32_t kMaxReadBudget = 10'000'000;
 
-enum class Presence : uint8_t { kOptional, kRequired, kOmittedIfZero };
+enum class Presence : uint8_t { kOptional, kRequired, kOmittedIfZero, kOmittedIfDefaultPool };
 
 struct ValueRange {
   int64_t minimum = 0;
   int64_t maximum = 0;
 };
 
+void visit_layout_keys(auto& visitor, auto& pool) {
+  visitor.visit_value("code", pool.code, Presence::kRequired);
+  visitor.visit_number("read_budget", pool.read_budget, {0, kMaxReadBudget}, Presence::kRequired);
+  visitor.visit_number("layout_server_count", pool.layout_server_count, {1, kMaxServerCount},
+                       Presence::kRequired);
+}
+
+// An entry of [[pools]], which lists the pools after the first.
+void visit_pool_keys(auto& visitor, auto& pool) {
+  visitor.visit_value("name", pool.pool_name, Presence::kRequired);
+  visit_layout_keys(visitor, pool);
+}
+
 void visit_cluster_keys(auto& visitor, auto& config) {
   visitor.visit_value("cluster_id", config.cluster_id, Presence::kRequired);
-  visitor.visit_value("code", config.code, Presence::kRequired);
-  visitor.visit_number("read_budget", config.read_budget, {0, kMaxReadBudget}, Presence::kRequired);
-  visitor.visit_number("layout_server_count", config.layout_server_count, {1, kMaxServerCount},
-                       Presence::kRequired);
+  visitor.visit_value("pool_name", config.pool_name, Presence::kOmittedIfDefaultPool);
+  visit_layout_keys(visitor, config);
   visitor.visit_number("group_count", config.group_count, {1, kMaxGroupCount}, Presence::kRequired);
+  visitor.visit_number("initial_group_count", config.initial_group_count, {0, kMaxGroupCount},
+                       Presence::kOmittedIfZero);
+  visitor.visit_value("group_pools", config.group_pools, Presence::kOmittedIfZero);
   visitor.visit_number("address_revision", config.address_revision, {0, UINT32_MAX});
   visitor.visit_value("node_secret_file", config.node_secret_file, Presence::kRequired);
   visitor.visit_value("client_secret_file", config.client_secret_file, Presence::kRequired);

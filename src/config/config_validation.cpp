@@ -72,17 +72,37 @@ absl::Status validate_nodes(const ClusterConfig& config) {
   return absl::OkStatus();
 }
 
-absl::Status validate_groups(const ClusterConfig& config) {
-  if (config.servers.size() < config.layout_server_count) {
+absl::Status validate_pool(const ClusterConfig& config, PoolId id) {
+  const PoolConfig pool = config.get_pool(id);
+  if (!is_valid_name(pool.pool_name)) return make_invalid_argument("the name must be {}", kNameRule);
+  if (std::ranges::count(config.list_pools(), pool.pool_name, &PoolConfig::pool_name) != 1)
+    return make_invalid_argument("two pools have this name");
+  const auto server_count = std::ranges::count_if(
+      config.servers, [&](const NodeConfig& server) { return config.get_pool_id(server.group) == id; });
+  if (server_count < pool.layout_server_count) {
     return make_invalid_argument("layout_server_count is {}, but only {} servers are listed",
-                                 config.layout_server_count, config.servers.size());
+                                 pool.layout_server_count, server_count);
+  }
+  return make_pool_layout(config, id).status();
+}
+
+absl::Status validate_groups(const ClusterConfig& config) {
+  BATCHSTORE_RETURN_IF_ERROR(check_group_pools(config));
+  if (config.initial_group_count > config.group_count ||
+      (config.initial_group_count == 0 && config.count_pools() > 1)) {
+    return make_invalid_argument("initial_group_count is {}; it must be from 1 to group_count {}",
+                                 config.initial_group_count, config.group_count);
   }
   std::vector<uint32_t> coordinator_counts(config.group_count);
   for (const NodeConfig& coordinator : config.coordinators) ++coordinator_counts[coordinator.group];
   for (GroupId group = 0; group < config.group_count; ++group) {
     if (coordinator_counts[group] == 0) return make_invalid_argument("group {} has no coordinator", group);
   }
-  return make_cluster_layout(config).status();
+  for (PoolId pool = 0; pool < config.count_pools(); ++pool) {
+    BATCHSTORE_RETURN_IF_ERROR(add_error_context(fmt::format("pool '{}'", config.get_pool(pool).pool_name),
+                                                 validate_pool(config, pool)));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status validate_etcd(const EtcdConfig& etcd) {

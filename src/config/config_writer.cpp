@@ -22,7 +22,8 @@ class TableWriter {
     if (value) write_line(fmt::format("{} = true", key));
   }
 
-  void visit_value(std::string_view key, const std::string& value, Presence /*presence*/) {
+  void visit_value(std::string_view key, const std::string& value, Presence presence) {
+    if (presence == Presence::kOmittedIfDefaultPool && value == kDefaultPoolName) return;
     if (!value.empty()) write_toml_value(key, toml::value(value));
   }
 
@@ -32,7 +33,8 @@ class TableWriter {
     visit_value(key, (is_below_base ? relative : path).string(), presence);
   }
 
-  void visit_value(std::string_view key, const std::vector<std::string>& values, Presence presence) {
+  template <typename Element>
+  void visit_value(std::string_view key, const std::vector<Element>& values, Presence presence) {
     if (values.empty() && presence == Presence::kOmittedIfZero) return;
     toml::array array;
     array.insert(array.end(), values.begin(), values.end());
@@ -86,6 +88,10 @@ std::string format_cluster_config(const ClusterConfig& config, const std::filesy
   TableWriter writer(base_directory);
   writer.write_line(fmt::format("format_version = {}", kConfigFormatVersion));
   visit_cluster_keys(writer, config);
+  for (const PoolConfig& pool : config.other_pools) {
+    writer.write_line("\n[[pools]]");
+    visit_pool_keys(writer, pool);
+  }
   writer.write_overrides("timing", config.timing, visit_timing_keys<TableWriter, const Timing>);
   writer.write_overrides("limits", config.limits, visit_limit_keys<TableWriter, const Limits>);
   writer.write_line("\n[etcd]");

@@ -16,7 +16,7 @@ namespace {
 class CoordinatorProcess final : public Coordinator, private NetworkHandler {
  public:
   explicit CoordinatorProcess(CoordinatorEnvironment environment)
-      : config_(environment.config),
+      : config_(narrow_config(environment.config, environment.config.coordinators[environment.index].group)),
         environment_{config_,
                      std::move(environment.layout),
                      environment.index,

@@ -23,25 +23,32 @@ LendingService::LendingService(const CoordinatorEnvironment& environment, const 
       status_(status),
       own_group_(environment.config.coordinators[environment.index].group),
       round_duration_(environment.config.get_round_duration()),
-      max_period_rounds_(std::clamp(kMinRoundsPerReport * (environment.config.group_count - 1),
-                                    kMinPeriodRounds, Calendar::kMaxOffset / 2)),
+      groups_(environment.config.list_groups(environment.config.own_pool)),
+      own_index_(*find_group_index(own_group_)),
+      max_period_rounds_(std::clamp<uint32_t>(kMinRoundsPerReport * (groups_.size() - 1), kMinPeriodRounds,
+                                              Calendar::kMaxOffset / 2)),
       links_({environment.runtime, environment.network}, environment.config.coordinators,
              {[](uint32_t, Bytes) { return true; }, [](uint32_t) {}}),
       timer_(environment.runtime.create_timer([this] { exchange_reports(); })) {}
+
+std::optional<size_t> LendingService::find_group_index(GroupId group) const {
+  const auto entry = std::ranges::find(groups_, group);
+  return entry == groups_.end() ? std::nullopt : std::optional<size_t>(entry - groups_.begin());
+}
 
 uint32_t LendingService::schedule_exchange(Round round) {
   // A new load needs its first loans at once, so the period starts short and doubles.
   const auto period =
       static_cast<uint32_t>(std::clamp<uint64_t>(round - quiet_round_, kMinPeriodRounds, max_period_rounds_));
   // Each leader has its own phase, so that a borrower's loans do not all end in the same round.
-  const uint64_t phase = uint64_t{own_group_} * period / environment_.config.group_count;
+  const uint64_t phase = own_index_ * period / groups_.size();
   const auto interval = static_cast<uint32_t>(period / 2 + period - (round + period / 2 + phase) % period);
   timer_->set_deadline(static_cast<int64_t>(round + interval) * round_duration_);
   return interval;
 }
 
 void LendingService::start_exchanges() {
-  if (timer_->is_set() || environment_.config.group_count == 1) return;
+  if (timer_->is_set() || groups_.size() == 1) return;
   quiet_round_ = get_round();
   if (quiet_round_ - measurement_round_ >
       kMinPeriodRounds) {  // A pause, unlike that of workers in lock step.
@@ -69,9 +76,9 @@ bool LendingService::handle_report(const GroupLoad& report) {
   if (report.coordinator >= config.coordinators.size() || report.read_budget != config.read_budget)
     return true;
   const GroupId sender = config.coordinators[report.coordinator].group;
-  if (sender == own_group_ || sender >= config.group_count) return true;
-  peers_.resize(config.group_count);
-  Peer& peer = peers_[sender];
+  const std::optional<size_t> sender_index = find_group_index(sender);
+  if (sender == own_group_ || !sender_index) return true;
+  Peer& peer = peers_[*sender_index];
   const Duration now = environment_.runtime.get_time();
   if (report.term < peer.term && now < peer.expiry_time) return true;
   peer = {report.coordinator,
@@ -107,18 +114,18 @@ GroupDemand LendingService::measure_demand() {
 void LendingService::exchange_reports() {
   const ClusterConfig& config = environment_.config;
   const Duration now = environment_.runtime.get_time();
-  peers_.resize(config.group_count);
   std::vector<GroupDemand> demands;
   demands.reserve(peers_.size());
   for (const Peer& peer : peers_) demands.push_back(now < peer.expiry_time ? peer.load : GroupDemand{});
-  const GroupDemand own = demands[own_group_] = measure_demand();
+  const GroupDemand own = demands[own_index_] = measure_demand();
   if (!group_.is_leading(now) || std::ranges::none_of(demands, &GroupDemand::is_busy)) return;
   const Round round = get_round();
   const uint32_t interval = schedule_exchange(round);
 
-  const std::vector<double> loans = compute_loans(demands, own_group_);
-  for (GroupId group = 0; group < peers_.size(); ++group) {
-    Peer& peer = peers_[group];
+  const std::vector<double> loans = compute_loans(demands, own_index_);
+  for (size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+    const GroupId group = groups_[peer_index];
+    Peer& peer = peers_[peer_index];
     GroupLoad report{environment_.index,
                      config.read_budget,
                      group_.view.term,
@@ -127,7 +134,7 @@ void LendingService::exchange_reports() {
                      static_cast<float>(own.hot_demand),
                      static_cast<uint32_t>(own.capacity)};
     if (now < peer.expiry_time) {
-      report.loans = lend_rounds(group, round, interval, loans[group]);
+      report.loans = lend_rounds(peer_index, round, interval, loans[peer_index]);
       links_.send(peer.coordinator, report);
     } else if (group != own_group_ && now >= peer.search_time) {
       peer.search_time = now + config.timing.heartbeat_interval;
@@ -139,7 +146,7 @@ void LendingService::exchange_reports() {
 }
 
 // A borrower gets the same members each time, so that its copies there stay useful.
-std::vector<LentRounds> LendingService::lend_rounds(GroupId borrower, Round round, uint32_t interval,
+std::vector<LentRounds> LendingService::lend_rounds(size_t borrower_index, Round round, uint32_t interval,
                                                     double tokens_per_round) {
   const auto position_count = static_cast<uint32_t>(group_.view.members.size());
   auto remaining_count = static_cast<uint32_t>(tokens_per_round * interval);
@@ -148,7 +155,7 @@ std::vector<LentRounds> LendingService::lend_rounds(GroupId borrower, Round roun
   std::vector<LentRounds> loans;
   for (uint32_t index = 0; index < position_count && remaining_count > 0; ++index) {
     const auto position =
-        static_cast<Position>((size_t{borrower} * position_count / peers_.size() + index) % position_count);
+        static_cast<Position>((borrower_index * position_count / peers_.size() + index) % position_count);
     if (!group_.readable.contains(position)) continue;
     std::vector<uint16_t> offsets =
         scheduler_.lend_rounds(position, round, std::min(rounds_per_member, remaining_count), interval);

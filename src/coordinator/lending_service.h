@@ -1,4 +1,4 @@
-// Exchanges load reports with the other groups' leaders, and lends rounds to those that are busier.
+// Exchanges load reports with the leaders of its pool's other groups, and lends rounds to the busier ones.
 #pragma once
 
 #include "coordinator/coordinator.h"
@@ -30,12 +30,13 @@ class LendingService {
   };
 
   Round get_round() const { return static_cast<Round>(environment_.runtime.get_time() / round_duration_); }
+  std::optional<size_t> find_group_index(GroupId group) const;
   // Returns the rounds from `round` until the next exchange.
   uint32_t schedule_exchange(Round round);
   void start_exchanges();
   GroupDemand measure_demand();
   void exchange_reports();
-  std::vector<LentRounds> lend_rounds(GroupId borrower, Round round, uint32_t interval,
+  std::vector<LentRounds> lend_rounds(size_t borrower_index, Round round, uint32_t interval,
                                       double tokens_per_round);
 
   const CoordinatorEnvironment& environment_;
@@ -44,11 +45,13 @@ class LendingService {
   CoordinatorStatus& status_;
   const GroupId own_group_;
   const Duration round_duration_;
+  const std::vector<GroupId> groups_;  // Of the pool, so their rounds have the same duration.
+  const size_t own_index_;
   const uint32_t max_period_rounds_;
   LinkPool links_;
   std::unique_ptr<Timer> timer_;
-  std::vector<Peer> peers_;  // By group.
-  Round quiet_round_ = 0;    // The last in which no group was known to be busy.
+  std::vector<Peer> peers_ = std::vector<Peer>(groups_.size());  // Parallel to groups_.
+  Round quiet_round_ = 0;  // The last in which no group was known to be busy.
   Round measurement_round_ = 0;
   size_t request_count_ = 0;  // Since measurement_round_.
   size_t hot_request_count_ = 0;

@@ -78,7 +78,7 @@ void GroupRelay::send_requests(Duration tick) {
 }
 
 void GroupRelay::send_batch(Duration now, Duration tick) {
-  const Duration round_duration = context_.config.get_round_duration();
+  const Duration round_duration = context_.config.get_group_round_duration(group_);
   const size_t max_bytes = std::min(window_bytes_, unplanned_bytes_ + kMaxPlanBatchBytes);
   batch_.tick = tick;
   batch_.requests.clear();

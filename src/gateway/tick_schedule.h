@@ -12,8 +12,10 @@ namespace batchstore::gateway {
 // 8,000 messages per second from up to 32 of them. See journal/gateways.md.
 inline Duration choose_min_tick(const ClusterConfig& config) {
   const auto gateway_count = static_cast<int64_t>(std::clamp<size_t>(config.gateways.size(), 1, 32));
-  return std::clamp<Duration>(5 * config.get_round_duration(), gateway_count * std::chrono::microseconds(125),
-                              kMaxTick);
+  Duration shortest_round = config.get_round_duration();
+  for (const PoolConfig& pool : config.other_pools)
+    shortest_round = std::min(shortest_round, compute_round_duration(pool.read_budget));
+  return std::clamp<Duration>(5 * shortest_round, gateway_count * std::chrono::microseconds(125), kMaxTick);
 }
 
 // The tick is at least a quarter of the round trip to the leaders. That adds an eighth of a round trip to a

@@ -15,6 +15,7 @@ struct TopologyNode {
   GroupId group = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(TopologyNode);
+BATCHSTORE_DECLARE_PROTOBUF(PoolConfig);
 
 // Part of a coordinator's ClusterConfig. It starts each connection to a server, and precedes the reply to a
 // ViewRequest with another hash or group. So it arrives before any view or catalog that refers to it.
@@ -22,6 +23,7 @@ struct Topology {
   static constexpr MessageType kType = MessageType::kTopology;
   uint64_t hash = 0;  // Of the other fields but sender_group. Never 0.
   GroupId sender_group = 0;
+  // The first pool has no entry in `later_pools`, because views store the hash of this encoding.
   std::string code;
   uint32_t layout_server_count = 0;
   uint32_t group_count = 0;
@@ -34,12 +36,19 @@ struct Topology {
   uint32_t address_revision = 0;
   std::vector<TopologyNode> witnesses;
   uint64_t history_id = 0;
+  std::string pool_name;  // Of the first pool. Empty for kDefaultPoolName.
+  std::vector<PoolConfig> later_pools;
+  std::vector<PoolId> group_pools;
+
+  std::vector<PoolConfig> list_pools() const;
+  // Returns that of the pool of `sender_group`. Requires valid `group_pools`.
+  uint32_t get_read_budget() const;
 };
 BATCHSTORE_DECLARE_PROTOBUF(Topology);
 
 Topology make_topology(const ClusterConfig& config, GroupId sender_group);
 
-// Returns the hash of the topology without its read budget and address revision.
+// Returns the hash of the topology without its read budgets and address revision.
 uint64_t hash_addresses(ClusterConfig config);
 
 // Returns a hash of the servers' groups, in order.

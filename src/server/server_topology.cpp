@@ -6,6 +6,10 @@
 
 namespace batchstore {
 
+ServerTopology::ServerTopology(const ServerEnvironment& environment)
+    : tracker_(narrow_config(environment.config, environment.config.servers[environment.id].group),
+               environment.layout, nullptr) {}
+
 ServerEnvironment ServerTopology::rebind_environment(ServerEnvironment environment) const {
   auto& [config, layout, id, runtime, network, files, on_token, on_stopped] = environment;
   return {tracker_.get_config(), layout, id, runtime, network, files, std::move(on_token),
@@ -15,7 +19,7 @@ ServerEnvironment ServerTopology::rebind_environment(ServerEnvironment environme
 bool ServerTopology::handle_topology(ConnectionId connection, const Topology& topology) {
   const absl::Status status = tracker_.merge_nodes(topology);
   if (status.ok()) {
-    senders_[connection] = {topology.read_budget, topology.address_revision};
+    senders_[connection] = {topology.get_read_budget(), topology.address_revision};
   } else if (std::exchange(last_refusal_, status) != status) {
     spdlog::error("refusing a coordinator with another cluster file: {}", std::string(status.message()));
   }

@@ -11,8 +11,7 @@ namespace batchstore {
 
 class ServerTopology {
  public:
-  explicit ServerTopology(const ServerEnvironment& environment)
-      : tracker_(environment.config, environment.layout, nullptr) {}
+  explicit ServerTopology(const ServerEnvironment& environment);
 
   // Returns `environment` with the configuration that this object maintains.
   ServerEnvironment rebind_environment(ServerEnvironment environment) const;

@@ -15,6 +15,9 @@ Status make_missing_table_error() {
 }  // namespace
 
 std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& spec) {
+  // check_table refuses such a table, so its layout is never used.
+  if (spec.pool >= context_.layouts.size())
+    return std::make_shared<TableContext>(spec, context_.layouts.front());
   if (tables_.size() > kMaxTableCount) tables_.clear();
   const std::pair key(spec.id, spec.creation_id);
   if (has_seen_restart_ && !tables_.contains(key)) mark_missing_tables({spec.creation_id});
@@ -22,7 +25,7 @@ std::shared_ptr<const TableContext> TableRegistry::get_table(const TableSpec& sp
   // A primary reads with other UnwrittenRows than the table's, so that it sees version 0.
   if (!table || table->spec.generation != spec.generation || table->spec.options != spec.options ||
       table->spec.extents != spec.extents) {
-    table = std::make_shared<TableContext>(spec, context_.layout->get_parameters());
+    table = std::make_shared<TableContext>(spec, context_.layouts[spec.pool]);
   }
   return table;
 }
@@ -35,6 +38,7 @@ Status TableRegistry::check_table(const TableContext& table) {
   if (is_missing || !check_groups(table).ok()) {
     for (const auto& group : groups_) group->get_leader().refresh_view();
   }
+  if (table.spec.pool >= context_.layouts.size()) return check_groups(table);
   return is_missing ? make_missing_table_error() : Status{};
 }
 

@@ -18,9 +18,9 @@ constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
 ImportShape choose_shape(const ClientContext& context, const TableContext& table, uint32_t part_count) {
   const size_t server_count =
-      size_t{context.layout->get_parameters().position_count} * context.config.group_count;
+      size_t{table.layout->get_parameters().position_count} * context.config.group_count;
   const size_t record_bytes = get_record_bytes(table.row_bytes);
-  const size_t symbol_bytes = get_symbol_bytes(table.row_bytes, context.layout->get_parameters().slot_count);
+  const size_t symbol_bytes = get_symbol_bytes(table.row_bytes, table.layout->get_parameters().slot_count);
   const size_t window_bytes =
       std::min({kTotalWindowBytes / server_count, kMaxImportWindowBytes,
                 kMaxSharedImportWindowBytes / part_count / symbol_bytes * record_bytes});
@@ -52,7 +52,7 @@ GroupImport::GroupImport(ClientContext& context, const TableContext& table, cons
     : context_(context),
       table_(table),
       group_(group),
-      reader_(table, context.layout->get_parameters().slot_count, source, group,
+      reader_(table, table.layout->get_parameters().slot_count, source, group,
               choose_reader_thread_count(context, source)),
       symbols_(view.members.size()),
       progress_time_(context.runtime.get_time()) {
@@ -76,7 +76,7 @@ GroupImport::GroupImport(ClientContext& context, const TableContext& table, cons
 void GroupImport::select_stripes(ImportPart part) {
   const Placement& placement = table_.placement;
   const uint32_t bucket_stripes = placement.get_bucket_stripes();
-  pattern_stripe_counts_.resize(context_.layout->get_parameters().pattern_count);
+  pattern_stripe_counts_.resize(table_.layout->get_parameters().pattern_count);
   uint64_t stripe_count = 0;
   for (StripeId stripe = 0; stripe < placement.get_stripe_count(); stripe += bucket_stripes) {
     if (placement.get_group(stripe) != group_) continue;
@@ -97,7 +97,7 @@ void GroupImport::update_blocked_positions() {
 
 const StripeEncoder& GroupImport::get_encoder(Pattern pattern) {
   if (encoders_.size() == kMaxCachedEncoders) encoders_.clear();
-  return encoders_.try_emplace(pattern, *context_.layout, pattern).first->second;
+  return encoders_.try_emplace(pattern, *table_.layout, pattern).first->second;
 }
 
 Status GroupImport::send_stripes() {
@@ -140,9 +140,9 @@ size_t GroupImport::send_stripe(StripeId stripe, Bytes records) {
   for (const Position position : encoder.get_positions()) {
     symbols_[position] = streams_[position].append_symbol(stripe);
   }
-  for (Slot slot = 0; slot < context_.layout->get_parameters().slot_count; ++slot) {
+  for (Slot slot = 0; slot < table_.layout->get_parameters().slot_count; ++slot) {
     const Bytes record = records.subspan(slot * record_bytes, record_bytes);
-    std::memcpy(symbols_[context_.layout->get_plain_position(pattern, slot)], record.data(), record_bytes);
+    std::memcpy(symbols_[table_.layout->get_plain_position(pattern, slot)], record.data(), record_bytes);
     if (read_trailer(record).version == kImportedVersion) ++row_count_;
   }
   encoder.encode_stripe(symbols_, record_bytes);
@@ -161,7 +161,7 @@ void GroupImport::sync_servers() {
   for (Position position = 0; position < streams_.size(); ++position) {
     uint64_t symbol_count = 0;
     for (size_t pattern = 0; pattern < pattern_stripe_counts_.size(); ++pattern) {
-      if (context_.layout->get_symbol_slots(static_cast<Pattern>(pattern), position).empty()) continue;
+      if (table_.layout->get_symbol_slots(static_cast<Pattern>(pattern), position).empty()) continue;
       symbol_count += pattern_stripe_counts_[pattern];
     }
     streams_[position].send_last_request(symbol_count);
@@ -183,7 +183,7 @@ void GroupImport::leave_out_stalled_servers() {
   for (Position position = 0; position < streams_.size(); ++position) {
     if (streams_[position].is_awaiting_server()) stalled.insert(position);
   }
-  if (stalled.empty() || !context_.layout->is_durable_without(stalled | get_left_out_positions())) return;
+  if (stalled.empty() || !table_.layout->is_durable_without(stalled | get_left_out_positions())) return;
   for (const Position position : stalled) streams_[position].leave_out("has stalled");
 }
 
@@ -197,7 +197,7 @@ void GroupImport::apply_view(const GroupView& view) {
 
 Status GroupImport::check_durability() const {
   const PositionSet left_out = get_left_out_positions();
-  if (left_out.empty() || context_.layout->is_durable_without(left_out)) return {};
+  if (left_out.empty() || table_.layout->is_durable_without(left_out)) return {};
   const auto full_stream = std::ranges::find_if(streams_, &ImportStream::has_full_disk);
   const ImportStream& example = full_stream != streams_.end() ? *full_stream : streams_[*left_out.begin()];
   return {example.has_full_disk() ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,

@@ -184,7 +184,7 @@ Status ImportCall::compare_rows() {
 }
 
 void ImportCall::start_streams() {
-  const TableContext& table = table_.emplace(spec_, context_.layout->get_parameters());
+  const TableContext& table = table_.emplace(spec_, context_.layouts[spec_.pool]);
   for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
     imports_.emplace_back(context_, table, source_, part_, group, groups_[group]->get_leader().get_view(),
                           [this] {

@@ -18,7 +18,10 @@ ImportStream::ImportStream(ClientContext& context, const ImportShape& shape, Pos
       // A shorter first request staggers the streams. Otherwise the same stripe would fill all their buffers,
       // and encoding would alternate with bursts of sending.
       flush_threshold_(shape.request_stripes -
-                       shape.request_stripes * position / context.layout->get_parameters().position_count),
+                       shape.request_stripes * position /
+                           context.topology.get_group_layout(context.config.servers[server].group)
+                               .get_parameters()
+                               .position_count),
       probe_timer_(context.runtime.create_timer([this] { send_request(); })) {}
 
 void ImportStream::start() {

@@ -39,7 +39,7 @@ void ClusterFinder::widen_search() {
 }
 
 void ClusterFinder::probe_candidates() {
-  if (context_.layout) {
+  if (!context_.layouts.empty()) {
     candidates_.clear();
     return topologies_.clear();
   }
@@ -54,7 +54,7 @@ void ClusterFinder::probe_candidates() {
 }
 
 bool ClusterFinder::on_peer_frame(PeerLink& peer, Bytes frame) {
-  if (context_.layout || get_message_type(frame) == MessageType::kLeaderAnnouncement) return true;
+  if (!context_.layouts.empty() || get_message_type(frame) == MessageType::kLeaderAnnouncement) return true;
   CoordinatorLink& candidate = *candidates_[peer.get_index()];
   if (get_message_type(frame) == MessageType::kTopology) {
     return dispatch_message<Topology>(frame, [&](Topology& topology) {
@@ -101,7 +101,7 @@ std::unique_ptr<CoordinatorLink> ClusterFinder::take_leader_link(const NodeConfi
 void ClusterFinder::on_peer_failure(PeerLink& peer) {
   CoordinatorLink& candidate = *candidates_[peer.get_index()];
   candidate.probe_time.reset();
-  if (context_.layout) return;
+  if (!context_.layouts.empty()) return;
   abort_calls_if_denied(candidates_, context_.calls, /*ignores_unreachable=*/true);
   widen_search();
 }

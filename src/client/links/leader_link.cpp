@@ -25,7 +25,7 @@ LeaderLink::LeaderLink(ClientContext& context, GroupId group, Callback on_change
       gateway_view_request_{.topology_hash = context.topology.get_first_hash(), .group = group},
       check_timer_(context.runtime.create_timer([this] { run_check(); })) {
   on_topology_change();
-  const uint32_t position_count = context.layout->get_parameters().position_count;
+  const uint32_t position_count = context.topology.get_group_layout(group).get_parameters().position_count;
   for (ServerId server = 0; server < context.config.servers.size(); ++server) {
     if (context.config.servers[server].group != group || view_.members.size() == position_count) continue;
     view_.members.push_back({.server = server});

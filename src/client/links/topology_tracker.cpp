@@ -7,30 +7,25 @@
 namespace batchstore::client {
 namespace {
 
-absl::Status check_group_sizes(const std::vector<TopologyNode>& nodes, uint32_t group_count,
-                               uint32_t min_node_count) {
-  std::vector<uint32_t> counts(std::min(group_count, kMaxGroupCount));
-  for (const TopologyNode& node : nodes) {
-    if (node.group >= counts.size())
-      return make_invalid_argument("{} is in group {} of {}", node.name, node.group, group_count);
-    ++counts[node.group];
+// Returns the pools and groups that `topology` describes. Its nodes have only their groups.
+absl::StatusOr<ClusterConfig> read_groups(const Topology& topology) {
+  if (topology.group_count == 0 || topology.group_count > kMaxGroupCount)
+    return make_invalid_argument("it has {} groups", topology.group_count);
+  ClusterConfig config{.group_count = topology.group_count, .group_pools = topology.group_pools};
+  config.set_pools(topology.list_pools());
+  BATCHSTORE_RETURN_IF_ERROR(check_group_pools(config));
+  for (const auto* nodes : {&topology.servers, &topology.coordinators}) {
+    std::vector<bool> has_node(topology.group_count);
+    for (const TopologyNode& node : *nodes) {
+      if (node.group >= topology.group_count)
+        return make_invalid_argument("{} is in group {} of {}", node.name, node.group, topology.group_count);
+      has_node[node.group] = true;
+    }
+    if (std::count(has_node.begin(), has_node.end(), false) != 0)
+      return make_invalid_argument("one of {} groups has no server or coordinator", topology.group_count);
   }
-  if (!counts.empty() && counts.size() == group_count && std::ranges::min(counts) >= min_node_count)
-    return absl::OkStatus();
-  return make_invalid_argument("one of {} groups has fewer than {} servers or coordinators", group_count,
-                               min_node_count);
-}
-
-absl::Status check_same_cluster(const ClusterConfig& config, const Topology& topology) {
-  if (topology.code != config.code || topology.layout_server_count != config.layout_server_count) {
-    return make_failed_precondition("it runs code {} on {} servers, not {} on {}", topology.code,
-                                    topology.layout_server_count, config.code, config.layout_server_count);
-  }
-  const auto [known, received] =
-      std::ranges::mismatch(config.servers, topology.servers, {}, &NodeConfig::group, &TopologyNode::group);
-  if (known == config.servers.end() || received == topology.servers.end()) return absl::OkStatus();
-  return make_failed_precondition("it has {} in group {}, not {}", known->name, received->group,
-                                  known->group);
+  for (const TopologyNode& server : topology.servers) config.servers.push_back({.group = server.group});
+  return config;
 }
 
 void merge_node(const TopologyNode& node, size_t index, bool decides_address,
@@ -45,10 +40,14 @@ void merge_node(const TopologyNode& node, size_t index, bool decides_address,
 
 }  // namespace
 
-TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Layout> layout,
+TopologyTracker::TopologyTracker(ClusterConfig config, const std::shared_ptr<const Layout>& layout,
                                  Callback on_change)
-    : config_(std::move(config)), layout_(std::move(layout)), on_change_(std::move(on_change)) {
-  if (layout_) return;
+    : config_(std::move(config)), layout_(layout), on_change_(std::move(on_change)) {
+  if (layout) {
+    layouts_ = config_.count_pools() == 1 ? PoolLayouts{layout} : make_pool_layouts(config_).value();
+    return;
+  }
+  config_.other_pools.clear();
   config_.servers.clear();
   config_.gateways.clear();
   config_.group_count = 0;
@@ -56,7 +55,8 @@ TopologyTracker::TopologyTracker(ClusterConfig config, std::shared_ptr<const Lay
 
 absl::Status TopologyTracker::merge_topology(const Topology& topology) {
   BATCHSTORE_RETURN_IF_ERROR(merge_nodes(topology));
-  config_.read_budget = topology.read_budget;
+  // A coordinator that has missed `set-read-budget` learns only its own pool's budget from etcd.
+  config_.set_read_budget(config_.get_pool_id(topology.sender_group), topology.get_read_budget());
   config_.limits.queued_reads = std::max(topology.queued_reads, 1U);
   config_.limits.datagram_bytes = std::min(max_datagram_bytes_, topology.datagram_bytes);
   on_change_();
@@ -74,31 +74,53 @@ void TopologyTracker::merge_coordinator_addresses(const Topology& topology) {
   if (has_changed) on_change_();
 }
 
-absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
-  std::shared_ptr<const Layout> layout = layout_;
-  if (layout) {
-    BATCHSTORE_RETURN_IF_ERROR(check_same_cluster(config_, topology));
-  } else {
-    BATCHSTORE_ASSIGN_OR_RETURN(layout, make_layout(topology.code, topology.layout_server_count));
+absl::Status TopologyTracker::check_same_cluster(const ClusterConfig& received) const {
+  for (PoolId pool = 0; pool < std::min<size_t>(layouts_.size(), received.count_pools()); ++pool) {
+    const PoolConfig known = config_.get_pool(pool);
+    const PoolConfig other = received.get_pool(pool);
+    if (other.code == known.code && other.layout_server_count == known.layout_server_count) continue;
+    return make_failed_precondition("it runs code {} on {} servers, not {} on {}", other.code,
+                                    other.layout_server_count, known.code, known.layout_server_count);
   }
-  BATCHSTORE_RETURN_IF_ERROR(
-      check_group_sizes(topology.servers, topology.group_count, layout->get_parameters().position_count));
-  BATCHSTORE_RETURN_IF_ERROR(check_group_sizes(topology.coordinators, topology.group_count, 1));
+  for (GroupId group = 0; group < std::min(config_.group_count, received.group_count); ++group) {
+    if (received.get_pool_id(group) == config_.get_pool_id(group)) continue;
+    return make_failed_precondition("it has group {} in pool {}, not {}", group, received.get_pool_id(group),
+                                    config_.get_pool_id(group));
+  }
+  const auto [known, other] =
+      std::ranges::mismatch(config_.servers, received.servers, {}, &NodeConfig::group, &NodeConfig::group);
+  if (known == config_.servers.end() || other == received.servers.end()) return absl::OkStatus();
+  return make_failed_precondition("it has {} in group {}, not {}", known->name, other->group, known->group);
+}
+
+void TopologyTracker::merge_pools(const ClusterConfig& received) {
+  std::vector<PoolConfig> pools = config_.list_pools();
+  pools.resize(layouts_.size());
+  while (pools.size() < received.count_pools()) pools.push_back(received.get_pool(pools.size()));
+  config_.set_pools(std::move(pools));
+  if (received.group_count > config_.group_count) config_.group_pools = received.group_pools;
+  config_.group_count = std::max(config_.group_count, received.group_count);
+}
+
+absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig received, read_groups(topology));
+  BATCHSTORE_RETURN_IF_ERROR(check_same_cluster(received));
+  BATCHSTORE_ASSIGN_OR_RETURN(const PoolLayouts layouts, make_pool_layouts(received));
   // While a new file is being distributed, coordinators differ. The latest revision decides the addresses,
   // and within one revision each coordinator decides those of its own group.
   const auto decides_address = [&, revision = config_.address_revision](const TopologyNode& node) {
     return topology.address_revision > revision ||
            (topology.address_revision == revision && node.group == topology.sender_group);
   };
-  config_.address_revision = std::max(layout_ ? config_.address_revision : 0, topology.address_revision);
-  if (!layout_) {
+  config_.address_revision =
+      std::max(layouts_.empty() ? 0 : config_.address_revision, topology.address_revision);
+  if (layouts_.empty()) {
     config_.coordinators.clear();
     first_hash_ = topology.hash;
   }
-  layout_ = std::move(layout);
-  config_.code = topology.code;
-  config_.layout_server_count = topology.layout_server_count;
-  config_.group_count = std::max(config_.group_count, topology.group_count);
+  merge_pools(received);
+  while (layouts_.size() < layouts.size()) layouts_.push_back(layouts[layouts_.size()]);
+  layout_ = layouts_[config_.own_pool];
   for (size_t server = 0; server < topology.servers.size(); ++server) {
     merge_node(topology.servers[server], server, decides_address(topology.servers[server]), config_.servers);
   }

@@ -2,20 +2,24 @@
 // Topology messages.
 #pragma once
 
-#include "code/layout.h"
+#include "config/cluster_layout.h"
 #include "io/runtime.h"
 #include "protocol/topology.h"
 
 namespace batchstore::client {
 
-// Invariant: once the layout is known it stays, and nodes and groups are only appended.
+// Invariant: a pool keeps its layout and a group its pool, and nodes, groups and pools are only appended.
 class TopologyTracker {
  public:
   // With a null `layout`, only the coordinators' addresses in `config` are used until the first merge.
-  TopologyTracker(ClusterConfig config, std::shared_ptr<const Layout> layout, Callback on_change);
+  // Otherwise it is the layout of one of the pools, and `config` must be valid.
+  TopologyTracker(ClusterConfig config, const std::shared_ptr<const Layout>& layout, Callback on_change);
 
-  // Both references stay valid. A merge invalidates references to nodes.
+  // The reference stays valid. A merge invalidates references to nodes and pools.
   const ClusterConfig& get_config() const { return config_; }
+  // These stay valid too. Empty until the first merge, if the constructor had no layout.
+  const PoolLayouts& get_layouts() const { return layouts_; }
+  const Layout& get_group_layout(GroupId group) const { return *layouts_[config_.get_pool_id(group)]; }
   const std::shared_ptr<const Layout>& get_layout() const { return layout_; }
 
   // Returns the hash of the Topology from which the layout was learned, or 0. It applied to all groups.
@@ -31,8 +35,12 @@ class TopologyTracker {
   void set_read_budget(uint32_t read_budget) { config_.read_budget = read_budget; }
 
  private:
+  absl::Status check_same_cluster(const ClusterConfig& received) const;
+  void merge_pools(const ClusterConfig& received);
+
   ClusterConfig config_;
   std::shared_ptr<const Layout> layout_;
+  PoolLayouts layouts_;
   Callback on_change_;
   uint64_t first_hash_ = 0;
   uint32_t max_datagram_bytes_ = config_.limits.datagram_bytes;

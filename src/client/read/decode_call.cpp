@@ -16,7 +16,7 @@ Value load_value(const std::byte* source) {
 
 void DecodeCall::start() {
   const Placement& placement = get_table().placement;
-  const uint32_t position_count = get_context().layout->get_parameters().position_count;
+  const uint32_t position_count = get_table().layout->get_parameters().position_count;
   for (size_t index = 0; index < arguments_.stripes.size(); ++index) {
     const StripeId stripe = arguments_.stripes[index];
     if (stripe >= placement.get_stripe_count() || arguments_.position >= position_count) {
@@ -35,7 +35,7 @@ size_t DecodeCall::get_version_offset(Slot slot) const {
 }
 
 SlotSet DecodeCall::get_slots(const ReadAttempt& attempt, Position position) const {
-  return get_context().layout->get_symbol_slots(attempt.target->item.pattern, position);
+  return get_table().layout->get_symbol_slots(attempt.target->item.pattern, position);
 }
 
 Bytes DecodeCall::add_symbol(ReadAttempt& attempt, Position position, Bytes symbol) {

@@ -20,7 +20,7 @@ class DecodeCall final : public ReadCall {
       : ReadCall(
             context, groups,
             {.table = table,
-             .reply_bytes = get_symbol_bytes(table->row_bytes, context.layout->get_parameters().slot_count),
+             .reply_bytes = get_symbol_bytes(table->row_bytes, table->layout->get_parameters().slot_count),
              .with_versions = true,
              .is_background = true,
              .excluded_position = arguments.position},

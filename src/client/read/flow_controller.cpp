@@ -26,21 +26,22 @@ std::pair<Duration, CallId> get_deadline_key(const FlowController::Entry& call) 
 
 }  // namespace
 
-FlowController::FlowController(Runtime& runtime, const ClusterConfig& config,
-                               const std::shared_ptr<const Layout>& layout)
-    : runtime_(runtime), config_(config), layout_(layout), timer_(runtime.create_timer([this] {
+FlowController::FlowController(Runtime& runtime, const ClusterConfig& config)
+    : runtime_(runtime), config_(config), timer_(runtime.create_timer([this] {
         for (SizeClass& size_class : size_classes_) advance_class(size_class);
       })) {}
 
-size_t FlowController::get_max_rows(size_t reply_bytes) const {
-  const size_t server_count = std::max(layout_->get_parameters().position_count, 4U);
-  return std::min(kWindowBytesPerServer * server_count, kMaxWindowBytes) / std::max(reply_bytes, kMinRowCost);
+size_t FlowController::get_max_rows(const ReadOptions& options) {
+  const size_t server_count = std::max(options.table->layout->get_parameters().position_count, 4U);
+  return std::min(kWindowBytesPerServer * server_count, kMaxWindowBytes) /
+         std::max(options.reply_bytes, kMinRowCost);
 }
 
-size_t FlowController::get_plan_rows(size_t reply_bytes) const {
-  if (config_.read_budget == 0) return std::min(get_max_rows(reply_bytes) / 2, kMaxPlanItems);
+size_t FlowController::get_plan_rows(const ReadOptions& options) const {
+  if (config_.get_read_budget(options.table->spec.pool) == 0)
+    return std::min(get_max_rows(options) / 2, kMaxPlanItems);
   // A row takes at most one read from each server, so such a plan fits an empty queue.
-  const size_t server_count = layout_->get_parameters().position_count;
+  const size_t server_count = options.table->layout->get_parameters().position_count;
   return std::min<size_t>(std::clamp(2 * server_count, kMinBudgetedPlanRows, kMaxBudgetedPlanItems),
                           config_.limits.queued_reads);
 }
@@ -50,7 +51,7 @@ void FlowController::add_call(Entry& call) {
   const size_t size_index = std::min((doubling_count + 2) / 3, kSizeClassCount - 1);
   call.class_index = call.options.is_background ? kSizeClassCount : size_index;
   SizeClass& size_class = size_classes_[call.class_index];
-  const size_t plan_rows = get_plan_rows(call.options.reply_bytes);
+  const size_t plan_rows = get_plan_rows(call.options);
   while (size_class.flows.size() < call.parts.size())
     size_class.flows.emplace_back(2 * std::min(plan_rows, kMaxBudgetedPlanItems << (3 * size_index)));
   size_t plan_count = 1;
@@ -89,7 +90,7 @@ void FlowController::schedule_steps() {
 // A call that overtakes another may fill only half of a window, so it cannot starve one that needs more
 // groups.
 const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_overtaking) const {
-  const size_t max_rows = get_max_rows(call.options.reply_bytes);
+  const size_t max_rows = get_max_rows(call.options);
   for (const ReadPart& part : call.parts) {
     if (part.admitted_count == part.targets.size()) continue;
     const CongestionWindow& window = part.flow->get_window();
@@ -104,7 +105,7 @@ const ReadPart* FlowController::find_blocked_part(const Entry& call, bool is_ove
 }
 
 bool FlowController::advance_call(Entry& call, bool is_overtaking) {
-  const size_t plan_rows = get_plan_rows(call.options.reply_bytes);
+  const size_t plan_rows = get_plan_rows(call.options);
   while (find_blocked_part(call, is_overtaking) == nullptr) {
     call.has_started = true;
     bool has_more_steps = false;

@@ -28,8 +28,8 @@ class FlowController {
     Wait wait = Wait::kNone;  // kPlan while its next step needs a group that has no route.
   };
 
-  // `config` and `layout` are read at each use.
-  FlowController(Runtime& runtime, const ClusterConfig& config, const std::shared_ptr<const Layout>& layout);
+  // `config` is read at each use.
+  FlowController(Runtime& runtime, const ClusterConfig& config);
 
   // In the order of the groups.
   void add_group(GroupReader& reader) { readers_.push_back(&reader); }
@@ -41,7 +41,7 @@ class FlowController {
   void schedule_steps();
 
   // Returns the most rows of one plan request.
-  size_t get_plan_rows(size_t reply_bytes) const;
+  size_t get_plan_rows(const ReadOptions& options) const;
   // Returns a part that keeps `call` from its next step, or null.
   const ReadPart* find_blocked_part(const Entry& call, bool is_overtaking = false) const;
 
@@ -58,7 +58,7 @@ class FlowController {
   };
   static constexpr size_t kSizeClassCount = 4;
 
-  size_t get_max_rows(size_t reply_bytes) const;
+  static size_t get_max_rows(const ReadOptions& options);
   // Takes all the steps that the windows allow. Returns whether the call has none left.
   bool advance_call(Entry& call, bool is_overtaking);
   void advance_class(SizeClass& size_class);
@@ -67,7 +67,6 @@ class FlowController {
 
   Runtime& runtime_;
   const ClusterConfig& config_;
-  const std::shared_ptr<const Layout>& layout_;
   std::unique_ptr<Timer> timer_;
   std::vector<GroupReader*> readers_;
   std::array<SizeClass, kSizeClassCount + 1> size_classes_;  // The last has the background calls.

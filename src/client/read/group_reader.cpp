@@ -43,14 +43,15 @@ GroupReader::GroupReader(ClientContext& context, GroupId group, LeaderLink& lead
       leader_(leader),
       servers_(servers),
       sender_(sender),
-      suspects_(context.layout->get_parameters()),
+      suspects_(context.topology.get_group_layout(group).get_parameters()),
       cache_(context, group,
              [this](ReadPart& part, std::span<ReadTarget* const> targets) {
                queue_targets(part, targets);
                context_.flow_controller.schedule_steps();
              }),
       batches_(context.runtime, group, [this](ReadBatch& batch) { on_batch_timer(batch); }),
-      retrier_(context, leader.get_view(), sender, batches_, cache_, suspects_),
+      retrier_(context, context.topology.get_group_layout(group), leader.get_view(), sender, batches_, cache_,
+               suspects_),
       queue_timer_(context.runtime.create_timer([this] { request_queued_plans(); })) {
   context.flow_controller.add_group(*this);
 }
@@ -157,7 +158,7 @@ bool GroupReader::fill_exclusions(const ReadBatch& batch, Duration now, PlanRequ
 void GroupReader::request_plan(ReadBatch& batch) {
   const ReadOptions& options = batch.get_options();
   // The limit falls when the cluster gets a read budget.
-  size_t plan_rows = context_.flow_controller.get_plan_rows(options.reply_bytes);
+  size_t plan_rows = context_.flow_controller.get_plan_rows(options);
   if (budgeted_leader_id_ == leader_.get_view().leader_id)
     plan_rows = std::min(plan_rows, kMaxBudgetedPlanItems);
   std::vector<ReadTarget*> excess_targets;
@@ -178,7 +179,8 @@ void GroupReader::request_plan(ReadBatch& batch) {
   request.refusal_count = batch.get_retry_state().refusal_count;
   request.progress = batch.get_part().progress;
   batch.plan.is_continuation = request.progress.has_grants;
-  request.remaining_rounds = count_rounds(options.deadline - now, context_.config.get_round_duration());
+  request.remaining_rounds =
+      count_rounds(options.deadline - now, context_.config.get_group_round_duration(group_));
   request.items.clear();
   for (const ReadAttempt& attempt : batch.get_attempts()) {
     const Position position = request.items.emplace_back(attempt.target->item).position;
@@ -226,7 +228,8 @@ bool GroupReader::apply_plan(ReadBatch& batch, const PlanReply& plan) {
       if (!cache_.apply_changed_items(batch, plan)) return false;
       if (!plan.is_unconfirmed) cache_.deliver_cached_targets(batch);
       ++context_.statistics.busy_replies;
-      retrier_.repeat_refused_plan(batch, plan.retry_after_rounds * context_.config.get_round_duration());
+      retrier_.repeat_refused_plan(
+          batch, plan.retry_after_rounds * context_.config.get_group_round_duration(group_));
       if (part.progress.has_grants && !batch.plan.is_continuation) batch.set_timer(Duration{});
       break;
     case ReplyCode::kUnknownTable:
@@ -274,10 +277,10 @@ void GroupReader::start_reads(ReadBatch& batch, const PlanReply& plan) {
   }
   const Duration now = context_.runtime.get_time();
   const ReadOptions& options = batch.get_options();
-  const Duration round_duration = context_.config.get_round_duration();
+  const Duration round_duration = context_.config.get_group_round_duration(group_);
   batch.begin_reading(plan, leader_.get_view(), now, round_duration);
   const bool has_several_plans =
-      batch.get_part().targets.size() > context_.flow_controller.get_plan_rows(options.reply_bytes);
+      batch.get_part().targets.size() > context_.flow_controller.get_plan_rows(options);
   batch.plan.timing = batch.get_flow().record_plan(
       now, {.latency = now - batch.plan.request_time,
             .timeout = options.deadline - options.start_time,

@@ -33,7 +33,7 @@ void LookupCall::start() {
     if (repeats_.is_repeat(index)) continue;
     const auto id = static_cast<uint64_t>(ids[index]);
     const RowLocation row = table.placement.locate_row(id);
-    const Position position = context.layout->get_plain_position(row.pattern, row.slot);
+    const Position position = table.layout->get_plain_position(row.pattern, row.slot);
     add_target(row.group, {row.stripe, row.pattern, position, row.slot}, index, id);
   }
   if (located_count_ < ids.size()) return defer_start();

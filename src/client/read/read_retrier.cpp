@@ -148,7 +148,7 @@ bool ReadRetrier::is_general_delay(ReadBatch& batch, Duration due_time) const {
     due_servers.insert(read.source.server);
     if (batch.is_outstanding(read)) late_servers.insert(read.source.server);
   }
-  const size_t fault_limit = context_.layout->get_parameters().fault_limit;
+  const size_t fault_limit = layout_.get_parameters().fault_limit;
   if (late_servers.size() <= std::max({fault_limit, due_servers.size() / 2, size_t{1}})) return false;
   BATCHSTORE_PROBE("client.withheld_hedges");
   return true;
@@ -212,11 +212,11 @@ void ReadRetrier::hedge_attempt(ReadBatch& batch, uint32_t attempt_index, const 
 std::optional<PositionSet> ReadRetrier::choose_recovery_set(const PlanItem& item,
                                                             const PositionSet& avoided) {
   const SymbolRequest request{item.pattern, item.position};
-  context_.layout->list_recovery_sets(request, recovery_sets_);
+  layout_.list_recovery_sets(request, recovery_sets_);
   std::erase_if(recovery_sets_, [&](std::span<const Position> set) {
     return std::ranges::any_of(set, [&](Position position) { return avoided.contains(position); });
   });
-  if (recovery_sets_.empty()) return context_.layout->find_recovery_set(request, avoided);
+  if (recovery_sets_.empty()) return layout_.find_recovery_set(request, avoided);
   const size_t smallest_count = std::ranges::count(recovery_sets_, recovery_sets_[0].size(),
                                                    [](std::span<const Position> set) { return set.size(); });
   PositionSet set;

@@ -11,9 +11,10 @@ namespace batchstore::client {
 // It creates batches and closes attempts, but never releases a batch.
 class ReadRetrier {
  public:
-  ReadRetrier(ClientContext& context, const GroupView& view, ReadSender& sender, ReadBatchPool& batches,
-              GroupCache& cache, SuspectList& suspects)
+  ReadRetrier(ClientContext& context, const Layout& layout, const GroupView& view, ReadSender& sender,
+              ReadBatchPool& batches, GroupCache& cache, SuspectList& suspects)
       : context_(context),
+        layout_(layout),
         view_(view),
         sender_(sender),
         batches_(batches),
@@ -42,6 +43,7 @@ class ReadRetrier {
   std::optional<PositionSet> choose_recovery_set(const PlanItem& item, const PositionSet& avoided);
 
   ClientContext& context_;
+  const Layout& layout_;
   const GroupView& view_;
   ReadSender& sender_;
   ReadBatchPool& batches_;

@@ -152,8 +152,9 @@ std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) con
 }
 
 std::optional<ServerId> GroupWriter::find_primary_server(const Write& write) const {
-  const std::optional<Position> position = find_primary(*context_.layout, write.location.pattern,
-                                                        write.location.slot, primary_candidates_, lagging_);
+  const std::optional<Position> position =
+      find_primary(context_.topology.get_group_layout(write.location.group), write.location.pattern,
+                   write.location.slot, primary_candidates_, lagging_);
   if (!position) return std::nullopt;
   const Member& member = leader_.get_view().members[*position];
   if (member.state == MemberState::kUnreachable) return std::nullopt;

@@ -26,7 +26,7 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::open(
       FileDescriptor(::open(log->path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, kPublicFileMode));
   log->server_name_ = server.name;
   log->token_burst_ = config.limits.token_burst;
-  log->round_duration_ = config.get_round_duration();
+  log->round_duration_ = config.get_group_round_duration(server.group);
   if (!log->file_.is_open() || !write_fully(log->file_.get(), log->format_header())) {
     return absl::ErrnoToStatus(errno, "cannot write " + log->path_.string());
   }

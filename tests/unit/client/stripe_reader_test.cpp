@@ -38,7 +38,7 @@ class StripeReaderTest : public testing::TestWithParam<size_t> {
   const LayoutParameters layout_ = make_layout("simplex7", 0).value()->get_parameters();
   const TableContext table_{
       {.id = 5, .options = {kRowCount, 1, DataType::kInt64}, .shard_groups = assign_shards(5, kGroupCount)},
-      layout_};
+      make_layout("simplex7", 0).value()};
 };
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, StripeReaderTest, testing::Values(0, 3));
