@@ -1,4 +1,4 @@
-"""A cluster that an earlier release wrote, archived by tests/compatibility/make_fixture.py, opens whole."""
+"""A cluster that an earlier release wrote, archived by the scripts in tests/compatibility, opens whole."""
 
 import shutil
 import tarfile
@@ -7,16 +7,22 @@ import batchstore
 import numpy as np
 import pytest
 from support.local_cluster import REPOSITORY, Cluster
+from support.planned_cluster import plan_cluster
 from support.workload import assert_table_equals
 
 
-@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0"])
+def extract_cluster(archive_name, directory, secret_source):
+    """The archive has no secrets, so they come from the cluster `secret_source`."""
+    with tarfile.open(REPOSITORY / f"tests/compatibility/{archive_name}.tar.xz") as archive:
+        archive.extractall(directory)
+    shutil.copytree(secret_source.directory / "secrets", directory / "secrets")
+    return Cluster(directory)
+
+
+@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0", "0c3975b"])
 def old_cluster(request, shared_cluster, tmp_path):
-    """Is stopped. The archive has no secrets, so they come from another cluster."""
-    with tarfile.open(REPOSITORY / f"tests/compatibility/cluster-{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    shutil.copytree(shared_cluster.directory / "secrets", tmp_path / "secrets")
-    cluster = Cluster(tmp_path)
+    """Is stopped."""
+    cluster = extract_cluster(f"cluster-{request.param}", tmp_path, shared_cluster)
     yield cluster
     cluster.destroy()
 
@@ -70,7 +76,7 @@ def test_etcd_is_restored_from_data_of_the_old_release(old_cluster, uses_backup)
     assert_tables_equal(old_cluster, load_expected_tables(old_cluster))
 
 
-@pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0", "0c3975b"], indirect=True)
 def test_optimizer_states_backups_and_unfinished_operations_survive_the_upgrade(old_cluster):
     expected = np.load(old_cluster.directory / "expected.npz")
     old_cluster.run_command("up")
@@ -89,3 +95,20 @@ def test_optimizer_states_backups_and_unfinished_operations_survive_the_upgrade(
     np.testing.assert_array_equal(snapshot.get(range(200)), expected["initialized-saved"])
     client.open_table("created").restore_snapshot("created-saved")
     assert_rows_and_state_equal(client.open_table("created"), "created-saved")
+
+
+def test_an_unfinished_host_replacement_continues_after_the_upgrade(tmp_path):
+    hosts = [f"127.255.60.{number}" for number in range(1, 5)]
+    secret_source = plan_cluster(tmp_path, "".join(f"{hosts[index]} 1\n" for index in (0, 1, 3)))
+    cluster = extract_cluster("replacement-0c3975b", tmp_path / "old", secret_source)
+    try:
+        cluster.run_command("start-node", *(node["name"] for node in cluster.list_nodes()))
+        cluster.wait_until_healthy()
+        assert_tables_equal(cluster, load_expected_tables(cluster))
+        assert [node["symbols_repaired"] for node in cluster.list_nodes(role="server")] == [0] * 3
+        assert "unconfirmed_hosts" in cluster.cluster_file.read_text()
+        cluster.run_command("replace-host", *hosts[2:], "--ssh", "false")
+        assert "unconfirmed_hosts" not in cluster.cluster_file.read_text()
+        assert_tables_equal(cluster, load_expected_tables(cluster))
+    finally:
+        cluster.destroy()

@@ -1,3 +1,6 @@
+# For the linter. make_fixture.py compiles it itself.
+add_library(unreadable_blocks OBJECT EXCLUDE_FROM_ALL unreadable_blocks.cpp)
+
 # Stand-ins for later releases, for tests/cluster/test_rolling_upgrade.py. Each compiles patched copies of a few sources, and
 # shares all other objects with the batchstore executable.
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES "sanitize")

@@ -9,6 +9,9 @@ has its position. The servers of group 1 ended with SIGKILL.
 
 From release 0.4.0 on, it also has snapshots, optimizer states, a backup of a table, and an import,
 a snapshot, a restore and an export that have not finished.
+
+From commit 0c3975b on, it also has a grown table with an extension, deferred writes on server-3, a changed
+read budget, and an export of which one part has ended.
 """
 
 import json
@@ -28,6 +31,9 @@ import numpy as np
 from batchstore._command import EXECUTABLE, run_executable
 
 SHAPE = (200, 8)
+GROWN_ROW_COUNT = 3000
+EXTENSION_ENTRY_TYPE = 12
+DEFERRED_WRITE_ENTRY_TYPE = 13
 
 
 def run_command(directory: Path, command: str, *arguments: object) -> None:
@@ -41,6 +47,33 @@ def set_timing(cluster_file: Path, key: str, milliseconds: int) -> None:
 def list_servers(directory: Path, group: int) -> list[dict[str, Any]]:
     nodes = json.loads(run_executable("cluster", "status", "--dir", directory, "--json").stdout)["nodes"]
     return [node for node in nodes if node["role"] == "server" and node["group"] == group]
+
+
+def has_store_entry(directory: Path, pattern: str, entry_type: int) -> bool:
+    """An entry of type 11 with the generation 2^64 - 1 precedes those of types 12 and 13."""
+    signature = bytes([11, *[255] * 8, entry_type])
+    return any(signature in path.read_bytes() for path in (directory / "nodes").glob(pattern))
+
+
+def defer_writes(directory: Path, server_name: str) -> None:
+    """Applies to every later start of that server."""
+    library = directory / "unreadable_blocks.so"
+    source = Path(__file__).with_name("unreadable_blocks.cpp")
+    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
+    prefix = directory / "nodes" / server_name / "data/symbols-"
+    os.environ.update(LD_PRELOAD=str(library), UNREADABLE_PREFIX=str(prefix))
+    run_command(directory, "stop-node", server_name)
+    run_command(directory, "start-node", server_name)
+
+
+def create_grown_table(cluster_file: Path, random: np.random.Generator) -> np.ndarray:
+    """Returns the rows of the new table "grown"."""
+    with batchstore.connect(cluster_file) as client:
+        table = client.create_table("grown", *SHAPE)
+        table.resize(GROWN_ROW_COUNT)
+        ids = random.permutation(GROWN_ROW_COUNT)[:200]
+        table.put(ids, random.integers(1, 100, (len(ids), SHAPE[1])))
+        return table.get(range(GROWN_ROW_COUNT))
 
 
 def update_rows(
@@ -75,7 +108,10 @@ def create_snapshots(directory: Path, expected: dict[str, np.ndarray]) -> dict[s
 
 
 def start_unfinished_operations(directory: Path) -> list[subprocess.Popen[bytes]]:
-    """A second part is missing from the import and the export. A paused server blocks the other two."""
+    """The import and one export lack a part, and another export has a stopped one.
+
+    A paused server blocks the snapshot and the restore.
+    """
 
     def start_command(*arguments: Any) -> subprocess.Popen[bytes]:
         process = subprocess.Popen([EXECUTABLE, *arguments, "--cluster", directory / "cluster.toml"])
@@ -83,7 +119,15 @@ def start_unfinished_operations(directory: Path) -> list[subprocess.Popen[bytes]
         assert process.poll() is None
         return process
 
+    grown_export = ("export", "grown", directory / "grown.safetensors", "--written-only")
+    first_part = start_command(*grown_export, "--part=0/2")
+    first_part.send_signal(signal.SIGSTOP)
+    stopped_part = start_command(*grown_export, "--part=1/2")
+    stopped_part.send_signal(signal.SIGSTOP)
+    first_part.send_signal(signal.SIGCONT)
+    assert first_part.wait() == 0
     processes = [
+        stopped_part,
         start_command("export", "imported", directory / "part.safetensors", "--written-only", "--part=0/2"),
         start_command("import", "unfinished", directory / "rows.npy", "--part=0/2"),
     ]
@@ -121,6 +165,9 @@ def write_cluster(directory: Path) -> None:
         }
     update_rows(cluster_file, expected, random, 2)
     snapshot_rows = create_snapshots(directory, expected)
+    run_command(directory, "set-read-budget", 6000)
+    defer_writes(directory, "server-3")
+    expected["grown"] = create_grown_table(cluster_file, random)
     update_rows(cluster_file, expected, random, 1)
     run_command(directory, "replace", "server-0")
     time.sleep(3)  # The servers fold their deltas.
@@ -156,6 +203,8 @@ def main() -> None:
             write_cluster(directory)
         finally:
             run_command(directory, "down")
+        assert has_store_entry(directory, "server-*/data/checkpoint", EXTENSION_ENTRY_TYPE)
+        assert has_store_entry(directory, "server-3/data/checkpoint", DEFERRED_WRITE_ENTRY_TYPE)
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for entry in ("cluster.toml", "nodes", "metadata.backup", "backup.safetensors", "expected.npz"):
                 archive.add(directory / entry, entry)
