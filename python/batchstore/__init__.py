@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from batchstore.client import Client, Statistics, connect
+from batchstore.client import Client, LookupPhases, Statistics, connect
 from batchstore.errors import (
     AlreadyExistsError,
     ArgumentTypeError,
@@ -44,6 +44,7 @@ __all__ = [
     "LocalCluster",
     "LocalClusterError",
     "Lookup",
+    "LookupPhases",
     "NonFiniteError",
     "NotFoundError",
     "OptimizerStep",

@@ -48,6 +48,17 @@ def _convert_snapshots(snapshots: NamedSnapshots) -> list[tuple[_native.Table, s
 
 
 @dataclass(frozen=True)
+class LookupPhases:
+    """Seconds that lookups spent in each phase. docs/lookup-phases.md defines the phases."""
+
+    client_queue: float
+    plan: float
+    confirmation: float
+    read: float
+    decode: float
+
+
+@dataclass(frozen=True)
 class Statistics:
     """Totals of one client in one process."""
 
@@ -59,6 +70,8 @@ class Statistics:
     decode_failures: int
     write_retries: int
     datagram_reads: int
+    lookups: int
+    lookup_phases: LookupPhases
 
 
 class Client(Connection):
@@ -181,7 +194,8 @@ class Client(Connection):
         return Table(self, native_table)
 
     def get_statistics(self) -> Statistics:
-        return Statistics(*self._get_handles().client.get_statistics())
+        totals = self._get_handles().client.get_statistics()
+        return Statistics(*totals[:-1], LookupPhases(**totals[-1]))
 
     def get_many(self, lookups: Iterable[Lookup], *, timeout: float | None = None) -> list[Array]:
         """Looks up rows of several tables of this client in one call, and returns one result per lookup."""
@@ -254,13 +268,15 @@ def connect(
     timeout: float = 30.0,
     max_queued_writes: int = 4,
     cache_name: str = "default",
+    slow_lookup_threshold: float = 1.0,
 ) -> Client:
     """Reads cluster.toml and the client secret that it names. Connections are opened on demand.
 
     `cache_bytes` limits the coherent row cache; 0 turns it off. The clients of one user, host and cluster
     share it if their `cache_bytes` and `cache_name` are equal, unless the name is empty. With `deduplicate`,
     a repeated id is read once per lookup. `timeout` is in seconds, for calls that give none.
-    `max_queued_writes` limits the enqueue_writes calls in progress.
+    `max_queued_writes` limits the enqueue_writes calls in progress. A lookup that takes more than
+    `slow_lookup_threshold` seconds prints its phases to standard error, at most every 10 s; 0 turns that off.
     """
     client = Client(
         convert_path("cluster_file", cluster_file),
@@ -269,6 +285,7 @@ def connect(
         convert_nonnegative("timeout", timeout),
         convert_unsigned("max_queued_writes", max_queued_writes),
         check_text("cache_name", cache_name),
+        convert_nonnegative("slow_lookup_threshold", slow_lookup_threshold),
     )
     client._get_handles()
     return client

@@ -7,6 +7,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "client/api/catalog_access.h"
+#include "client/phases/phase_names.h"
 #include "final_flush.h"
 #include "operation.h"
 #include "tensor_file/table_transfer.h"
@@ -68,9 +69,13 @@ nb::tuple convert_info(const TableInfo& info) {
 // The fields of batchstore.Statistics, in order.
 nb::tuple get_statistics(const Client& client) {
   const ClientStatistics totals = client.get_statistics();
+  nb::dict phase_seconds;
+  for (const auto& [name, member] : client::kPhaseFields)
+    phase_seconds[nb::str(name.data(), name.size())] =
+        std::chrono::duration<double>(totals.lookup_phases.*member).count();
   return nb::make_tuple(totals.requested_rows, totals.cache_hits, totals.symbols_read, totals.busy_replies,
                         totals.hedged_reads, totals.decode_failures, totals.write_retries,
-                        totals.datagram_reads);
+                        totals.datagram_reads, totals.lookups, phase_seconds);
 }
 
 // Returns transfer(on_progress), and passes its progress to `python_callback` on the calling thread.
@@ -98,9 +103,10 @@ auto run_transfer(const nb::callable& python_callback, Transfer transfer) {
 
 // Keeps the GIL, so that no other thread can fork() during the libraries' one-time initialization.
 Client connect_client(const Path& cluster_file, size_t cache_bytes, bool deduplicate, double timeout_seconds,
-                      size_t max_queued_writes, const std::string& cache_name) {
-  return get_value(Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds),
-                                                  max_queued_writes, cache_name}));
+                      size_t max_queued_writes, const std::string& cache_name, double slow_lookup_seconds) {
+  return get_value(
+      Client::connect(cluster_file, {cache_bytes, deduplicate, convert_timeout(timeout_seconds),
+                                     max_queued_writes, cache_name, convert_timeout(slow_lookup_seconds)}));
 }
 
 Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,
@@ -238,7 +244,9 @@ void bind_classes(nb::module_& module) {
   nb::class_<OptimizerStep>(module, "OptimizerStep")
       .def(nb::init<OptimizerKind, double, double, double, double, double, uint64_t, bool>());
   nb::class_<Client>(module, "Client")
-      .def_static("connect", &connect_client)
+      // A client that an earlier release has pickled lacks the last argument.
+      .def_static("connect", &connect_client, required, required, required, required, required, required,
+                  nb::arg() = std::chrono::duration<double>(ClientOptions{}.slow_lookup_threshold).count())
       .def("create_table", &create_table)
       .def("open_table", &open_table)
       .def("list_tables", &list_tables)
