@@ -8,6 +8,7 @@
 #include "common/bit_set.h"
 #include "common/wire.h"
 #include "protocol/lineage.h"
+#include "protocol/log_stamp.h"
 #include "protocol/snapshot_cuts.h"
 
 namespace batchstore {
@@ -40,7 +41,8 @@ struct Member {
   Epoch reachable_epoch = 0;       // It has been neither unreachable nor out since this epoch began.
   CommitIndex required_index = 0;  // Its disk has had the bytes of all its commits up to here.
   bool is_lagging = false;         // It is the primary only of rows that have no other holder in sync.
-  Epoch rebuilt_epoch = 0;  // The last epoch that began to rebuild an empty or old disk of this server.
+  Epoch rebuilt_epoch = 0;      // The last epoch that began to rebuild an empty or old disk of this server.
+  LogStamp required_stamp = 0;  // The log of this server has durably reached it.
   std::string unknown_fields;
   bool operator==(const Member&) const = default;
 
@@ -63,10 +65,16 @@ inline CommitIndex get_required_index(const Member& member, CommitIndex stable_i
                   is_active_since(member, stable_index) ? stable_index : CommitIndex{});
 }
 
-// Returns whether a disk with `complete_index` has data, but lacks commits that `member` has made durable.
+// Returns whether a store with `complete_index` and `log_stamp` has data, but lacks some that `member` has
+// made durable.
+inline bool is_old_store(const Member& member, CommitIndex complete_index, LogStamp log_stamp) {
+  const bool lacks_commits =
+      complete_index < member.required_index && get_stamp_epoch(member.required_index) >= member.joined_epoch;
+  return complete_index != 0 && (lacks_commits || log_stamp < member.required_stamp);
+}
+
 inline bool is_old_copy(const Member& member, CommitIndex complete_index) {
-  return complete_index != 0 && complete_index < member.required_index &&
-         get_stamp_epoch(member.required_index) >= member.joined_epoch;
+  return is_old_store(member, complete_index, member.required_stamp);
 }
 
 struct GroupView {
@@ -88,7 +96,7 @@ struct GroupView {
   std::vector<SnapshotCut> snapshot_cuts;
   std::vector<RestoreCut> restore_cuts;  // Per table at most one that is final, and then one that is not.
   std::vector<Branch> branches;
-  uint64_t history_id = 0;  // Changes when a command takes the cluster back in time.
+  uint64_t history_id = 0;  // Increases when `cluster adopt-copy` takes the cluster back in time.
   std::string unknown_fields;
 
   Lineage get_lineage() const { return {epoch, branches}; }

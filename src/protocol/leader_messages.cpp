@@ -7,7 +7,8 @@ namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaderProbeReply, server, request_time, epoch, term, is_ready, leader_silence,
                            leader_stamp, has_leader_closed, disk_state, catalog_version, lineage,
-                           complete_index, keeps_dropped_snapshot, has_refused_catalog)
+                           complete_index, history_id, log_stamp, durable_stamp, keeps_dropped_snapshot,
+                           has_refused_catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_closed_rows,
                            checks_reverted_stores)
@@ -15,6 +16,6 @@ BATCHSTORE_DEFINE_PROTOBUF(Fence, cluster_id, view, catalog, new_sessions, has_c
 BATCHSTORE_DEFINE_PROTOBUF(CatalogNotice, epoch, catalog)
 
 BATCHSTORE_DEFINE_PROTOBUF(FenceReply, epoch, complete_index, caught_up_epoch, is_restarted, required_indexes,
-                           deltas, stable_index, remaining_lease, has_reverted_store)
+                           deltas, stable_index, remaining_lease, has_reverted_store, has_old_store)
 
 }  // namespace batchstore

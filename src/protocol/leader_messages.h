@@ -50,6 +50,9 @@ struct LeaderProbeReply {
   CatalogVersion catalog_version;  // Of the server's view.
   Lineage lineage;                 // Of that view. Empty except in the first reply per connection and branch.
   CommitIndex complete_index = 0;  // See FenceReply.
+  uint64_t history_id = 0;         // Of that view.
+  LogStamp log_stamp = 0;
+  LogStamp durable_stamp = 0;           // As in MemberProgress.
   bool keeps_dropped_snapshot = false;  // For an unfinished restore.
   bool has_refused_catalog = false;     // That of leader_stamp's term, which does not descend from its own.
 };
@@ -98,7 +101,8 @@ struct FenceReply {
   CommitIndex stable_index = 0;
   Duration remaining_lease{};  // Of the last lease that the server may have granted.
   bool has_reverted_store =
-      false;  // Like is_restarted, but known: a store that it no longer uses has deltas.
+      false;                   // Like is_restarted, but known: a store that it no longer uses has deltas.
+  bool has_old_store = false;  // The server has not adopted the view, and so is not fenced.
 };
 BATCHSTORE_DECLARE_PROTOBUF(FenceReply);
 
@@ -153,10 +157,11 @@ struct MemberProgress {
   bool is_full = false;           // Its retained deltas are at their limit.
   bool lacks_symbols = false;     // An import left it out, or it has a repair that is not durable yet.
   CommitIndex durable_index = 0;  // FenceReply::complete_index, as of the last sync.
+  LogStamp durable_stamp = 0;     // As of the last sync. 0 until its disk has passed the check.
   Epoch caught_up_epoch = 0;
   DiskState disk_state = DiskState::kNormal;
-  BATCHSTORE_FIELDS(is_serving, needs_new_epoch, is_full, lacks_symbols, durable_index, caught_up_epoch,
-                    disk_state)
+  BATCHSTORE_FIELDS(is_serving, needs_new_epoch, is_full, lacks_symbols, durable_index, durable_stamp,
+                    caught_up_epoch, disk_state)
 };
 
 // What the failure detectors need of a member.

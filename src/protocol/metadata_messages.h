@@ -68,7 +68,9 @@ struct MetadataReply {
   static constexpr MessageType kType = MessageType::kMetadataReply;
   GroupView view;
   Catalog catalog;
-  CommitIndex complete_index = 0;  // As in FenceReply. Release 0.5.0 sends 0.
+  CommitIndex complete_index = 0;  // This and `stable_index` are as in FenceReply.
+  CommitIndex stable_index = 0;
+  LogStamp log_stamp = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(MetadataReply);
 

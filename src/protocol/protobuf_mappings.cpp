@@ -9,7 +9,7 @@
 namespace batchstore {
 
 BATCHSTORE_DEFINE_PROTOBUF(Member, server, state, joined_epoch, reachable_epoch, required_index, is_lagging,
-                           rebuilt_epoch)
+                           rebuilt_epoch, required_stamp)
 
 BATCHSTORE_DEFINE_PROTOBUF(SnapshotCut, snapshot, table, epoch, is_final)
 
@@ -42,7 +42,7 @@ BATCHSTORE_DEFINE_PROTOBUF(CatalogProgress, served_generation, restore_age_milli
 BATCHSTORE_DEFINE_PROTOBUF(ViewReply, request_id, code, view, commit_index, catalog_progress, group,
                            backlogged)
 
-BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index)
+BATCHSTORE_DEFINE_PROTOBUF(MetadataReply, view, catalog, complete_index, stable_index, log_stamp)
 
 BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/bit_set.h"
+#include "protocol/log_stamp.h"
 #include "protocol/read_messages.h"
 
 namespace batchstore {
@@ -51,8 +52,9 @@ struct PrepareReply {
   Epoch reachable_epoch = 0;  // Member::reachable_epoch of the holder, in its view when it logged the units.
   bool is_durable = false;    // Otherwise the units must be sent again.
   bool answers_datagram = false;
+  LogStamp durable_stamp = 0;
   absl::InlinedVector<uint64_t, 1> sequences;
-  BATCHSTORE_FIELDS(reachable_epoch, is_durable, answers_datagram, sequences)
+  BATCHSTORE_FIELDS(reachable_epoch, is_durable, answers_datagram, durable_stamp, sequences)
 };
 
 struct CommitEntry {
@@ -72,12 +74,20 @@ struct CommitUnit {
   BATCHSTORE_FIELDS(sequence, prepare_epoch, is_roll_forward, synced_holders, entries)
 };
 
+struct HolderStamp {
+  LogStamp stamp = 0;
+  ServerId server = 0;
+  BATCHSTORE_FIELDS(stamp, server)
+};
+
 // From a primary to the leader. A unit that is not answered before the next Fence has not committed.
 struct CommitRequest {
   static constexpr MessageType kType = MessageType::kCommitRequest;
   Epoch epoch = 0;
   std::vector<CommitUnit> units;
-  BATCHSTORE_FIELDS(epoch, units)
+  // The holders' stamps that have risen since the last request of this epoch. They cover all synced units.
+  std::vector<HolderStamp> stamps;
+  BATCHSTORE_FIELDS(epoch, units, stamps)
 };
 
 struct CommittedUnit {

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/numbers.h>
 
-#include <optional>
 #include <set>
 
 #include "common/errors.h"
@@ -14,7 +13,8 @@ namespace {
 
 constexpr std::string_view kNumberPrefix = ".store";
 
-// Returns the number of the store that owns the file `full_name`, if any does.
+}  // namespace
+
 std::optional<uint32_t> parse_store_number(const std::string& full_name) {
   const std::string name = full_name.substr(0, full_name.find('.'));
   if (name != kCheckpointName && name != kNextCheckpointName && name != kIncompleteName &&
@@ -30,8 +30,6 @@ std::optional<uint32_t> parse_store_number(const std::string& full_name) {
                         suffix == fmt::format("{}{}", kNumberPrefix, number);
   return is_valid ? std::optional(number) : std::nullopt;
 }
-
-}  // namespace
 
 absl::StatusOr<std::vector<uint32_t>> StoreDirectory::list_store_numbers(FileSystem& files) {
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<std::string> full_names, files.list_files());

@@ -2,9 +2,14 @@
 // built, so each store has a number, which is a suffix of its file names unless it is 0.
 #pragma once
 
+#include <optional>
+
 #include "storage/space_reserve.h"
 
 namespace batchstore::storage {
+
+// Returns the number of the store that owns the file `full_name`, if any does.
+std::optional<uint32_t> parse_store_number(const std::string& full_name);
 
 // Thread-safe. Every call blocks. Names are those of file_names.h. Calls that need space may use the reserve.
 class StoreDirectory {

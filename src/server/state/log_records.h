@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/table_directory.h"
+#include "protocol/log_stamp.h"
 #include "server/state/delta_chain.h"
 #include "server/write/write_history.h"
 
@@ -26,6 +27,7 @@ enum class RecordType : uint8_t {
   kProgress,
   kDelta,
   kRestores,
+  kLogStamp,
 };
 
 // The first record of every log and checkpoint.
@@ -136,6 +138,13 @@ struct HistoryRecord {
   CommitIndex truncated_index = 0;
   std::vector<WriteHistory::Entry> entries;
   BATCHSTORE_FIELDS(truncated_index, entries)
+};
+
+// In checkpoints only.
+struct LogStampRecord {
+  static constexpr RecordType kType = RecordType::kLogStamp;
+  LogStamp stamp = 0;
+  BATCHSTORE_FIELDS(stamp)
 };
 
 template <typename Record>

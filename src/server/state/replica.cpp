@@ -232,7 +232,8 @@ bool Replica::has_space_for_copies() const {
 
 void Replica::sync(Callback on_durable) {
   progress_timer_->cancel();
-  syncs_.push_back({environment_.runtime.get_time(), state_->get_complete_index(), std::move(on_durable)});
+  syncs_.push_back({environment_.runtime.get_time(), state_->get_complete_index(), state_->get_log_stamp(),
+                    std::move(on_durable)});
   store_->sync([this] {
     Sync finished = std::move(syncs_.front());
     syncs_.pop_front();
@@ -240,6 +241,7 @@ void Replica::sync(Callback on_durable) {
     sync_latency_ += (last_sync_end_time_ - finished.start_time - sync_latency_) / 8;
     max_sync_duration_ = std::max(max_sync_duration_, last_sync_end_time_ - finished.start_time);
     durable_index_ = finished.complete_index;
+    durable_stamp_ = finished.log_stamp;
     finished.on_durable();
   });
 }

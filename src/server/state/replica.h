@@ -64,6 +64,7 @@ class Replica : private StoreObserver {
 
   void sync(Callback on_durable);
   CommitIndex get_durable_index() const { return durable_index_; }
+  LogStamp get_durable_stamp() const { return durable_stamp_; }
   // Returns the age of the oldest unfinished sync, or by how much another disk operation is overdue.
   Duration get_sync_delay() const;
   // Returns the moving average of the syncs' durations, or 0 if none has ended for `delta_retention`.
@@ -75,6 +76,7 @@ class Replica : private StoreObserver {
   struct Sync {
     Duration start_time{};
     CommitIndex complete_index = 0;
+    LogStamp log_stamp = 0;
     Callback on_durable;
   };
 
@@ -103,6 +105,7 @@ class Replica : private StoreObserver {
   mutable Duration max_sync_duration_{};
   Duration last_sync_end_time_{};
   CommitIndex durable_index_ = 0;
+  LogStamp durable_stamp_ = 0;
   absl::btree_set<TableId> unsynced_tables_;  // Their completion is logged, but a power loss would undo it.
   absl::btree_multiset<TableId> unsynced_restore_sources_;  // Likewise, for the end of a restore from them.
   Epoch compared_epoch_ = 0;  // The joined epoch that compared_end_stripes_ belongs to.

@@ -61,6 +61,7 @@ bool ReplicaState::is_primary(const RowKey& row) const {
 
 void ReplicaState::apply_record(const ViewRecord& record) {
   const GroupView previous = std::exchange(view_, record.view);
+  log_stamp_ = std::max<LogStamp>(log_stamp_, make_stamp(view_.epoch, 0));
   // The leader that wrote the view may not have heard of this server's stable index.
   for (size_t other = 0; other < previous.members.size(); ++other) {
     CommitIndex& required_index = view_.members[other].required_index;
@@ -107,6 +108,7 @@ void ReplicaState::apply_restores(const GroupView& previous, bool has_rejoined) 
 }
 
 void ReplicaState::apply_record(const PrepareRecord& record) {
+  if (static_cast<uint32_t>(log_stamp_) != UINT32_MAX) ++log_stamp_;
   size_t byte_count = 0;
   for (const PrepareRecord::Entry& entry : record.deltas) byte_count += entry.bytes.size();
   SharedBytes::Allocation allocation(byte_count);
@@ -173,7 +175,7 @@ bool ReplicaState::replay_record(Bytes record) {
   if (!identity_) return replay_any<IdentityRecord, version1::IdentityRecord>(*this, record);
   if (identity_->format_version != kRecordFormatVersion || identity_->server != environment_.id) return false;
   return replay_any<PrepareRecord, ProgressRecord, AbsorbRecord, DeltaRecord, ViewRecord, TableCompleteRecord,
-                    CaughtUpRecord, RestoresRecord, HistoryRecord, version1::ViewRecord,
+                    CaughtUpRecord, RestoresRecord, HistoryRecord, LogStampRecord, version1::ViewRecord,
                     version1::PrepareRecord, version1::ProgressRecord, version1::DeltaRecord>(*this, record);
 }
 
@@ -183,6 +185,7 @@ void ReplicaState::emit_small_records(RecordSink emit_record) const {
   emit_record(encode_record(ViewRecord{view_, tables_.get_catalog()}));
   emit_record(encode_record(ProgressRecord{.applied_index = applied_index_, .stable_index = stable_index_}));
   emit_record(encode_record(RestoresRecord{unfinished_restores_}));
+  emit_record(encode_record(LogStampRecord{log_stamp_}));
   emit_record(encode_record(CaughtUpRecord{caught_up_epoch_}));
   for (const TableId table : complete_tables_) emit_record(encode_record(TableCompleteRecord{table}));
 }

@@ -28,6 +28,7 @@ class ReplicaState {
   void apply_record(const RestoresRecord& record) { unfinished_restores_ = record.unfinished; }
   void apply_record(const DeltaRecord& record);
   void apply_record(const HistoryRecord& record);
+  void apply_record(const LogStampRecord& record) { log_stamp_ = record.stamp; }
 
   // Returns false if `record` is not a record of this format version.
   bool replay_record(Bytes record);
@@ -53,6 +54,7 @@ class ReplicaState {
   // Returns the applied index, or else the index before the first commit whose bytes are missing.
   CommitIndex get_complete_index() const;
   CommitIndex get_stable_index() const { return stable_index_; }
+  LogStamp get_log_stamp() const { return log_stamp_; }
   Epoch get_caught_up_epoch() const { return caught_up_epoch_; }
 
   // False for an imported table that this server has not received or rebuilt in full. A group that was added
@@ -103,6 +105,7 @@ class ReplicaState {
   Epoch stability_epoch_ = 0;
   CommitIndex applied_index_ = 0;
   CommitIndex stable_index_ = 0;
+  LogStamp log_stamp_ = 0;
   Epoch caught_up_epoch_ = 0;
 };
 

@@ -91,6 +91,7 @@ bool DeltaReceiver::handle_prepare(const Prepare& prepare, ReplyCallback on_repl
   replica_.sync([this] {
     UnsyncedReply synced = std::move(unsynced_replies_.front());
     unsynced_replies_.pop_front();
+    synced.reply.durable_stamp = replica_.get_durable_stamp();
     synced.on_reply(synced.reply);
   });
   return true;
