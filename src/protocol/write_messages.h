@@ -53,7 +53,7 @@ struct WriteRequest {
   BATCHSTORE_FIELDS(operation, remaining_time, is_single_row_call, writes)
 };
 
-// A WriteRequest for another server to pass on to the primary. Release 0.5.0 takes it for a plain one.
+// A WriteRequest for another server to pass on to the primary.
 struct RelayedWriteRequest {
   static constexpr MessageType kType = MessageType::kWriteRequest;
   WriteRequest request;
