@@ -93,6 +93,7 @@ struct TableInfo {
   std::string name;
   TableOptions options;
   bool is_snapshot = false;
+  std::string pool = "default";  // The pool whose servers store the rows.
 };
 
 // Each row is linearizable; a call on several rows is not atomic. Row buffers hold ids.size() rows, in the
@@ -232,15 +233,18 @@ class Client {
   static Result<Client> connect(const std::filesystem::path& cluster_file, const ClientOptions& options = {});
 
   // Takes constant time and no disk space. A name is 1 to 255 bytes of UTF-8.
-  Result<Table> create_table(const std::string& name, const TableOptions& options) const;
+  // An empty `pool` stands for the pool "default", or the cluster's first pool if there is none of that name.
+  Result<Table> create_table(const std::string& name, const TableOptions& options,
+                             const std::string& pool = {}) const;
   // Creates a table with every row written. The table appears only when it is complete and durable.
   // To share the work, make this call at the same time with each part.index below part.count, and with equal
   // options and rows. Each call reads its share of the rows, and returns when the whole import has ended.
   Result<Table> import_table(const std::string& name, const TableOptions& options, const RowSource& source,
-                             ImportPart part = {}, IfExists if_exists = IfExists::kFail) const;
+                             ImportPart part = {}, IfExists if_exists = IfExists::kFail,
+                             const std::string& pool = {}) const;
   Result<Table> open_table(const std::string& name, const OpenOptions& options = {}) const;
   Result<std::vector<TableInfo>> list_tables() const;
-  // Like create_table, returns when every group has applied the change, or kOutcomeUnknown at the timeout.
+  // Like create_table, returns when the pool has applied the change, or kOutcomeUnknown at the timeout.
   Status drop_table(const std::string& name) const;
   Status rename_table(const std::string& name, const std::string& new_name,
                       IfExists if_exists = IfExists::kFail) const;

@@ -62,7 +62,7 @@ Status prepare_table(const BenchOptions& options, const Verifier& verifier,
   if (!client.ok()) return client.get_status();
   const Result<Table> table = open_or_load_table(*client, options, on_progress);
   if (!table.ok()) return table.get_status();
-  const auto& [name, table_options, is_snapshot] = table->get_info();
+  const auto& [name, table_options, is_snapshot, pool] = table->get_info();
   if (table_options.initial_seed != kTableMarker || table_options.row_count != options.row_count ||
       get_row_bytes(table_options) != options.row_bytes) {
     return {ErrorCode::kAlreadyExists, fmt::format("table {} exists, but bench did not create it", name)};

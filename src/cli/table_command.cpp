@@ -16,6 +16,7 @@ struct TableArguments {
   ConnectionArguments connection;
   std::string name;
   std::string new_name;
+  std::string pool;
   std::vector<std::pair<std::string, std::string>> snapshot_names;  // Each with its table's name first.
   bool replaces_existing = false;
   TableOptions options;
@@ -32,7 +33,8 @@ nlohmann::ordered_json describe_table(const TableInfo& table) {
       {"dim", options.dimension},
       {"dtype", get_data_type_name(options.data_type)},
       {"row_bytes", get_row_bytes(options)},
-      {"unwritten_rows", kUnwrittenRowsNames.at(static_cast<size_t>(options.unwritten_rows))}};
+      {"unwritten_rows", kUnwrittenRowsNames.at(static_cast<size_t>(options.unwritten_rows))},
+      {"pool", table.pool}};
   if (options.unwritten_rows == UnwrittenRows::kRandom) {
     description["initial_seed"] = options.initial_seed;
     description["initial_scale"] = options.initial_scale;
@@ -49,10 +51,10 @@ void run_list(TableArguments& arguments) {
     fmt::print("{}\n", nlohmann::ordered_json{{"tables", descriptions}}.dump());
     return;
   }
-  constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {}\n";
-  fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", "NAME");
-  for (const auto& [name, options, is_snapshot] : tables) {
-    fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type),
+  constexpr std::string_view kLineFormat = "{:>12} {:>6}  {:<9} {:<10} {}\n";
+  fmt::print(kLineFormat, "ROWS", "DIM", "DTYPE", "POOL", "NAME");
+  for (const auto& [name, options, is_snapshot, pool] : tables) {
+    fmt::print(kLineFormat, options.row_count, options.dimension, get_data_type_name(options.data_type), pool,
                is_snapshot ? name + "  (snapshot)" : name);
   }
 }
@@ -72,7 +74,8 @@ void run_create(TableArguments& arguments) {
   arguments.options.data_type = *data_type;
   arguments.options.unwritten_rows = static_cast<UnwrittenRows>(
       std::ranges::find(kUnwrittenRowsNames, arguments.unwritten_rows) - kUnwrittenRowsNames.begin());
-  get_value_or_exit(connect_or_exit(arguments.connection).create_table(arguments.name, arguments.options));
+  get_value_or_exit(
+      connect_or_exit(arguments.connection).create_table(arguments.name, arguments.options, arguments.pool));
   fmt::print("Created {}\n", arguments.name);
 }
 

@@ -23,8 +23,6 @@ struct ClientContext {
   Network& network;
   ClientOptions options;
   const ClusterConfig& config = topology.get_config();
-  const std::shared_ptr<const Layout>& layout =
-      topology.get_layout();                            // Null while the client has no groups.
   const PoolLayouts& layouts = topology.get_layouts();  // Empty while the client has no groups.
   ClusterFinder* finder = nullptr;                      // Set if the client started without a layout.
   GatewayLink* gateways = nullptr;                      // Null in a node, which asks the leaders.

@@ -22,7 +22,7 @@ struct ClientCore::State {
     if (!cache_memory.empty())
       context.cache = std::make_unique<cache::HostCache>(cache_memory, runtime.generate_random());
     if (network.get_role() != Role::kNode) context.gateways = &gateways.emplace(context);
-    if (!context.layout) context.finder = &finder.emplace(context);
+    if (context.layouts.empty()) context.finder = &finder.emplace(context);
     on_topology_change();
   }
 
@@ -149,10 +149,13 @@ CallId ClientCore::update_catalog(CatalogCommand command, Duration deadline,
 
 CallId ClientCore::import_table(const std::string& name, const TableOptions& options, RowSource source,
                                 ImportPart part, absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
-                                IfExists if_exists) {
+                                IfExists if_exists, const std::string& pool_name) {
   return state_->start_call<client::ImportCall>(
       Role::kAdministrator, client::CallRegistry::kNoDeadline,
-      TableSpec{.name = name, .options = options, .replaces_existing = if_exists == IfExists::kReplace},
+      TableSpec{.name = name,
+                .options = options,
+                .replaces_existing = if_exists == IfExists::kReplace,
+                .pool_name = pool_name},
       std::move(source), part, std::move(on_complete));
 }
 

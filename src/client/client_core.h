@@ -89,7 +89,7 @@ class ClientCore final : public PeerReader {
   // Creates, fills and publishes a table. Fails if no server makes progress for ClientOptions::timeout.
   CallId import_table(const std::string& name, const TableOptions& options, RowSource source, ImportPart part,
                       absl::AnyInvocable<void(Result<TableSpec>)> on_complete,
-                      IfExists if_exists = IfExists::kFail);
+                      IfExists if_exists = IfExists::kFail, const std::string& pool_name = {});
 
   // Costs no tokens. `result` must stay valid until `on_complete` runs.
   CallId list_written_rows(const TableSpec& table, const RowListArguments& arguments, RowList& result,

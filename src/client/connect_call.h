@@ -1,6 +1,9 @@
 // Opens the connections to a gateway or every group's leader, and to all servers, ahead of their first use.
-// It does not wait for the servers, so that a dead or slow one delays no start.
+// It does not wait for the servers, so that a dead or slow one delays no start, and only briefly for further
+// pools once one pool answers.
 #pragma once
+
+#include <set>
 
 #include "client/group_client.h"
 #include "client/links/cluster_finder.h"
@@ -15,16 +18,28 @@ class ConnectCall final : public Call {
 
   void on_group_change() override {
     if (groups_.empty()) return context_.finder->start_search();
-    bool has_all_routes = true;
-    for (const auto& group : groups_) has_all_routes &= group->get_leader().require_plan_route();
-    if (!has_all_routes) return;
-    for (ServerId server = 0; servers_.contains(server); ++server) servers_.get_server_link(server).open();
-    finish({});
+    std::set<PoolId> waiting_pools;
+    for (GroupId group = 0; group < groups_.size(); ++group) {
+      if (!groups_[group]->get_leader().require_plan_route())
+        waiting_pools.insert(context_.config.get_pool_id(group));
+    }
+    if (waiting_pools.empty()) return open_servers();
+    if (waiting_pools.size() == context_.config.count_pools() || timer_) return;
+    timer_ = context_.runtime.create_timer([this] { open_servers(); });
+    timer_->set_deadline(context_.runtime.get_time() + kPoolTimeout);
   }
 
  private:
+  static constexpr Duration kPoolTimeout = std::chrono::milliseconds(500);
+
+  void open_servers() {
+    for (ServerId server = 0; servers_.contains(server); ++server) servers_.get_server_link(server).open();
+    finish({});
+  }
   void start() override { on_group_change(); }
-  void stop() override {}
+  void stop() override {
+    if (timer_) timer_->cancel();
+  }
   Status describe_timeout() const override {
     if (groups_.empty()) return {ErrorCode::kTimeout, context_.finder->describe_search().message};
     return {ErrorCode::kTimeout, "a leader has not answered"};
@@ -33,6 +48,7 @@ class ConnectCall final : public Call {
   ClientContext& context_;
   const GroupClients& groups_;
   ServerPool& servers_;
+  std::unique_ptr<Timer> timer_;
 };
 
 }  // namespace batchstore::client

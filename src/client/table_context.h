@@ -17,7 +17,8 @@ struct TableContext {
   std::shared_ptr<const Layout> layout;
   Placement placement;
   size_t row_bytes;
-  uint32_t group_count = spec.get_group_count();
+  uint32_t group_count = spec.get_group_count();  // Exceeds the id of each of `groups`.
+  std::vector<GroupId> groups = spec.list_groups();
 };
 
 }  // namespace batchstore::client

@@ -66,7 +66,7 @@ void CatalogService::refresh_catalog(absl::AnyInvocable<void(const absl::Status&
 }
 
 void CatalogService::handle_request(const CatalogRequest& request, ReplyCallback on_reply) {
-  // Only the active groups have applied every acknowledged change.
+  // Only the active groups have applied every acknowledged change of their pool's tables.
   const bool may_use_cache =
       is_any_of<ListTables>(request.command) &&
       environment_.config.coordinators[environment_.index].group < count_active_groups();
@@ -174,7 +174,7 @@ void CatalogService::restore_stored_catalog(const StoredCatalog& stored) {
 void CatalogService::apply_operation(StoredCatalog stored) {
   Catalog edited = catalog_;
   const CatalogReply reply =
-      apply_catalog_request(edited, operations_.front().request, count_active_groups());
+      apply_catalog_request(edited, operations_.front().request, environment_.config, count_active_groups());
   if (edited.generation == catalog_.generation) return finish_operations(reply);
   write_stored_catalog(environment_.metadata, std::move(stored), edited,
                        [this, edited, reply](const absl::StatusOr<int64_t>& revision) mutable {

@@ -60,7 +60,7 @@ class CoordinatorProcess final : public Coordinator, private NetworkHandler {
 
   void start_leading(const ViewProposal& view, int64_t revision) {
     leader_ = std::make_unique<Leader>(context_, view, revision, *cleanup_timer_);
-    if (context_.get_group() == kOperationGroup) operations_.emplace(context_, *leader_);
+    if (is_operation_group(config_, context_.get_group())) operations_.emplace(context_, *leader_);
     announcer_.announce_term(view.view.term);
   }
 

@@ -65,6 +65,7 @@ std::vector<CatalogCommand> LeaseRegistry::advance_time(const Catalog& catalog, 
   std::vector<CatalogCommand> commands;
   for (const TableSpec& table : catalog.tables) {
     if (table.parent_id != 0 || (is_published(table.state) && !table.is_temporary())) continue;
+    if (find_operation_pool(catalog, table) != pool_) continue;
     const auto entry = previous.find(table.id);
     Lease& lease = leases_[table.id] =
         entry == previous.end() ? Lease{get_lease_duration(table)} : std::move(entry->second);

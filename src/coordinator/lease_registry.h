@@ -11,6 +11,9 @@ namespace batchstore {
 
 class LeaseRegistry {
  public:
+  // It ends only the leases of the tables whose find_operation_pool is `pool`.
+  explicit LeaseRegistry(uint32_t pool) : pool_(pool) {}
+
   void set_remaining_time(TableId table, Duration time) { leases_[table].remaining_time = time; }
   // Requires a valid command.part.
   LeaseStatus renew_lease(const Catalog& catalog, const RenewLease& command);
@@ -31,6 +34,7 @@ class LeaseRegistry {
   // Returns, oldest first, the snapshots that the parts of `command`'s export could join.
   std::vector<TableId> list_joinable_snapshots(const Catalog& catalog, const RenewLease& command) const;
 
+  uint32_t pool_;
   std::map<TableId, Lease> leases_;
 };
 

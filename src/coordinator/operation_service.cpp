@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t kMaxWaiterCount = 4096;
 
-bool has_pending_operation(const Catalog& catalog) {
-  return std::ranges::any_of(
-      catalog.tables, [](const TableSpec& table) { return table.get_pending_generation().has_value(); });
-}
-
 }  // namespace
 
 OperationService::OperationService(const CoordinatorContext& context, const Leader& leader)
@@ -34,7 +29,7 @@ void OperationService::handle_request(ConnectionId connection, const CatalogRequ
   if (!leader_.is_leading()) {
     reply.code = ReplyCode::kRetry;
     reply.cause =
-        fmt::format("the leader of group {} has not been confirmed by its servers", kOperationGroup);
+        fmt::format("the leader of group {} has not been confirmed by its servers", context_.get_group());
   } else if (renewal != nullptr && !is_valid_part(renewal->part)) {
     reply.code = ReplyCode::kInvalidArgument;
   } else if (renewal != nullptr) {
@@ -84,7 +79,9 @@ void OperationService::schedule_step(Duration delay) {
 void OperationService::run_step() {
   step_time_ = Duration::max();
   expire_leases();
-  const bool is_busy = !waiters_.empty() || has_pending_operation(get_catalog());
+  const bool is_busy =
+      !waiters_.empty() ||
+      std::ranges::any_of(get_catalog().tables, [&](const TableSpec& table) { return has_own_step(table); });
   schedule_step(is_busy ? context_.get_timing().get_retry_delay() : context_.get_timing().heartbeat_interval);
   // Replacing the connections also ends those that a power loss has left half open.
   if (context_.get_time() - links_time_ > 2 * context_.get_timing().get_settle_timeout()) links_.reset();
@@ -118,13 +115,15 @@ void OperationService::request_progress() {
     links_.emplace(LinkContext{context_.environment.runtime, context_.environment.network}, coordinators,
                    LinkPool::Handlers{on_frame, [](uint32_t) {}});
   }
+  const uint32_t group_count = context_.catalog.count_active_groups();
+  // The request also makes the groups that no change waits for read the catalog.
   for (uint32_t index = 0; index < coordinators.size(); ++index) {
     const GroupId group = coordinators[index].group;
-    if (group != kOperationGroup && group < context_.catalog.count_active_groups())
+    if (group != context_.get_group() && group < group_count)
       links_->send(index, ProgressRequest{get_catalog().generation});
   }
   if (std::optional<ProgressReply> reply = leader_.get_progress())
-    record_progress(kOperationGroup, *std::move(reply));
+    record_progress(context_.get_group(), *std::move(reply));
 }
 
 void OperationService::record_progress(GroupId group, ProgressReply reply) {
@@ -136,8 +135,16 @@ void OperationService::record_progress(GroupId group, ProgressReply reply) {
   answer_waiters();
 }
 
-std::optional<GroupId> OperationService::find_unready_group(uint64_t generation, TableId table) const {
-  for (GroupId group = 0; group < context_.catalog.count_active_groups(); ++group) {
+bool OperationService::has_own_step(const TableSpec& table) const {
+  return table.get_pending_generation() && find_operation_pool(get_catalog(), table) == pool_;
+}
+
+std::optional<GroupId> OperationService::find_unready_group(std::span<const PoolId> pools,
+                                                            uint64_t generation, TableId table) const {
+  const uint32_t group_count = context_.catalog.count_active_groups();
+  for (GroupId group = 0; group < group_count; ++group) {
+    const PoolId pool = context_.environment.config.get_pool_id(group);
+    if (!pools.empty() && std::ranges::count(pools, pool) == 0) continue;
     const auto progress = progress_.find(group);
     if (progress == progress_.end() || progress->second.version.generation < generation ||
         std::ranges::count(progress->second.unready_tables, table) != 0)
@@ -154,10 +161,10 @@ void OperationService::advance_operations() {
   };
   std::map<uint64_t, Step> steps;
   for (const TableSpec& table : get_catalog().tables) {
+    if (!has_own_step(table)) continue;
     const std::optional<uint64_t> generation = table.get_pending_generation();
-    if (!generation) continue;
     Step& step = steps.try_emplace(*generation, Step{table.creation_id}).first->second;
-    step.is_ready = step.is_ready && !find_unready_group(*generation, table.id);
+    step.is_ready = step.is_ready && !find_unready_group({&table.pool, 1}, *generation, table.id);
   }
   for (const auto& [generation, step] : steps) {
     if (!step.is_ready) continue;
@@ -181,14 +188,14 @@ std::optional<std::string> OperationService::describe_delay(const AwaitChange& c
     if (std::ranges::count(command.creation_ids, table.creation_id) == 0) continue;
     generation = std::max(generation, table.generation);
     if (!table.get_pending_generation()) continue;
-    if (find_unready_group(generation)) break;
-    const std::optional<GroupId> group = find_unready_group(generation, table.id);
+    if (find_unready_group(command.pools, generation)) break;
+    const std::optional<GroupId> group = find_unready_group({&table.pool, 1}, generation, table.id);
     if (!group) return "etcd has not stored its next step";
     return table.state == TableState::kSealed
                ? fmt::format("too few servers of group {} have the table", *group)
                : fmt::format("a server of group {} is unreachable", *group);
   }
-  const std::optional<GroupId> group = find_unready_group(generation);
+  const std::optional<GroupId> group = find_unready_group(command.pools, generation);
   if (!group) return std::nullopt;
   return fmt::format("group {} has no leader, or etcd or too many of its servers are down", *group);
 }

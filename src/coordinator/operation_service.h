@@ -1,6 +1,6 @@
-// Completes or abandons the catalog's imports, snapshots and restores, and tells clients when every group
-// serves their changes. Exists while its coordinator leads kOperationGroup. The state of each operation is
-// in the catalog, so a successor continues it.
+// Completes or abandons one pool's imports, snapshots and restores, and tells clients when the groups serve
+// their changes. Exists while its coordinator leads the pool's first group. The state of each operation is in
+// the catalog, so a successor continues it.
 #pragma once
 
 #include "coordinator/coordinator_context.h"
@@ -33,8 +33,11 @@ class OperationService {
   void expire_leases();
   void request_progress();
   void record_progress(GroupId group, ProgressReply reply);
-  // Returns a group that does not serve `generation` yet, or has not completed the step of `table`.
-  std::optional<GroupId> find_unready_group(uint64_t generation, TableId table = 0) const;
+  bool has_own_step(const TableSpec& table) const;
+  // Returns a group of `pools`, or of any pool if that is empty, that does not serve `generation` yet or has
+  // not completed the step of `table`.
+  std::optional<GroupId> find_unready_group(std::span<const PoolId> pools, uint64_t generation,
+                                            TableId table = 0) const;
   void advance_operations();
   void add_waiter(Waiter waiter);
   // Returns nullopt if the change is complete.
@@ -43,7 +46,8 @@ class OperationService {
 
   const CoordinatorContext& context_;
   const Leader& leader_;
-  LeaseRegistry leases_;
+  const PoolId pool_ = context_.environment.config.own_pool;
+  LeaseRegistry leases_{pool_};
   ImportRegistry imports_{leases_};
   std::optional<LinkPool> links_;  // To the other groups' coordinators.
   Duration links_time_{};

@@ -25,7 +25,8 @@ void update_snapshot_cuts(const Catalog& catalog, const CutConditions& condition
     cut.is_final |= is_sealed && cut.epoch >= view.term && cut.epoch <= conditions.stable_epoch;
   }
   for (const TableSpec& table : catalog.tables) {
-    if (!table.is_snapshot() || view.find_snapshot_cut(table.id) != nullptr) continue;
+    if (table.pool != conditions.pool || !table.is_snapshot() || view.find_snapshot_cut(table.id) != nullptr)
+      continue;
     // A group without rows of the snapshot needs a cut too, since its table may grow into the group.
     const bool has_rows = conditions.group < table.get_group_count();
     if (has_rows && (table.state != TableState::kCutting || conditions.has_closed_rows)) continue;

@@ -16,6 +16,7 @@ struct CutConditions {
   Epoch stable_epoch = 0;  // Every holder that is not out has all commits of earlier epochs.
   bool has_uncovered_rows = false;
   Epoch active_stable_epoch = 0;  // Like stable_epoch, but ignores the unreachable holders.
+  uint32_t pool = 0;
 };
 
 // Adds, finalizes and removes the cuts of `view`.

@@ -422,7 +422,7 @@ void Standby::begin_term(ViewProposal proposal, int64_t revision) {
   backoff_.record_term(proposal.view.term, context_.get_time());
   context_.links.set_lineage(proposal.view.get_lineage());
   const GroupView& view = proposal.view;
-  if (context_.get_group() == kOperationGroup && !view.branches.empty() &&
+  if (is_operation_group(config_, context_.get_group()) && !view.branches.empty() &&
       view.branches.back().first_epoch == view.epoch)
     context_.catalog.begin_branch();
   on_elected_(std::move(proposal), revision);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/cluster_layout.h"
 #include "metadata/snapshot_edit.h"
 #include "placement/placement.h"
 #include "placement/state_table.h"
@@ -20,8 +21,8 @@ CatalogReply refuse_argument(const absl::Status& status) {
 // Has one call operator for each command. After a refusal, the catalog must be discarded.
 class CatalogEditor {
  public:
-  CatalogEditor(Catalog& catalog, uint32_t group_count, uint64_t change_id)
-      : catalog_(catalog), group_count_(group_count), change_id_(change_id) {}
+  CatalogEditor(Catalog& catalog, const ClusterConfig& config, uint32_t group_count, uint64_t change_id)
+      : catalog_(catalog), config_(config), group_count_(group_count), change_id_(change_id) {}
 
   CatalogReply operator()(const ListTables& /*command*/) const { return {}; }
   CatalogReply operator()(const AwaitChange& /*command*/) const { return {}; }
@@ -72,7 +73,9 @@ class CatalogEditor {
                       .placement_id = parent->get_placement_id(),
                       .parent_id = parent->id,
                       .optimizer = command.optimizer,
-                      .extents = parent->extents});
+                      .extents = parent->extents,
+                      .pool = parent->pool,
+                      .pool_name = parent->pool_name});
   }
 
   CatalogReply operator()(const DropTable& command) {
@@ -97,7 +100,7 @@ class CatalogEditor {
     if (has_unsealed_snapshot(*table)) return defer_change(*table);
     for (TableSpec& other : catalog_.tables) {
       if (other.id == table->id || other.parent_id == table->id)
-        grow_table(other, command.row_count, group_count_);
+        grow_table(other, command.row_count, config_.list_groups(other.pool, group_count_));
     }
     return {};
   }
@@ -184,15 +187,28 @@ class CatalogEditor {
     if (CatalogReply reply = check_new_name(command.name, command.options, replaces_existing);
         reply.code != ReplyCode::kOk)
       return reply;
+    const absl::StatusOr<PoolId> pool = find_pool(config_, command.pool_name);
+    if (!pool.ok()) return refuse_argument(pool.status());
+    const std::string pool_name = config_.get_pool(*pool).pool_name;
+    const std::vector<GroupId> groups = config_.list_groups(*pool, group_count_);
+    if (groups.empty()) {
+      return refuse_change(
+          ReplyCode::kInvalidArgument,
+          "pool '{}' is still being added; `cluster expand` or `cluster deploy` completes that", pool_name);
+    }
+    std::vector<GroupId> shard_groups = assign_shards(catalog_.next_table_id, groups.size());
+    for (GroupId& group : shard_groups) group = groups[group];
     std::erase_if(catalog_.tables, [&](const TableSpec& other) {
       return other.name == command.name && !is_published(other.state);
     });
     return add_table({.name = command.name,
                       .state = state,
                       .options = command.options,
-                      .shard_groups = assign_shards(catalog_.next_table_id, group_count_),
+                      .shard_groups = std::move(shard_groups),
                       .creation_id = command.creation_id,
-                      .replaces_existing = replaces_existing});
+                      .replaces_existing = replaces_existing,
+                      .pool = *pool,
+                      .pool_name = pool_name == kDefaultPoolName ? "" : pool_name});
   }
 
   CatalogReply add_table(TableSpec table) {
@@ -214,6 +230,7 @@ class CatalogEditor {
   }
 
   Catalog& catalog_;
+  const ClusterConfig& config_;
   uint32_t group_count_;
   uint64_t change_id_;
 };
@@ -269,7 +286,8 @@ void record_abandoned_snapshots(const Catalog& previous, Catalog& catalog) {
 
 }  // namespace
 
-CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& request, uint32_t group_count) {
+CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& request,
+                                   const ClusterConfig& config, uint32_t group_count) {
   std::vector<CatalogChange>& changes = catalog.recent_changes;
   if (const std::optional<ReplyCode> code = catalog.find_change_code(request.change_id)) {
     BATCHSTORE_PROBE("catalog.duplicate_request");
@@ -281,7 +299,8 @@ CatalogReply apply_catalog_request(Catalog& catalog, const CatalogRequest& reque
     return {.code = ReplyCode::kHistoryTooShort};
   }
   const Catalog previous = catalog;
-  CatalogReply reply = std::visit(CatalogEditor(catalog, group_count, request.change_id), request.command);
+  CatalogReply reply =
+      std::visit(CatalogEditor(catalog, config, group_count, request.change_id), request.command);
   if (reply.code == ReplyCode::kOk) reply = check_snapshot_references(previous, catalog);
   if (reply.code == ReplyCode::kOk && has_base)
     reply = check_changed_entries(previous, catalog, request.base_version.generation);

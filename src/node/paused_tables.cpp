@@ -2,9 +2,11 @@
 
 namespace batchstore {
 
-absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const GroupView& view) {
+absl::flat_hash_set<TableId> list_paused_tables(const Catalog& catalog, const GroupView& view,
+                                                uint32_t pool) {
   absl::flat_hash_set<TableId> tables;
   for (const TableSpec& table : catalog.tables) {
+    if (table.pool != pool) continue;
     if (table.is_snapshot() &&
         (table.state == TableState::kCutting || view.find_snapshot_cut(table.id) == nullptr)) {
       tables.insert(table.source_id);

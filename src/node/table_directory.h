@@ -1,4 +1,4 @@
-// The tables of one catalog generation, with their placements.
+// One pool's tables in one catalog generation, with their placements.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -30,12 +30,15 @@ struct TableEntry {
 
 class TableDirectory {
  public:
-  explicit TableDirectory(std::shared_ptr<const Layout> layout) : layout_(std::move(layout)) {}
+  TableDirectory(std::shared_ptr<const Layout> layout, uint32_t pool = 0)
+      : layout_(std::move(layout)), pool_(pool) {}
   TableDirectory(const TableDirectory&) = delete;
   TableDirectory& operator=(const TableDirectory&) = delete;
 
   // Invalidates all entries unless the generation is unchanged.
   void set_catalog(const Catalog& catalog);
+  uint32_t get_pool() const { return pool_; }
+  // Unlike the entries, it has the tables of all pools.
   const Catalog& get_catalog() const { return catalog_; }
   const absl::btree_map<TableId, TableEntry>& get_entries() const { return entries_; }
 
@@ -52,6 +55,7 @@ class TableDirectory {
 
  private:
   std::shared_ptr<const Layout> layout_;
+  uint32_t pool_;
   Catalog catalog_;
   absl::btree_map<TableId, TableEntry> entries_;
   // A write looks up its table many times, and a node of entries_ holds only a few.

@@ -7,7 +7,6 @@
 #include "placement/placement.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "common/check.h"
 
@@ -156,12 +155,9 @@ std::vector<GroupId> assign_shards(TableId table, uint32_t group_count) {
   return shard_groups;
 }
 
-void grow_table(TableSpec& table, uint64_t row_count, uint32_t group_count) {
-  if (table.extents.empty() || table.extents.back().lane_groups.size() != group_count) {
-    TableExtent extent{table.options.row_count, std::vector<GroupId>(group_count)};
-    std::iota(extent.lane_groups.begin(), extent.lane_groups.end(), 0);
-    table.extents.push_back(std::move(extent));
-  }
+void grow_table(TableSpec& table, uint64_t row_count, const std::vector<GroupId>& groups) {
+  if (table.extents.empty() || table.extents.back().lane_groups != groups)
+    table.extents.push_back({table.options.row_count, groups});
   table.options.row_count = row_count;
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -68,6 +69,7 @@ struct TableSpec {
   uint32_t lease_milliseconds = 0;
   std::vector<uint32_t> released_parts;  // The parts of a temporary snapshot's export that have ended.
   uint32_t pool = 0;                     // The index of the pool whose groups store the rows.
+  std::string pool_name;                 // Of that pool. Empty for "default".
   std::string unknown_fields;
   bool operator==(const TableSpec&) const = default;
 
@@ -87,6 +89,13 @@ struct TableSpec {
   uint32_t get_group_count() const {
     const std::vector<GroupId>& groups = extents.empty() ? shard_groups : extents.back().lane_groups;
     return groups.empty() ? 0 : std::ranges::max(groups) + 1;
+  }
+  // Returns the groups that store the rows, in ascending order.
+  std::vector<GroupId> list_groups() const {
+    std::set<GroupId> groups(shard_groups.begin(), shard_groups.end());
+    for (const TableExtent& extent : extents)
+      groups.insert(extent.lane_groups.begin(), extent.lane_groups.end());
+    return {groups.begin(), groups.end()};
   }
   // The row count at creation.
   uint64_t get_base_row_count() const {

@@ -16,6 +16,16 @@ bool is_descendant(const Catalog& catalog, const Catalog& ancestor) {
          });
 }
 
+uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table) {
+  uint32_t pool = table.pool;
+  const std::optional<uint64_t> generation = table.get_pending_generation();
+  if (!generation) return pool;
+  for (const TableSpec& other : catalog.tables) {
+    if (other.get_pending_generation() == generation) pool = std::min(pool, other.pool);
+  }
+  return pool;
+}
+
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
                                                          const std::string& name) {
   const auto existing = std::ranges::find_if(

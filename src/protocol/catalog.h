@@ -82,6 +82,10 @@ bool is_descendant(const Catalog& catalog, const Catalog& ancestor);
 // Returns whether `catalog` has `table`, and not another one with its id.
 bool has_table(const Catalog& catalog, const TableSpec& table);
 
+// Returns the pool that takes the steps of `table`'s operation and keeps its lease: the lowest of that
+// operation's pools.
+uint32_t find_operation_pool(const Catalog& catalog, const TableSpec& table);
+
 // Returns why the published table `name` cannot be replaced, if it exists and cannot.
 std::optional<std::string> describe_replacement_conflict(std::span<const TableSpec> tables,
                                                          const std::string& name);

@@ -31,9 +31,9 @@ bool move_from_protobuf(proto::CatalogCommand& message, CatalogCommand& value) {
 
 BATCHSTORE_DEFINE_PROTOBUF(ImportPart, index, count)
 
-BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name)
+BATCHSTORE_DEFINE_PROTOBUF(TableReference, id, creation_id, name, pool)
 
-BATCHSTORE_DEFINE_PROTOBUF(CreateTable, name, options, creation_id)
+BATCHSTORE_DEFINE_PROTOBUF(CreateTable, name, options, creation_id, pool_name)
 
 BATCHSTORE_DEFINE_PROTOBUF(BeginImport, table, replaces_existing)
 
@@ -59,9 +59,9 @@ BATCHSTORE_DEFINE_PROTOBUF(AdvanceOperation, generation)
 
 BATCHSTORE_DEFINE_PROTOBUF(AbandonOperation, creation_id)
 
-BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids)
+BATCHSTORE_DEFINE_PROTOBUF(AwaitChange, version, creation_ids, pools)
 
-BATCHSTORE_DEFINE_PROTOBUF(RenewLease, table, snapshot, part, has_all_parts, is_released)
+BATCHSTORE_DEFINE_PROTOBUF(RenewLease, table, snapshot, part, has_all_parts, is_released, pool)
 
 BATCHSTORE_DEFINE_PROTOBUF(LeaseStatus, snapshot, missing_part, has_all_parts)
 

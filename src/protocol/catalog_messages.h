@@ -7,7 +7,7 @@
 
 namespace batchstore {
 
-// Its leader takes all commands except ListTables, and completes the imports, snapshots and restores.
+// The first pool's get_operation_group.
 inline constexpr GroupId kOperationGroup = 0;
 
 BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
@@ -15,11 +15,12 @@ BATCHSTORE_DECLARE_PROTOBUF(ImportPart);
 struct TableReference {
   TableReference() = default;
   TableReference(const TableSpec& table)  // NOLINT(google-explicit-constructor)
-      : id(table.id), creation_id(table.creation_id), name(table.name) {}
+      : id(table.id), creation_id(table.creation_id), name(table.name), pool(table.pool) {}
 
   TableId id = 0;
   uint64_t creation_id = 0;
   std::string name;  // Only DropTable and RenameTable require that the table still has it.
+  uint32_t pool = 0;
 };
 BATCHSTORE_DECLARE_PROTOBUF(TableReference);
 
@@ -32,6 +33,7 @@ struct CreateTable {
   std::string name;
   TableOptions options;
   uint64_t creation_id = 0;
+  std::string pool_name;  // See find_pool.
 };
 BATCHSTORE_DECLARE_PROTOBUF(CreateTable);
 
@@ -112,11 +114,12 @@ struct AbandonOperation {
 };
 BATCHSTORE_DECLARE_PROTOBUF(AbandonOperation);
 
-// Changes nothing. Is answered once the operations on these tables have ended, and every group serves their
-// result and `version`; or earlier, with CatalogReply::is_pending.
+// Changes nothing. Is answered once the operations on these tables have ended, and every group of `pools`
+// serves their result and `version`; or earlier, with CatalogReply::is_pending.
 struct AwaitChange {
   CatalogVersion version;
   std::vector<uint64_t> creation_ids;
+  std::vector<uint32_t> pools;  // Empty for all.
 };
 BATCHSTORE_DECLARE_PROTOBUF(AwaitChange);
 
@@ -127,6 +130,7 @@ struct RenewLease {
   ImportPart part;
   bool has_all_parts = false;  // Part 0 decides this, and the others repeat it.
   bool is_released = false;
+  uint32_t pool = 0;  // Of `table`.
 };
 BATCHSTORE_DECLARE_PROTOBUF(RenewLease);
 
@@ -186,8 +190,8 @@ struct CatalogReply {
 };
 BATCHSTORE_DECLARE_PROTOBUF(CatalogReply);
 
-// From the leader of kOperationGroup to all coordinators. Only a leader answers, and only once a majority of
-// its servers has its view.
+// From the leader of a pool's first group to all coordinators. Only a leader answers, and only once a
+// majority of its servers has its view.
 struct ProgressRequest {
   static constexpr MessageType kType = MessageType::kProgressRequest;
   uint64_t generation = 0;  // Of the sender's catalog.

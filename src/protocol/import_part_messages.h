@@ -1,4 +1,4 @@
-// How the processes of one import find each other, through the leader of kOperationGroup.
+// How the processes of one import find each other, through the leader of their pool's first group.
 #pragma once
 
 #include "common/errors.h"

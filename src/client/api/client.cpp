@@ -110,13 +110,15 @@ Result<Client> Client::connect(const std::filesystem::path& cluster_file, const 
   return Client(state);
 }
 
-Result<Table> Client::create_table(const std::string& name, const TableOptions& options) const {
-  return make_table(state_, find_table(update_catalog(*state_, CreateTable{name, options}), name));
+Result<Table> Client::create_table(const std::string& name, const TableOptions& options,
+                                   const std::string& pool) const {
+  return make_table(state_, find_table(update_catalog(*state_, CreateTable{name, options, 0, pool}), name));
 }
 
 // Runs on the calling thread with a core of its own, so it never delays the client's lookups.
 Result<Table> Client::import_table(const std::string& name, const TableOptions& options,
-                                   const RowSource& source, ImportPart part, IfExists if_exists) const {
+                                   const RowSource& source, ImportPart part, IfExists if_exists,
+                                   const std::string& pool) const {
   // The handle will use the client's own core, which learns the cluster's layout in this call.
   if (Status status = update_catalog(*state_, ListTables{}).get_status(); !status.ok()) return status;
   const auto engine = client::ClientEngine::create(state_->access, state_->options, kImportIoThreadCount);
@@ -130,7 +132,7 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
         spec = std::move(result);
         loop.stop();
       },
-      if_exists);
+      if_exists, pool);
   const std::stop_callback on_stop(client::CancellationScope::get_token(),
                                    [&] { loop.post([&] { core.cancel_call(call); }); });
   loop.run();
@@ -220,8 +222,7 @@ Result<std::vector<TableInfo>> Client::list_tables() const {
   if (!tables.ok()) return tables.get_status();
   std::vector<TableInfo> infos;
   for (const TableSpec& table : *tables) {
-    if (table.parent_id == 0 && !table.is_temporary())
-      infos.push_back({table.name, table.options, table.is_snapshot()});
+    if (table.parent_id == 0 && !table.is_temporary()) infos.push_back(client::make_table_info(table));
   }
   std::ranges::sort(infos, {}, &TableInfo::name);
   return infos;

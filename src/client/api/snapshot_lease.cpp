@@ -34,6 +34,7 @@ Result<TableSpec> SnapshotLease::acquire_snapshot(const TableSpec& table, Durati
   // The snapshot of a cancelled command could not be released.
   const CancellationScope uncancellable_scope{std::stop_token()};
   lease_.table = table.id;
+  lease_.pool = table.pool;
   Status status = lease_.part.index == 0 ? create_snapshot(table, timeout) : Status{};
   const auto deadline = std::chrono::steady_clock::now() + std::min(timeout, kMaxLeaseDuration / 2);
   while (status.ok()) {

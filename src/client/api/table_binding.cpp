@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "config/cluster_config.h"
 #include "io/fork_guard.h"
 #include "protocol/row_update.h"
 #include "protocol/row_values.h"
@@ -33,7 +34,7 @@ void TableBinding::set_entry(TableSpec table, const TableSpec* parent) {
     table.name = fmt::format("{}.{}", parent->name, get_optimizer_name(table.optimizer));
     parent_ = std::make_shared<const TableSpec>(*parent);
   }
-  infos_.push_back({table.name, table.options, table.is_snapshot()});
+  infos_.push_back(make_table_info(table));
   spec_ = std::make_shared<const TableSpec>(std::move(table));
 }
 
@@ -45,6 +46,11 @@ std::shared_ptr<const TableSpec> TableBinding::get_spec() const {
 std::shared_ptr<const TableSpec> TableBinding::get_parent() const {
   const ForkSafeLock lock(mutex_);
   return parent_;
+}
+
+TableInfo make_table_info(const TableSpec& table) {
+  return {table.name, table.options, table.is_snapshot(),
+          table.pool_name.empty() ? kDefaultPoolName : table.pool_name};
 }
 
 const TableInfo& TableBinding::get_info() const {

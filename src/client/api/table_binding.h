@@ -10,6 +10,8 @@
 namespace batchstore::client {
 
 // Thread-safe.
+TableInfo make_table_info(const TableSpec& table);
+
 class TableBinding {
  public:
   // `parent` is null unless `table` is an optimizer's state.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "client/catalog/view_lifetime.h"
 #include "client/links/cluster_finder.h"
 #include "io/backoff.h"
@@ -28,6 +30,25 @@ std::vector<uint64_t> list_awaited_tables(const CatalogCommand& command) {
   return ids;
 }
 
+// Returns the pools of the existing tables that `command` names, in ascending order.
+std::vector<PoolId> list_table_pools(const CatalogCommand& command) {
+  std::set<PoolId> pools;
+  const auto add_pools = [&]<typename Command>(const Command& typed) {
+    if constexpr (requires { typed.table.pool; }) pools.insert(typed.table.pool);
+    if constexpr (std::is_same_v<Command, RenewLease>) pools.insert(typed.pool);
+    if constexpr (requires { typed.snapshots; }) {
+      for (const NamedSnapshot& snapshot : typed.snapshots) pools.insert(snapshot.table.pool);
+    }
+  };
+  std::visit(add_pools, command);
+  return {pools.begin(), pools.end()};
+}
+
+const CreateTable* find_creation(const CatalogCommand& command) {
+  const auto* import = std::get_if<BeginImport>(&command);
+  return import != nullptr ? &import->table : std::get_if<CreateTable>(&command);
+}
+
 // The leader would close the connection if a name exceeded the size limit of a frame.
 absl::Status validate_names(const CatalogCommand& command) {
   absl::Status status;
@@ -45,7 +66,7 @@ absl::Status validate_names(const CatalogCommand& command) {
 }  // namespace
 
 CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-                         ResultCallback on_complete)
+                         ResultCallback on_complete, std::vector<PoolId> pools)
     : Call([this](Status status) {
         on_result_(status.ok() ? Result<CatalogReply>(std::move(reply_))
                                : Result<CatalogReply>(std::move(status)));
@@ -53,7 +74,10 @@ CatalogCall::CatalogCall(ClientContext& context, const GroupClients& groups, Cat
       context_(context),
       groups_(groups),
       request_{.command = std::move(command)},
-      on_result_(std::move(on_complete)) {}
+      on_result_(std::move(on_complete)),
+      pools_(list_table_pools(request_.command)) {
+  pools_.insert(pools_.end(), pools.begin(), pools.end());
+}
 
 void CatalogCall::start() {
   if (const absl::Status status = validate_names(request_.command); !status.ok())
@@ -64,12 +88,12 @@ void CatalogCall::start() {
     if (creation->creation_id == 0) creation->creation_id = context_.runtime.generate_random() | 1U;
   }
   if (is_any_of<ListTables>(request_.command)) {
-    group_ = context_.runtime.generate_random();
+    rotation_ = context_.runtime.generate_random();
     uses_first_leader_ = groups_.empty();
   }
   retry_timer_ = context_.runtime.create_timer([this] {
     if (phase_ == Phase::kAwaitingViewExpiry) return finish({});
-    if (is_awaiting_leader_ && is_any_of<ListTables>(request_.command)) ++group_;
+    if (is_awaiting_leader_) ++rotation_;
     send_request();
   });
   prepare_new_request();
@@ -82,7 +106,8 @@ void CatalogCall::stop() {
   const auto* creation = std::get_if<CreateSnapshots>(&request_.command);
   if (creation == nullptr || creation->snapshots.empty() || phase_ != Phase::kAwaiting) return;
   const AbandonOperation command{creation->snapshots.front().creation_id};
-  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, command, [](const auto&) {}),
+  context_.calls.start_call(std::make_unique<CatalogCall>(
+                                context_, groups_, command, [](const auto&) {}, pools_),
                             context_.runtime.get_time() + context_.options.timeout);
 }
 
@@ -101,13 +126,37 @@ void CatalogCall::on_group_change() {
   if (is_awaiting_leader_ && require_leader()) send_request();
 }
 
+std::optional<PoolId> CatalogCall::find_request_pool() const {
+  if (is_any_of<ListTables>(request_.command)) return std::nullopt;
+  // A leader sends its topology, which may have more pools, before it answers.
+  if (!pools_.empty())
+    return pools_.front() < context_.config.count_pools() ? std::optional(pools_.front()) : std::nullopt;
+  const CreateTable* creation = find_creation(request_.command);
+  if (creation == nullptr) return 0;
+  const absl::StatusOr<PoolId> pool = find_pool(context_.config, creation->pool_name);
+  return pool.ok() ? std::optional(*pool) : std::nullopt;
+}
+
 bool CatalogCall::require_leader() {
   if (groups_.empty()) {
     context_.finder->start_search();
     return false;
   }
-  if (std::exchange(uses_first_leader_, false)) group_ = context_.finder->get_leader_group();
-  group_ %= groups_.size();
+  const ClusterConfig& config = context_.config;
+  const size_t pool_count = config.count_pools();
+  if (std::exchange(uses_first_leader_, false)) {
+    const GroupId group = context_.finder->get_leader_group();
+    const PoolId pool = config.get_pool_id(group);
+    rotation_ = config.list_groups(pool, group).size() * pool_count + pool;
+  }
+  if (const std::optional<PoolId> pool = find_request_pool()) {
+    group_ = get_operation_group(config, *pool);
+  } else {
+    // Consecutive attempts go to different pools, since all groups of one may be down.
+    while (std::ranges::count(listed_pools_, rotation_ % pool_count) != 0) ++rotation_;
+    const std::vector<GroupId> groups = config.list_groups(rotation_ % pool_count);
+    group_ = groups[rotation_ / pool_count % groups.size()];
+  }
   return groups_[group_]->get_leader().require_leader();
 }
 
@@ -121,7 +170,8 @@ void CatalogCall::send_request() {
     request = request_;
     request.is_retry = doubt_count_++ != 0;
   } else if (phase_ == Phase::kAwaiting) {
-    request.command = AwaitChange{reply_.catalog.get_version(), list_awaited_tables(request_.command)};
+    request.command =
+        AwaitChange{reply_.catalog.get_version(), list_awaited_tables(request_.command), pools_};
   }
   groups_[group_]->get_leader().send_request(request, [&calls = context_.calls, id = get_id()](Bytes frame) {
     Call* const call = calls.find_call(id);
@@ -141,10 +191,39 @@ bool CatalogCall::handle_reply(Bytes frame) {
   return true;
 }
 
+bool CatalogCall::handle_base(const Catalog& base) {
+  if (const CreateTable* creation = find_creation(request_.command)) {
+    const absl::StatusOr<PoolId> pool = find_pool(context_.config, creation->pool_name);
+    if (!pool.ok()) {
+      finish({ErrorCode::kInvalidArgument, std::string(pool.status().message())});
+      return false;
+    }
+    pools_ = {*pool};
+  }
+  // The request changes no entry that is newer than `base`, so that has the table which it replaces.
+  if (const auto* rename = std::get_if<RenameTable>(&request_.command)) {
+    for (const TableSpec& table : base.tables) {
+      if (table.name == rename->new_name && is_published(table.state)) pools_.push_back(table.pool);
+    }
+  }
+  request_.base_version = base.get_version();
+  return true;
+}
+
+// A cached catalog has only its own pool's acknowledged changes for certain, so the newest of all pools
+// counts.
+void CatalogCall::handle_list(CatalogReply reply) {
+  if (!reply.is_cached || reply.catalog.generation >= reply_.catalog.generation) reply_ = std::move(reply);
+  listed_pools_.push_back(context_.config.get_pool_id(group_));
+  if (!reply_.is_cached || listed_pools_.size() == context_.config.count_pools()) return finish({});
+  send_request();
+}
+
 void CatalogCall::handle_success(CatalogReply reply) {
   context_.generations.record_generation(reply.catalog.generation, context_.runtime.get_time());
+  if (is_any_of<ListTables>(request_.command)) return handle_list(std::move(reply));
   if (phase_ == Phase::kReadingBase) {
-    request_.base_version = reply.catalog.get_version();
+    if (!handle_base(reply.catalog)) return;
     phase_ = Phase::kSubmitting;
   } else if (phase_ == Phase::kSubmitting) {
     reply_ = std::move(reply);
@@ -224,7 +303,7 @@ bool CatalogCall::handle_refusal(const CatalogReply& reply) {
       return true;
     default:
       last_failure_ = {ErrorCode::kUnavailable, reply.cause.empty() ? "etcd did not answer" : reply.cause};
-      if (is_any_of<ListTables>(request_.command)) group_ = (group_ + 1) % groups_.size();
+      ++rotation_;
       return true;
   }
 }

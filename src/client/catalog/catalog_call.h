@@ -1,5 +1,5 @@
-// Submits one catalog command, and polls until the cluster has completed it and every group serves the
-// result.
+// Submits one catalog command, and polls until the cluster has completed it and every group of the pools that
+// it changes serves the result.
 #pragma once
 
 #include "client/group_client.h"
@@ -11,8 +11,9 @@ class CatalogCall final : public Call {
   // After a change that takes several steps, the reply has the catalog from after the last.
   using ResultCallback = absl::AnyInvocable<void(Result<CatalogReply>)>;
 
+  // The call also waits for `pools`. If the command names no table, it goes to the first of them.
   CatalogCall(ClientContext& context, const GroupClients& groups, CatalogCommand command,
-              ResultCallback on_complete);
+              ResultCallback on_complete, std::vector<PoolId> pools = {});
 
   void on_group_change() override;
 
@@ -30,9 +31,14 @@ class CatalogCall final : public Call {
   Status get_abort_status(Status cause) const override;
   // Requires that no copy of an earlier request can take effect any more.
   void prepare_new_request();
+  // Returns the pool that must take the request, or nullopt if any group can.
+  std::optional<PoolId> find_request_pool() const;
   bool require_leader();
   void send_request();
   bool handle_reply(Bytes frame);
+  // Returns false if the command is invalid in `base`, and the call has ended.
+  bool handle_base(const Catalog& base);
+  void handle_list(CatalogReply reply);
   void handle_success(CatalogReply reply);
   void handle_completion(Catalog catalog);
   // Returns whether the call goes on.
@@ -44,7 +50,10 @@ class CatalogCall final : public Call {
   ResultCallback on_result_;
   CatalogReply reply_;
   Phase phase_ = Phase::kSubmitting;
-  size_t group_ = kOperationGroup;
+  std::vector<PoolId> pools_;         // That the change affects, starting with that of its operation.
+  std::vector<PoolId> listed_pools_;  // That have answered a list from their cached catalogs.
+  GroupId group_ = 0;
+  uint64_t rotation_ = 0;           // Selects the group for a request that any can take.
   bool uses_first_leader_ = false;  // The client will have a connection to it.
   bool is_awaiting_leader_ = true;
   uint32_t doubt_count_ = 0;  // Copies of request_ that may have been executed.

@@ -36,7 +36,7 @@ RowListCall::RowListCall(ClientContext& context, const GroupClients& groups, Row
 void RowListCall::start() {
   result_ = {.end_row = arguments_.end_row};
   lists_.resize(table_->group_count);
-  for (GroupId group = 0; group < lists_.size(); ++group) restart_list(group);
+  for (const GroupId group : table_->groups) restart_list(group);
   timer_->set_deadline({});
 }
 
@@ -46,7 +46,7 @@ void RowListCall::stop() {
 }
 
 Status RowListCall::describe_timeout() const {
-  for (GroupId group = 0; group < lists_.size(); ++group) {
+  for (const GroupId group : table_->groups) {
     const GroupList& list = lists_[group];
     if (Status status = groups_[group]->get_leader().check_leader(); !status.ok() && list.view_request_time)
       return status;
@@ -69,7 +69,7 @@ Status RowListCall::describe_timeout() const {
 
 void RowListCall::run_tick() {
   timer_->set_deadline(context_.runtime.get_time() + kListTickInterval);
-  for (GroupId group = 0; group < lists_.size(); ++group)
+  for (const GroupId group : table_->groups)
     lists_[group].view_request_time ? start_list(group) : resend_requests(group);
   const auto is_complete = [](const GroupList& list) {
     return !list.view_request_time && list.cursors.empty();
@@ -93,7 +93,7 @@ void RowListCall::start_list(GroupId group) {
   if (leader.get_view_time() < list.view_request_time) return leader.refresh_view();
   const GroupView& view = leader.get_view();
   const PositionSet positions = view.get_positions(MemberState::kInSync) - list.failed_positions;
-  if (!can_list_every_row(*context_.layout, positions)) {
+  if (!can_list_every_row(*table_->layout, positions)) {
     list.failed_positions = {};
     list.view_request_time = now + kListTickInterval;
     return;

@@ -5,7 +5,7 @@
 namespace batchstore::client {
 namespace {
 
-constexpr size_t kTotalWindowBytes = size_t{192} << 20U;  // Over all servers of the cluster.
+constexpr size_t kTotalWindowBytes = size_t{192} << 20U;  // Over all servers of the table.
 constexpr size_t kMinWindowRequests = 3;
 constexpr size_t kMaxRequestBytes = size_t{512} << 10U;
 constexpr size_t kTimeSliceBytes = size_t{1} << 20U;
@@ -16,9 +16,8 @@ constexpr size_t kReaderThreadCount = 16;
 constexpr size_t kMaxCachedEncoders = 512;
 constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
-ImportShape choose_shape(const ClientContext& context, const TableContext& table, uint32_t part_count) {
-  const size_t server_count =
-      size_t{table.layout->get_parameters().position_count} * context.config.group_count;
+ImportShape choose_shape(const TableContext& table, uint32_t part_count) {
+  const size_t server_count = size_t{table.layout->get_parameters().position_count} * table.groups.size();
   const size_t record_bytes = get_record_bytes(table.row_bytes);
   const size_t symbol_bytes = get_symbol_bytes(table.row_bytes, table.layout->get_parameters().slot_count);
   const size_t window_bytes =
@@ -31,8 +30,8 @@ ImportShape choose_shape(const ClientContext& context, const TableContext& table
           std::min<size_t>(request_stripes, table.placement.get_stripe_count()), window_requests};
 }
 
-size_t choose_reader_thread_count(const ClientContext& context, const RowSource& source) {
-  return source.is_thread_safe ? std::max<size_t>(kReaderThreadCount / context.config.group_count, 1) : 0;
+size_t choose_reader_thread_count(const TableContext& table, const RowSource& source) {
+  return source.is_thread_safe ? std::max<size_t>(kReaderThreadCount / table.groups.size(), 1) : 0;
 }
 
 // A trailer has the hash of its row's id and content.
@@ -53,11 +52,11 @@ GroupImport::GroupImport(ClientContext& context, const TableContext& table, cons
       table_(table),
       group_(group),
       reader_(table, table.layout->get_parameters().slot_count, source, group,
-              choose_reader_thread_count(context, source)),
+              choose_reader_thread_count(table, source)),
       symbols_(view.members.size()),
       progress_time_(context.runtime.get_time()) {
   select_stripes(part);
-  const ImportShape shape = choose_shape(context, table, part.count);
+  const ImportShape shape = choose_shape(table, part.count);
   for (Position position = 0; position < view.members.size(); ++position) {
     ImportStream& stream =
         streams_.emplace_back(context, shape, position, view.members[position].server, [this, on_change] {

@@ -32,7 +32,8 @@ void ImportCall::start() {
   spec_.state = TableState::kImporting;
   spec_.creation_id = context_.runtime.generate_random() | 1U;
   if (part_.index != 0) return submit_command(ListTables{});
-  submit_command(BeginImport{{spec_.name, spec_.options, spec_.creation_id}, spec_.replaces_existing});
+  submit_command(
+      BeginImport{{spec_.name, spec_.options, spec_.creation_id, spec_.pool_name}, spec_.replaces_existing});
 }
 
 // If this fails too, the table's lease ends.
@@ -49,8 +50,9 @@ void ImportCall::submit_command(CatalogCommand command) {
     if (call == nullptr) return;
     call->phase_ == Phase::kCreating ? call->handle_creation(reply) : call->handle_publication(reply);
   };
-  context_.calls.start_call(std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete),
-                            context_.runtime.get_time() + context_.options.timeout);
+  context_.calls.start_call(
+      std::make_unique<CatalogCall>(context_, groups_, std::move(command), on_complete, pools_),
+      context_.runtime.get_time() + context_.options.timeout);
 }
 
 void ImportCall::handle_creation(const Result<CatalogReply>& reply) {
@@ -62,6 +64,12 @@ void ImportCall::handle_creation(const Result<CatalogReply>& reply) {
     return finish(std::move(status));
   }
   const std::vector<TableSpec>& tables = reply->catalog.tables;
+  const absl::StatusOr<PoolId> pool = find_pool(context_.config, spec_.pool_name);
+  if (!pool.ok()) return finish({ErrorCode::kInvalidArgument, std::string(pool.status().message())});
+  pools_ = {*pool};
+  for (const TableSpec& table : tables) {
+    if (table.name == spec_.name && is_published(table.state)) pools_.push_back(table.pool);
+  }
   if (part_.index != 0) {
     const auto existing = std::ranges::find(tables, spec_.name, &TableSpec::name);
     if (existing != tables.end() && is_published(existing->state) && !spec_.replaces_existing)
@@ -102,8 +110,9 @@ void ImportCall::handle_publication(const Result<CatalogReply>& reply) {
 }
 
 void ImportCall::join_parts() {
-  parts_ = std::make_unique<ImportParts>(context_, groups_[kOperationGroup]->get_leader(), spec_, part_,
-                                         source_.source_id, [this](bool has_progressed) {
+  LeaderLink& leader = groups_[get_operation_group(context_.config, pools_.front())]->get_leader();
+  parts_ = std::make_unique<ImportParts>(context_, leader, spec_, part_, source_.source_id,
+                                         [this](bool has_progressed) {
                                            if (has_progressed) progress_time_ = context_.runtime.get_time();
                                            schedule_step();
                                          });
@@ -128,9 +137,10 @@ void ImportCall::schedule_step() { step_timer_->set_deadline(Duration{}); }
 bool ImportCall::refresh_views() {
   bool are_current = true;
   if (spec_.get_group_count() > groups_.size()) return false;
-  for (const auto& group : std::span(groups_).first(spec_.get_group_count())) {
-    if (group->get_leader().get_view_time() >= phase_time_) continue;
-    group->get_leader().refresh_view();
+  for (const GroupId group : spec_.list_groups()) {
+    LeaderLink& leader = groups_[group]->get_leader();
+    if (leader.get_view_time() >= phase_time_) continue;
+    leader.refresh_view();
     are_current = false;
   }
   return are_current;
@@ -185,7 +195,7 @@ Status ImportCall::compare_rows() {
 
 void ImportCall::start_streams() {
   const TableContext& table = table_.emplace(spec_, context_.layouts[spec_.pool]);
-  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
+  for (const GroupId group : table.groups) {
     imports_.emplace_back(context_, table, source_, part_, group, groups_[group]->get_leader().get_view(),
                           [this] {
                             record_progress();
@@ -246,9 +256,9 @@ Status ImportCall::check_source() {
 }
 
 Status ImportCall::seal_table() {
-  for (GroupId group = 0; group < spec_.get_group_count(); ++group) {
-    imports_[group].apply_view(groups_[group]->get_leader().get_view());
-    if (Status status = imports_[group].check_durability(); !status.ok()) return status;
+  for (size_t index = 0; index < imports_.size(); ++index) {
+    imports_[index].apply_view(groups_[table_->groups[index]]->get_leader().get_view());
+    if (Status status = imports_[index].check_durability(); !status.ok()) return status;
   }
   enter_phase(Phase::kSealing);
   submit_command(SealImport{spec_});

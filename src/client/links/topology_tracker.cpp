@@ -42,7 +42,7 @@ void merge_node(const TopologyNode& node, size_t index, bool decides_address,
 
 TopologyTracker::TopologyTracker(ClusterConfig config, const std::shared_ptr<const Layout>& layout,
                                  Callback on_change)
-    : config_(std::move(config)), layout_(layout), on_change_(std::move(on_change)) {
+    : config_(std::move(config)), on_change_(std::move(on_change)) {
   if (layout) {
     layouts_ = config_.count_pools() == 1 ? PoolLayouts{layout} : make_pool_layouts(config_).value();
     return;
@@ -120,7 +120,6 @@ absl::Status TopologyTracker::merge_nodes(const Topology& topology) {
   }
   merge_pools(received);
   while (layouts_.size() < layouts.size()) layouts_.push_back(layouts[layouts_.size()]);
-  layout_ = layouts_[config_.own_pool];
   for (size_t server = 0; server < topology.servers.size(); ++server) {
     merge_node(topology.servers[server], server, decides_address(topology.servers[server]), config_.servers);
   }

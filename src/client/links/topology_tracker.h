@@ -20,7 +20,6 @@ class TopologyTracker {
   // These stay valid too. Empty until the first merge, if the constructor had no layout.
   const PoolLayouts& get_layouts() const { return layouts_; }
   const Layout& get_group_layout(GroupId group) const { return *layouts_[config_.get_pool_id(group)]; }
-  const std::shared_ptr<const Layout>& get_layout() const { return layout_; }
 
   // Returns the hash of the Topology from which the layout was learned, or 0. It applied to all groups.
   uint64_t get_first_hash() const { return first_hash_; }
@@ -39,7 +38,6 @@ class TopologyTracker {
   void merge_pools(const ClusterConfig& received);
 
   ClusterConfig config_;
-  std::shared_ptr<const Layout> layout_;
   PoolLayouts layouts_;
   Callback on_change_;
   uint64_t first_hash_ = 0;

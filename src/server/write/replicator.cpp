@@ -272,7 +272,8 @@ void Replicator::remove_dropped_state(Unit& unit) {
 
 void Replicator::start_epoch(bool is_continuous) {
   const ReplicaState& state = context_.state;
-  paused_tables_ = list_paused_tables(state.get_tables().get_catalog(), state.get_view());
+  paused_tables_ =
+      list_paused_tables(state.get_tables().get_catalog(), state.get_view(), state.get_tables().get_pool());
   PositionSet returned;
   for (Position position = 0; position < reachable_epochs_.size(); ++position) {
     const Epoch epoch = state.get_view().members[position].reachable_epoch;

@@ -16,7 +16,7 @@ class SnapshotLeases : public testing::Test {
   }
 
   Catalog catalog_{.tables = {{.id = 1}, {.id = 2, .source_id = 1, .lease_milliseconds = 10'000}}};
-  LeaseRegistry leases_;
+  LeaseRegistry leases_{/*pool=*/0};
 };
 
 TEST_F(SnapshotLeases, LastWhileAnyPartRenewsThem) {

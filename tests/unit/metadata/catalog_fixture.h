@@ -9,11 +9,13 @@ namespace batchstore {
 
 class CatalogFixture : public testing::Test {
  protected:
+  ClusterConfig cluster_config_{.group_count = 8};
+
   CatalogRequest make_request(CatalogCommand command) {
     return {.command = std::move(command), .change_id = ++last_id_, .base_version = catalog_.get_version()};
   }
   ReplyCode apply_request(const CatalogRequest& request) {
-    return apply_catalog_request(catalog_, request, 2).code;
+    return apply_catalog_request(catalog_, request, cluster_config_, 2).code;
   }
   ReplyCode apply_command(CatalogCommand command) { return apply_request(make_request(std::move(command))); }
 

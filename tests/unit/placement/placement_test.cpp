@@ -66,7 +66,9 @@ TEST(PlacementTest, GrowingMovesNoRowAndFillsItsStripes) {
     std::vector<RowLocation> locations;
     for (const auto& [added_count, group_count] :
          {std::pair(0, 2), {1, 2}, {1, 2}, {30'000, 2}, {7, 3}, {40'000, 3}}) {
-      if (added_count != 0) grow_table(table, table.options.row_count + added_count, group_count);
+      std::vector<GroupId> groups{0, 1, 2};
+      groups.resize(group_count);
+      if (added_count != 0) grow_table(table, table.options.row_count + added_count, groups);
       const Placement placement(table, parameters);
       while (locations.size() < table.options.row_count)
         locations.push_back(placement.locate_row(locations.size()));
@@ -94,7 +96,7 @@ TEST(PlacementTest, GrowingMovesNoRowAndFillsItsStripes) {
 
 TEST(PlacementTest, AnExtentMatchesDiskFormat) {
   TableSpec table{.id = 7, .options = {.row_count = 1'000'000}, .shard_groups = assign_shards(7, 2)};
-  grow_table(table, 2'000'000'000, 3);
+  grow_table(table, 2'000'000'000, {0, 1, 2});
   const auto [stripe, group, pattern, slot] =
       Placement(table, make_layout("simplex15,simplex15", 480).value()->get_parameters())
           .locate_row(1'234'567'890);

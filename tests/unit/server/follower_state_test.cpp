@@ -14,7 +14,7 @@ class FollowerStateTest : public testing::Test {
   }
 
   FollowerState state_;
-  TableDirectory tables_{make_layout("simplex7", 0).value()};
+  TableDirectory tables_{make_layout("simplex7", 0).value(), 0};
 };
 
 TEST_F(FollowerStateTest, ServesFromItsFirstLogUpdateUntilItRejoins) {
