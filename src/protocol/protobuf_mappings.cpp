@@ -26,7 +26,8 @@ BATCHSTORE_DEFINE_PROTOBUF(TableExtent, first_row, lane_groups)
 
 BATCHSTORE_DEFINE_PROTOBUF(TableSpec, id, name, state, options, shard_groups, creation_id, placement_id,
                            parent_id, optimizer, generation, extents, replaces_existing, source_id,
-                           restore_source_id, restore_generation, lease_milliseconds, released_parts, pool)
+                           restore_source_id, restore_generation, lease_milliseconds, released_parts, pool,
+                           pool_name)
 
 BATCHSTORE_DEFINE_PROTOBUF(Catalog, generation, next_table_id, tables, recent_changes, group_count,
                            rebuild_generation, released_names)
@@ -48,9 +49,11 @@ BATCHSTORE_DEFINE_PROTOBUF(EtcdHealth, endpoint_count, failed_endpoints, alarms)
 
 BATCHSTORE_DEFINE_PROTOBUF(TopologyNode, name, address, group)
 
+BATCHSTORE_DEFINE_PROTOBUF(PoolConfig, pool_name, code, read_budget, layout_server_count)
+
 BATCHSTORE_DEFINE_PROTOBUF(Topology, hash, sender_group, code, layout_server_count, group_count, read_budget,
                            servers, coordinators, queued_reads, datagram_bytes, gateways, address_revision,
-                           witnesses, history_id)
+                           witnesses, history_id, pool_name, later_pools, group_pools)
 
 BATCHSTORE_DEFINE_PROTOBUF(DrainRequest, server, is_drained, drain_sequence)
 

@@ -31,7 +31,7 @@ bool replay_any(ReplicaState& state, Bytes encoded) {
 
 ReplicaState::ReplicaState(const ServerEnvironment& environment)
     : environment_(environment),
-      tables_(environment.layout),
+      tables_(environment.layout, environment.config.own_pool),
       ledger_(environment.config.limits.deduplication_capacity) {}
 
 std::optional<Position> ReplicaState::find_own_position(const GroupView& view) const {
