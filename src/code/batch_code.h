@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "code/codeword_weights.h"
 #include "common/bit_set.h"
 
 namespace batchstore {
@@ -47,6 +48,14 @@ class BatchCode {
   // Assigns disjoint recovery sets to at most t `requests`, and cannot fail. Overwrites `owners`, which has
   // one element per position.
   virtual void assign_owners(std::span<const Position> requests, std::span<Owner> owners) const = 0;
+
+  // Returns a lower bound on the sum of `weights` over the support of any nonzero codeword. It is the
+  // distance if all weights are 1, and lowering a weight lowers it by at most as much. The default enumerates
+  // the codewords, and is exact.
+  virtual Weight bound_min_weight(std::span<const Weight> weights) const;
+
+  // See Layout::list_diagonals. The default is each position's own index.
+  virtual std::vector<uint32_t> list_diagonals() const;
 
  private:
   CodeShape shape_;

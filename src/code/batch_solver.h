@@ -19,6 +19,7 @@ class BatchSolver {
 
   explicit BatchSolver(std::unique_ptr<BatchCode> code);
 
+  const BatchCode& get_code() const { return *code_; }
   const std::vector<SmallSet>& get_small_sets(Position position) const;
   bool solve_batch(std::span<const SymbolRequest> requests, const PositionSet& down,
                    std::span<PositionSet> sets) const;

@@ -55,9 +55,15 @@ class CodedLayout final : public Layout {
     return solver_.find_recovery_set(request.position, down);
   }
 
-  bool is_durable_without(const PositionSet& out) const override {
-    return out.size() + parameters_.fault_limit < parameters_.distance;
+  uint32_t compute_residual_distance(const PositionSet& out) const override {
+    std::vector<Weight> weights(parameters_.position_count, 1);
+    for (const Position position : out) weights[position] = 0;
+    return parameters_.slot_count <= kMaxEnumeratedDimension
+               ? compute_min_weight(columns_, parameters_.slot_count, weights)
+               : solver_.get_code().bound_min_weight(weights);
   }
+
+  std::vector<uint32_t> list_diagonals() const override { return solver_.get_code().list_diagonals(); }
 
  private:
   // Appends the generator matrix that is systematic on `information_set`, by columns and by rows. `rows`

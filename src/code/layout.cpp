@@ -53,6 +53,12 @@ LayoutCache* layout_cache = nullptr;
 
 }  // namespace
 
+bool Layout::is_durable_without(const PositionSet& out) const {
+  const LayoutParameters& parameters = get_parameters();
+  return out.size() + parameters.fault_limit < parameters.distance ||
+         compute_residual_distance(out) > parameters.fault_limit;
+}
+
 // A layout's tables take megabytes, so all of a process's clients share one while any of them is alive.
 absl::StatusOr<std::shared_ptr<const Layout>> make_layout(std::string_view spec, uint32_t server_count) {
   auto& [mutex, live_layouts, inherited_cache] = *layout_cache;

@@ -69,8 +69,17 @@ class Layout {
   virtual std::optional<PositionSet> find_recovery_set(SymbolRequest request,
                                                        const PositionSet& down) const = 0;
 
+  // Returns the fewest further lost positions that can lose a row when `out` holds no current data. Exact for
+  // replication and for k <= 16, and otherwise a lower bound. Each position in `out` lowers it by 0 or 1,
+  // starting at the distance. Takes up to about 0.2 ms.
+  virtual uint32_t compute_residual_distance(const PositionSet& out) const = 0;
+
   // Returns whether every row survives any f further losses when `out` holds no current data.
-  virtual bool is_durable_without(const PositionSet& out) const = 0;
+  bool is_durable_without(const PositionSet& out) const;
+
+  // Returns an index for each position, such that the positions whose indexes are congruent modulo a small
+  // number take a nearly equal part of every codeword. For a product they form diagonals of its grid.
+  virtual std::vector<uint32_t> list_diagonals() const = 0;
 };
 
 // Builds the layout of one group in a cluster of `server_count` servers. The cluster has

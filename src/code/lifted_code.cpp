@@ -77,6 +77,24 @@ class LiftedCode final : public BatchCode {
     }
   }
 
+  // A codeword that is nonzero at a point is nonzero at another point of each line through it.
+  Weight bound_min_weight(std::span<const Weight> weights) const override {
+    std::array<Weight, kPointCount> point_weights;
+    std::fill_n(point_weights.begin(), kShortenedCount, static_cast<Weight>(kMaxPositions));
+    std::ranges::copy(weights, point_weights.begin() + kShortenedCount);
+    int bound = kMaxPositions;
+    for (uint32_t point = kShortenedCount; point < kPointCount; ++point) {
+      int sum = point_weights[point];
+      for (const Direction& direction : directions_) {
+        Weight lightest = kMaxPositions;
+        for (const uint32_t offset : direction) lightest = std::min(lightest, point_weights[point ^ offset]);
+        sum += lightest;
+      }
+      bound = std::min(bound, sum);
+    }
+    return static_cast<Weight>(bound);
+  }
+
  private:
   using Direction = std::array<uint32_t, 7>;  // The nonzero multiples of a point.
 

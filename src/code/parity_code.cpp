@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "code/batch_code.h"
 
@@ -32,6 +33,13 @@ class ParityCode final : public BatchCode {
     const bool is_repeated = requests.size() == 2 && requests[0] == requests[1];
     std::ranges::fill(owners, is_repeated ? Owner{0} : kNoOwner);
     for (size_t index = 0; index < requests.size(); ++index) owners[requests[index]] = index;
+  }
+
+  // Every pair of positions is a codeword.
+  Weight bound_min_weight(std::span<const Weight> weights) const override {
+    std::array<Weight, 2> lightest{};
+    std::ranges::partial_sort_copy(weights, lightest);
+    return static_cast<Weight>(lightest[0] + lightest[1]);
   }
 
  private:

@@ -84,7 +84,35 @@ class ProductCode final : public BatchCode {
     }
   }
 
+  Weight bound_min_weight(std::span<const Weight> weights) const override {
+    std::vector<Weight> transposed(weights.size());
+    for (size_t position = 0; position < weights.size(); ++position)
+      transposed[position % column_count_ * row_count_ + position / column_count_] = weights[position];
+    return std::max(bound_by_rows(*outer_, *inner_, weights), bound_by_rows(*inner_, *outer_, transposed));
+  }
+
+  std::vector<uint32_t> list_diagonals() const override {
+    std::vector<uint32_t> diagonals;
+    const std::vector<uint32_t> inner_diagonals = inner_->list_diagonals();
+    for (const uint32_t row : outer_->list_diagonals()) {
+      for (const uint32_t column : inner_diagonals)
+        diagonals.push_back((row + column) % std::max(row_count_, column_count_));
+    }
+    return diagonals;
+  }
+
  private:
+  // A nonzero codeword has a nonzero column, which is a codeword of `column_code`. Each row in that column's
+  // support is a nonzero codeword of `row_code`.
+  static Weight bound_by_rows(const BatchCode& column_code, const BatchCode& row_code,
+                              std::span<const Weight> weights) {
+    const size_t row_length = row_code.get_shape().length;
+    std::vector<Weight> row_bounds(column_code.get_shape().length);
+    for (size_t row = 0; row < row_bounds.size(); ++row)
+      row_bounds[row] = row_code.bound_min_weight(weights.subspan(row * row_length, row_length));
+    return column_code.bound_min_weight(row_bounds);
+  }
+
   PositionList multiply_sets(const PositionList& rows, const PositionList& columns) const {
     PositionList positions;
     positions.reserve(rows.size() * columns.size());

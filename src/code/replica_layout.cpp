@@ -74,10 +74,20 @@ class ReplicaLayout final : public Layout {
     return set;
   }
 
-  bool is_durable_without(const PositionSet& out) const override {
-    return std::ranges::all_of(holders_, [&](const PositionSet& holders) {
-      return (holders - out).size() > parameters_.fault_limit;
-    });
+  uint32_t compute_residual_distance(const PositionSet& out) const override {
+    uint32_t distance = copy_count_;
+    for (Pattern pattern = 0; pattern < parameters_.pattern_count; ++pattern) {
+      const auto is_live = [&](Position copy) { return !out.contains(copy); };
+      distance = std::min<uint32_t>(distance, std::ranges::count_if(get_copies(pattern), is_live));
+    }
+    return distance;
+  }
+
+  // The patterns are pseudorandom, so no order of the positions is better than another.
+  std::vector<uint32_t> list_diagonals() const override {
+    std::vector<uint32_t> diagonals(parameters_.position_count);
+    std::iota(diagonals.begin(), diagonals.end(), 0);
+    return diagonals;
   }
 
  private:

@@ -68,6 +68,14 @@ class SimplexCode final : public BatchCode {
                      packer_->assign_owners(requests, owners));
   }
 
+  // The discrete logarithms. In their order the code is cyclic, so all residue classes are equivalent.
+  std::vector<uint32_t> list_diagonals() const override {
+    const std::vector<PositionList> sets = list_information_sets();
+    std::vector<uint32_t> logarithms(sets.size());
+    for (size_t exponent = 0; exponent < sets.size(); ++exponent) logarithms[sets[exponent][0]] = exponent;
+    return logarithms;
+  }
+
  private:
   std::optional<SetPacker> packer_;
 };

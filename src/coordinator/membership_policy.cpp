@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "config/failure_domain.h"
+
 namespace batchstore {
 namespace {
 
@@ -15,10 +17,6 @@ Member make_joiner(ServerId server, Epoch epoch, Epoch rebuilt_epoch) {
           .joined_epoch = epoch,
           .reachable_epoch = epoch,
           .rebuilt_epoch = rebuilt_epoch};
-}
-
-std::string_view get_server_host(const NodeConfig& server) {
-  return std::string_view(server.address).substr(0, server.address.rfind(':'));
 }
 
 bool has_server(const GroupView& view, ServerId server) {
@@ -88,7 +86,7 @@ PositionSet MembershipPolicy::select_leaving_members(const GroupView& view,
     const size_t remaining_count = working.size() - leaving.size() - 1;
     // The next view gives a drained member's position to a spare.
     if (remaining_count > half || (remaining_count == half && is_drained &&
-                                   group_.phase == LeaderPhase::kOpen && choose_spare(view, input)))
+                                   group_.phase == LeaderPhase::kOpen && !list_spares(view, input).empty()))
       leaving.insert(position);
   }
   return leaving;
@@ -111,15 +109,22 @@ PositionSet MembershipPolicy::list_eviction_candidates(const GroupView& view,
 }
 
 PositionSet MembershipPolicy::select_evictions(const GroupView& view, const PositionSet& candidates,
-                                               uint32_t skip_limit) const {
+                                               const PositionSet& leaving, uint32_t skip_limit) const {
   const PositionSet outdated = group_.get_outdated_positions(view);
+  const PositionSet out = view.get_positions(MemberState::kOut);
+  const auto can_evict = [&](const PositionSet& evicted) {
+    // An unreachable member that answers still confirms the term. select_leaving_members has its own limit.
+    const bool keeps_majority = 2 * (out | evicted).size() < view.members.size() ||
+                                !(evicted - leaving).intersects(group_.responsive);
+    return keeps_majority && group_.classes.is_durable_without(outdated | evicted | group_.incomplete) &&
+           group_.classes.is_durable_without(outdated | evicted, skip_limit);
+  };
+  // The common case, also for a whole zone, computes at most two residual distances.
+  if (candidates.empty() || can_evict(candidates)) return candidates;
   PositionSet evicted;
   for (const Position position : candidates) {
     evicted.insert(position);
-    if (!group_.classes.get_layout().is_durable_without(outdated | evicted | group_.incomplete) ||
-        group_.classes.compute_skip_limit(outdated | evicted) < skip_limit) {
-      evicted.erase(position);
-    }
+    if (!can_evict(evicted)) evicted.erase(position);
   }
   return evicted;
 }
@@ -136,11 +141,11 @@ uint32_t MembershipPolicy::find_lowest_skip_limit(const PositionSet& evicted) co
 void MembershipPolicy::remove_members(GroupView& view, const MembershipInput& input) {
   const PositionSet leaving = select_leaving_members(view, input);
   const PositionSet candidates = list_eviction_candidates(view, input);
-  PositionSet evicted = select_evictions(view, candidates, 0);
+  PositionSet evicted = select_evictions(view, candidates, leaving, 0);
   target_skip_limit_ = group_.classes.compute_skip_limit(group_.get_outdated_positions(view) | evicted);
   if (target_skip_limit_ < view.skip_limit && find_lowest_skip_limit(evicted) > target_skip_limit_) {
     BATCHSTORE_PROBE("membership.eviction_awaits_copies");
-    evicted = select_evictions(view, candidates, view.skip_limit);
+    evicted = select_evictions(view, candidates, leaving, view.skip_limit);
   } else if (!group_.recovery.has_closed_rows()) {
     view.skip_limit = target_skip_limit_;
   }
@@ -200,25 +205,37 @@ void MembershipPolicy::add_member(GroupView& view, Position position, const Memb
   }
 }
 
-std::optional<ServerId> MembershipPolicy::choose_spare(const GroupView& view,
-                                                       const MembershipInput& input) const {
+std::vector<ServerId> MembershipPolicy::list_spares(const GroupView& view,
+                                                    const MembershipInput& input) const {
   std::vector<ServerId> spares = input.ready_servers;
   std::erase_if(spares, [&](ServerId server) {
     return has_server(view, server) || has_server(group_.view, server) || !may_return(server, input) ||
            std::ranges::binary_search(drained_, server);
   });
-  if (spares.empty()) return std::nullopt;
-  absl::flat_hash_map<std::string_view, size_t> host_counts;
-  absl::flat_hash_map<std::string_view, size_t> rack_counts;
-  for (const Member& member : view.members) {
-    if (member.state == MemberState::kOut) continue;
-    ++host_counts[get_server_host(group_.config.servers[member.server])];
-    ++rack_counts[group_.config.servers[member.server].rack];
-  }
-  return std::ranges::min(spares, {}, [&](ServerId server) {
+  return spares;
+}
+
+ServerId MembershipPolicy::choose_spare(const GroupView& view, Position position,
+                                        const std::vector<ServerId>& spares) const {
+  const PositionSet out = view.get_positions(MemberState::kOut);
+  const auto list_domain_positions = [&](const NodeConfig& spare, DomainLevel level) {
+    PositionSet positions;
+    for (Position other = 0; other < view.members.size(); ++other) {
+      const NodeConfig& server = group_.config.servers[view.members[other].server];
+      if (get_domain_key(server, level) == get_domain_key(spare, level)) positions.insert(other);
+    }
+    return positions;
+  };
+  std::vector<std::tuple<int64_t, size_t, size_t, ServerId>> costs;
+  for (const ServerId server : spares) {
     const NodeConfig& spare = group_.config.servers[server];
-    return std::pair(host_counts[get_server_host(spare)], rack_counts[spare.rack]);
-  });
+    PositionSet zone = list_domain_positions(spare, DomainLevel::kZone);
+    zone.insert(position);
+    costs.emplace_back(-int64_t{group_.classes.compute_residual_distance(zone)},
+                       (list_domain_positions(spare, DomainLevel::kHost) - out).size(),
+                       (list_domain_positions(spare, DomainLevel::kRack) - out).size(), server);
+  }
+  return std::get<3>(std::ranges::min(costs));
 }
 
 void MembershipPolicy::fill_position(GroupView& view, Position position, const MembershipInput& input) {
@@ -230,10 +247,10 @@ void MembershipPolicy::fill_position(GroupView& view, Position position, const M
                         input.now - *out_time >= group_.config.timing.replacement_delay;
     // An earlier leader that is not deposed could still count the old server in its quorums.
     if (!is_due || group_.phase != LeaderPhase::kOpen) return;
-    const std::optional<ServerId> spare = choose_spare(view, input);
-    if (!spare) return;
+    const std::vector<ServerId> spares = list_spares(view, input);
+    if (spares.empty()) return;
     BATCHSTORE_PROBE("membership.spare_assigned");
-    member = {.server = *spare};
+    member = {.server = choose_spare(view, position, spares)};
     view.roster_epoch = view.epoch;
   } else if (input.reverted.contains(position)) {
     member.rebuilt_epoch = view.epoch;
@@ -249,7 +266,7 @@ void MembershipPolicy::update_lag_flag(Member& member, Position position, Durati
   member.is_lagging = last_lag_time > now - group_.config.timing.get_settle_timeout();
 }
 
-// Prefers healthy members, then an even spread over racks and hosts, then current witnesses.
+// Prefers healthy members, then an even spread over zones, racks and hosts, then current witnesses.
 void MembershipPolicy::choose_witnesses(GroupView& view) const {
   struct Candidate {
     bool is_unhealthy = false;
@@ -269,18 +286,17 @@ void MembershipPolicy::choose_witnesses(GroupView& view) const {
                           .hash = mix_bits(view.leader_id + position),
                           .position = position});
   }
-  const auto interleave_domains = [&](const auto& get_domain) {
-    absl::flat_hash_map<std::string_view, size_t> counts;
+  const auto interleave_domains = [&](DomainLevel level) {
+    absl::flat_hash_map<DomainKey, size_t> counts;
     for (Candidate& candidate : candidates)
       candidate.rank_in_domain =
-          counts[get_domain(group_.config.servers[view.members[candidate.position].server])]++;
+          counts[get_domain_key(group_.config.servers[view.members[candidate.position].server], level)]++;
     std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
       return std::pair(candidate.is_unhealthy, candidate.rank_in_domain);
     });
   };
   std::ranges::sort(candidates);
-  interleave_domains(get_server_host);
-  interleave_domains([](const NodeConfig& server) { return std::string_view(server.rack); });
+  std::ranges::for_each(kDomainLevels, interleave_domains);
   candidates.resize(compute_witness_count(candidates.size(), group_.classes.get_parameters().distance));
   view.witnesses = {};
   for (const Candidate& candidate : candidates) view.witnesses.insert(candidate.position);

@@ -44,16 +44,19 @@ class MembershipPolicy {
   // its majority: a member that is out does not confirm the term.
   PositionSet select_leaving_members(const GroupView& view, const MembershipInput& input) const;
   PositionSet list_eviction_candidates(const GroupView& view, const MembershipInput& input) const;
-  // Returns the first of `candidates` whose eviction keeps I1 with w = `skip_limit`.
+  // Returns the first of `candidates` whose eviction keeps I1 with w = `skip_limit`, and the majority that
+  // confirms the term.
   PositionSet select_evictions(const GroupView& view, const PositionSet& candidates,
-                               uint32_t skip_limit) const;
+                               const PositionSet& leaving, uint32_t skip_limit) const;
   // Returns the lowest w that all commits satisfy once `evicted` are out.
   uint32_t find_lowest_skip_limit(const PositionSet& evicted) const;
   void delay_return(ServerId server, Duration now);
   bool may_return(ServerId server, const MembershipInput& input) const;
   void add_member(GroupView& view, Position position, const MembershipInput& input);
-  // Returns the available spare whose host, and then whose rack, holds the fewest positions.
-  std::optional<ServerId> choose_spare(const GroupView& view, const MembershipInput& input) const;
+  std::vector<ServerId> list_spares(const GroupView& view, const MembershipInput& input) const;
+  // Prefers the spare whose zone's loss would leave the highest residual distance, with `position` in it.
+  // Then it prefers the host, and then the rack, that holds the fewest positions.
+  ServerId choose_spare(const GroupView& view, Position position, const std::vector<ServerId>& spares) const;
   void fill_position(GroupView& view, Position position, const MembershipInput& input);
   void update_lag_flag(Member& member, Position position, Duration now);
   void choose_witnesses(GroupView& view) const;

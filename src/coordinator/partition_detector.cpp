@@ -97,7 +97,7 @@ PositionSet PartitionDetector::choose_side(const ProbedLink& link,
   if (sides[1].second.size() < sides[0].second.size()) std::swap(sides[0], sides[1]);
   const PositionSet outdated = group_.get_outdated_positions(group_.view);
   for (const auto& [end, side] : sides) {
-    if (group_.classes.get_layout().is_durable_without(outdated | side)) return side;
+    if (group_.classes.is_durable_without(outdated | side)) return side;
   }
   PositionSet end;
   end.insert(sides[0].first);

@@ -5,6 +5,9 @@
 namespace batchstore {
 namespace {
 
+// One choice of a view asks about at most four sets per position.
+constexpr size_t kMaxCachedDistances = 8 * kMaxPositions;
+
 uint32_t subtract_saturated(size_t value, size_t amount) {
   return static_cast<uint32_t>(value - std::min(value, amount));
 }
@@ -22,16 +25,22 @@ RowClasses::RowClasses(const Layout& layout, uint32_t skipped_holder_percent)
   }
 }
 
+uint32_t RowClasses::compute_residual_distance(const PositionSet& outdated) const {
+  if (residual_distances_.size() == kMaxCachedDistances) residual_distances_.clear();
+  const auto [entry, is_new] = residual_distances_.try_emplace(outdated.words);
+  if (is_new) entry->second = layout_.compute_residual_distance(outdated);
+  return entry->second;
+}
+
+bool RowClasses::is_durable_without(const PositionSet& outdated, uint32_t skip_limit) const {
+  const uint32_t tolerated_count = get_parameters().fault_limit + skip_limit;
+  return outdated.size() + tolerated_count < get_parameters().distance ||
+         compute_residual_distance(outdated) > tolerated_count;
+}
+
 uint32_t RowClasses::compute_skip_limit(const PositionSet& outdated) const {
-  const LayoutParameters& parameters = get_parameters();
-  // A code loses a row when any `distance` positions fail, whether or not they are its holders.
-  size_t lost_count = parameters.is_replicated ? 0 : outdated.size();
-  if (parameters.is_replicated && max_skip_limit_ != 0) {
-    for (const PositionSet& holders : holders_)
-      lost_count = std::max(lost_count, (holders & outdated).size());
-  }
-  return std::min(max_skip_limit_,
-                  subtract_saturated(parameters.distance, lost_count + parameters.fault_limit + 1));
+  if (max_skip_limit_ == 0 || is_durable_without(outdated, max_skip_limit_)) return max_skip_limit_;
+  return subtract_saturated(compute_residual_distance(outdated), get_parameters().fault_limit + 1);
 }
 
 bool RowClasses::is_decodable(Position position, const PositionSet& sources) const {

@@ -1,5 +1,7 @@
-// The holders of each RowClass of a layout, and the limits that follow from them. Pure and immutable.
+// The holders of each RowClass of a layout, and the limits that follow from them. Pure, but not thread-safe.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include "code/layout.h"
 
@@ -14,8 +16,11 @@ class RowClasses {
   const LayoutParameters& get_parameters() const { return layout_.get_parameters(); }
   // Indexed by RowClass.
   const std::vector<PositionSet>& get_holders() const { return holders_; }
-  // Returns the highest w, up to the configured one, that leaves each row more than w + f holders outside
-  // `outdated`; or 0 if there is none.
+  // Like Layout's, but cached: a leader asks about the same sets at every heartbeat.
+  uint32_t compute_residual_distance(const PositionSet& outdated) const;
+  // Returns whether the residual distance without `outdated` exceeds f + `skip_limit`.
+  bool is_durable_without(const PositionSet& outdated, uint32_t skip_limit = 0) const;
+  // Returns the highest w, up to the configured one, with which that holds; or 0 if there is none.
   uint32_t compute_skip_limit(const PositionSet& outdated) const;
   // Returns whether every symbol of `position` can be decoded from `sources`.
   bool is_decodable(Position position, const PositionSet& sources) const;
@@ -24,6 +29,7 @@ class RowClasses {
   const Layout& layout_;
   std::vector<PositionSet> holders_;
   uint32_t max_skip_limit_;
+  mutable absl::flat_hash_map<decltype(PositionSet::words), uint32_t> residual_distances_;
 };
 
 }  // namespace batchstore

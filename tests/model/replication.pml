@@ -7,6 +7,7 @@
  *   number of deltas (1).
  * - VIEWS: The views, in order: TAKEOVER, NO_CHANGE, MOVE_PRIMARY, LOWER_W, EVICT(h), MARK_UNREACHABLE(h),
  *   MARK_REACHABLE(h), REJOIN(h), PROMOTE(h) or ANY.
+ * - SIMPLEX7: The four holders are a row's in simplex7. EVICT(4) to EVICT(6) evict its other positions.
  * - FIRST_VIEW_CONDITION: An expression that must hold before the first of them.
  * - OLD_LEADER: The predecessor keeps running after a takeover.
  * - OLD_DISK: RESTARTING_HOLDER restarts once, with an empty disk or a copy from any earlier time.
@@ -56,6 +57,7 @@
 #define REFUSE_UNSYNCED 35      /* A holder acknowledges no PREPARE whose delta its report has omitted. */
 #define REPORT_SYNCED 36        /* It omits no delta that it also has from a synced PREPARE. */
 #define PREPARE_CHECKED 37      /* A fenced holder refuses PREPAREs until its disk has passed a check. */
+#define RESIDUAL_DISTANCE 38    /* Evictions leave more than w + f positions of every codeword in sync. */
 
 #include "replication_state.pml"
 #include "replication_holder.pml"

@@ -168,6 +168,9 @@ inline copy_view() {
   NEXT_VIEW.catching_up = views[stored_epoch - 1].catching_up;
   NEXT_VIEW.unreachable = views[stored_epoch - 1].unreachable;
   NEXT_VIEW.skip_limit = views[stored_epoch - 1].skip_limit;
+#ifdef SIMPLEX7
+  NEXT_VIEW.evicted_others = views[stored_epoch - 1].evicted_others;
+#endif
   NEXT_VIEW.primary = views[stored_epoch - 1].primary
 }
 
@@ -295,6 +298,29 @@ inline plan_delayed_read() {
   }
 }
 
+#ifdef SIMPLEX7
+/* Whether each codeword, given as a set of positions, keeps more than w + f of them without `position`. */
+#define KEEPS_CODEWORD(codeword, position) \
+  (COUNT_POSITIONS(codeword & GET_POSITIONS(LEADER_VIEW) & ~BIT(position)) > LEADER_VIEW.skip_limit + FAULT_LIMIT)
+#define COUNT_POSITIONS(set) (COUNT_BITS(set) + CONTAINS(set, 5) + CONTAINS(set, 6))
+#define KEEPS_DISTANCE(position) \
+  REQUIRE(RESIDUAL_DISTANCE, \
+          KEEPS_CODEWORD(15, position) && KEEPS_CODEWORD(90, position) && KEEPS_CODEWORD(85, position) && \
+              KEEPS_CODEWORD(108, position) && KEEPS_CODEWORD(99, position) && KEEPS_CODEWORD(54, position) && \
+              KEEPS_CODEWORD(57, position))
+
+inline evict_other(position) {
+  d_step {
+    CAN_WRITE_VIEW(EVICT(0) + position) && KEEPS_DISTANCE(position) ->
+    copy_view();
+    INSERT(NEXT_VIEW.evicted_others, position);
+    finish_view()
+  }
+}
+#else
+#define KEEPS_DISTANCE(position) true
+#endif
+
 proctype run_leader(byte l) {
   do
   FOR_ANY_PREPARE(commit_delta)
@@ -317,11 +343,17 @@ proctype run_leader(byte l) {
        finish_view()
      }
   :: lower_skip_limit()
+#ifdef SIMPLEX7
+  :: evict_other(4)
+  :: evict_other(5)
+  :: evict_other(6)
+#endif
   od
 }
 
 #define IS_EVICTABLE \
-  (COUNT_BITS(GET_COPIES(LEADER_VIEW) & ~BIT(h)) + !HAS_RULE(EVICTION_LIMIT) > LEADER_VIEW.skip_limit + FAULT_LIMIT)
+  (COUNT_BITS(GET_COPIES(LEADER_VIEW) & ~BIT(h)) + !HAS_RULE(EVICTION_LIMIT) > LEADER_VIEW.skip_limit + FAULT_LIMIT && \
+   KEEPS_DISTANCE(h))
 #define IS_OUT (!CONTAINS(GET_ACTIVE(LEADER_VIEW) | LEADER_VIEW.unreachable, h))
 #define CAN_CHANGE_MEMBER(change) (CAN_WRITE_VIEW(change) && LEADER_VIEW.in_sync != BIT(h))
 

@@ -56,11 +56,20 @@ typedef View {
   byte catching_up;
   byte unreachable;
   byte skip_limit;
+#ifdef SIMPLEX7
+  byte evicted_others; /* Among positions 4 to 6. */
+#endif
   byte primary;
   byte joined_epochs[HOLDER_COUNT]
 }
 #define GET_ACTIVE(view) (view.in_sync | view.catching_up)
 #define GET_COPIES(view) (view.in_sync | view.unreachable)
+
+#ifdef SIMPLEX7
+#define GET_POSITIONS(view) (GET_COPIES(view) | (112 & ~view.evicted_others))
+/* Bit 0 of a generator column is the modelled row. The holders have 1, 3, 5 and 7, and the others 2, 4 and 6. */
+#define GET_COLUMN(position) ((position) < 4 -> 2 * (position) + 1 : 2 * (position) - 6)
+#endif
 
 typedef Disk {
   byte symbol;    /* The folded version. */
@@ -157,7 +166,7 @@ byte folded_deltas;     /* All deltas that any holder has folded. */
 
 /* Temporaries, which are not part of the state. */
 hidden byte d, e, i, j, members, version, deltas, lowest_index, highest_epoch, is_satisfied;
-hidden byte has_single_history, is_read_fresh, is_commit_durable, is_delta_retained;
+hidden byte has_single_history, is_read_fresh, is_commit_durable, is_delta_retained, is_stripe_decodable;
 
 #define SERVES_READS(holder, plan_term) \
   (sessions[holder].is_joined && (sessions[holder].term == plan_term || !HAS_RULE(PLAN_TERM)) && \
@@ -185,7 +194,25 @@ inline check_plan(plan_term, plan_read_index, plan_pins, plan_servers, plan_mini
   }
 }
 
-/* The fourth property, has_single_history, is asserted at each commit. */
+#ifdef SIMPLEX7
+/* After the loss of any position j, the remaining columns span all 8 vectors. This does not use the distance. */
+inline check_decodability() {
+  for (j : 0 .. 6) {
+    members = BIT(0); /* The span. */
+    for (i : 0 .. 6) {
+      for (e : 0 .. 7) {
+        IF(i != j && CONTAINS(GET_POSITIONS(views[stored_epoch]), i) && CONTAINS(members, e))
+          INSERT(members, e ^ GET_COLUMN(i))
+        END
+      }
+    }
+    is_stripe_decodable = members == 255;
+    assert(is_stripe_decodable)
+  }
+}
+#endif
+
+/* The property has_single_history is asserted at each commit. */
 inline check_properties() {
   /* By I5, which confirmation.pml checks, a predecessor plans no read once its successor has committed. */
   for (j : 0 .. 1) {
@@ -196,6 +223,9 @@ inline check_properties() {
   }
   check_plan(delayed_plan.term, delayed_plan.read_index, delayed_plan.pins, delayed_plan.servers,
              delayed_plan.minimum_version);
+#ifdef SIMPLEX7
+  check_decodability();
+#endif
 
   FOR_EACH_DELTA(d) {
     members = 0; /* The holders that have the bytes of d. The restarted holder is one of the f losses. */

@@ -20,13 +20,13 @@ class DegradedRestore : public SnapshotScenario {
   }
 
   void crash_servers() {
-    for (ServerId server = 0; server < kFailedServerCount; ++server) cluster_->servers[server].crash();
+    for (const ServerId server : kFailedServers) cluster_->servers[server].crash();
   }
   void wait_for_unreachable_member() {
     wait_until([&] { return !cluster_->get_view(0).get_positions(MemberState::kUnreachable).empty(); });
   }
   void restart_servers() {
-    for (ServerId server = 0; server < kFailedServerCount; ++server) cluster_->servers[server].start();
+    for (const ServerId server : kFailedServers) cluster_->servers[server].start();
     wait_until([&] { return cluster_->get_view(0).get_positions(MemberState::kInSync).size() == 7; });
   }
   void expect_value(float value) { EXPECT_EQ(read_values(source_), std::vector<float>(ids_.size(), value)); }
@@ -39,7 +39,7 @@ class DegradedRestore : public SnapshotScenario {
     expect_value(9);
   }
 
-  static constexpr ServerId kFailedServerCount = 3;  // The leader can evict only two.
+  static constexpr std::array<ServerId, 3> kFailedServers = {0, 1, 3};  // The leader can evict only two.
 };
 
 TEST_F(DegradedRestore, AnUnreachableServerMissesTwoRestoresAndTheDropsOfTheirSnapshots) {

@@ -161,8 +161,9 @@ TEST_F(SharedImport, IsRebuiltByAServerThatMissedOnePart) {
 TEST_F(SharedImport, FailsIfThePartsTogetherLeaveOutTooManyServers) {
   cluster_->set_frame_hook([&](const FrameInfo& info) {
     ImportRequest request;
-    const bool is_selected = decode_message(info.frame, request) && request.position < kPartCount &&
-                             info.source == get_client(request.position).get_name();
+    const bool is_selected = decode_message(info.frame, request) && request.position % 2 == 0 &&
+                             request.position / 2 < kPartCount &&
+                             info.source == get_client(request.position / 2).get_name();
     return is_selected ? FrameAction::kReset : FrameAction::kDeliver;
   });
   for (uint32_t index = 0; index < kPartCount; ++index) start_part(index);

@@ -57,13 +57,14 @@ using ReturningMember = Scenario;
 
 TEST_F(ReturningMember, WithManyUnfoldedDeltasCausesNoRepair) {
   start_cluster({.code = "simplex15"});
-  for (ServerId server = 0; server < 4; ++server) cluster_->servers[server].crash();
+  // With server 8, they are five holders of one row, so the leader can evict only four.
+  for (const ServerId server : {0, 2, 4, 6}) cluster_->servers[server].crash();
   std::vector<int64_t> ids(600);
   std::iota(ids.begin(), ids.end(), 0);
   ASSERT_EQ(wait_for_call(start_write(WriteKind::kPut, ids)), ErrorCode::kOk);
-  cluster_->servers[4].pause();
+  cluster_->servers[8].pause();
   run_for(3s);
-  cluster_->servers[4].resume();
+  cluster_->servers[8].resume();
   run_for(1s);
   cluster_->find_leader(0)->crash();
   run_for(5s);

@@ -63,10 +63,10 @@ TEST_F(SnapshotDurability, ARebuiltServerRepairsASnapshotOnceItIsPublished) {
 
 TEST_F(SnapshotDurability, ServersThatLackSnapshotSymbolsLimitEvictions) {
   ASSERT_NO_FATAL_FAILURE(lose_symbols_of_unpublished_snapshot());
-  cluster_->servers[2].crash();
+  cluster_->servers[3].crash();
   run_for(3s);
-  EXPECT_EQ(get_state(2), MemberState::kUnreachable);
-  cluster_->servers[2].start();
+  EXPECT_EQ(get_state(3), MemberState::kUnreachable);
+  cluster_->servers[3].start();
   publish_and_check_snapshot();
 }
 
@@ -75,7 +75,7 @@ TEST_F(SnapshotDurability, ANewLeaderEvictsNoServerWhileSilentOnesMayLackSymbols
   create_source({.row_count = 60, .dimension = 4});
   create_snapshot("checkpoint");
   for (CoordinatorNode& coordinator : cluster_->coordinators) coordinator.crash();
-  for (const ServerId id : {0, 1, 2}) cluster_->servers[id].crash();
+  for (const ServerId id : {0, 1, 3}) cluster_->servers[id].crash();
   cluster_->coordinators[0].start();
   wait_until([&] { return get_state(0) != MemberState::kInSync; });
   EXPECT_EQ(cluster_->get_view(0).get_positions(MemberState::kOut).size(), 0);

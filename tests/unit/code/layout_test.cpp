@@ -107,8 +107,11 @@ TEST(LayoutTest, LiveLayoutIsShared) {
 TEST(CodedLayoutTest, DefaultCodeHasLeastFanOutAndDurabilityLimit) {
   const auto layout = make_layout("simplex15,simplex15", 0).value();
   EXPECT_EQ(layout->get_parameters().write_fan_out, 64);
-  EXPECT_TRUE(layout->is_durable_without(make_first_positions(39)));
-  EXPECT_FALSE(layout->is_durable_without(make_first_positions(40)));
+  PositionSet out;
+  for (const Position holder : layout->get_holders(0, 0)) {
+    out.insert(holder);
+    EXPECT_EQ(layout->is_durable_without(out), out.size() <= 39);
+  }
 }
 
 TEST(CodedLayoutTest, RefusesMoreRepeatsThanHolders) {
