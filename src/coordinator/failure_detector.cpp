@@ -1,8 +1,11 @@
 #include "coordinator/failure_detector.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "common/check.h"
+#include "config/failure_domain.h"
 
 namespace batchstore {
 namespace {
@@ -28,10 +31,13 @@ void FailureDetector::record_reply(Position position, Duration round_trip, Durat
   record.round_trip += (round_trip - record.round_trip) / (round_trip > record.round_trip ? 16 : 64);
 }
 
-void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
-  const Timing& timing = config_.timing;
+size_t FailureDetector::get_max_failed_count() const {
   const LayoutParameters& parameters = classes_.get_parameters();
-  const size_t max_failed_count = std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
+  return std::max({parameters.fault_limit, parameters.position_count / 8, 1U});
+}
+
+void FailureDetector::update_timeout_margin(std::span<const MemberDelay> delays) {
+  const Timing& timing = config_.timing;
   std::vector<Duration> peaks;
   std::vector<Duration> samples;
   for (const MemberDelay& delay : delays) {
@@ -40,21 +46,45 @@ void FailureDetector::update_timeouts(std::span<const MemberDelay> delays) {
     samples.push_back(std::max(peaks.back(), record.stall));
   }
   // A stall that has not ended counts as load only if most members have one.
-  const Duration healthy_delay =
-      std::max(select_delay(std::move(peaks), max_failed_count), select_delay(samples, delays.size() / 2));
+  const Duration healthy_delay = std::max(select_delay(std::move(peaks), get_max_failed_count()),
+                                          select_delay(samples, delays.size() / 2));
   timeout_margin_ = compute_timeout_margin(healthy_delay, timing.lag_timeout, timing.eviction_timeout);
+}
 
+PositionSet FailureDetector::find_silent_domains(std::span<const MemberDelay> delays,
+                                                 const PositionSet& silent) const {
+  if (silent.size() < 2 || 2 * silent.size() >= delays.size()) return {};
+  PositionSet members;
+  for (const DomainLevel level : kDomainLevels) {
+    absl::flat_hash_map<DomainKey, PositionSet> domains;
+    for (const MemberDelay& delay : delays)
+      domains[get_domain_key(config_.servers[delay.server], level)].insert(delay.position);
+    for (const auto& [key, domain] : domains) {
+      if ((domain - silent).empty() && domain.size() > 1) members |= domain;
+    }
+  }
+  return members;
+}
+
+void FailureDetector::update_min_failure_delay(std::span<const MemberDelay> delays,
+                                               const PositionSet& silent) {
   // More members than expected may have failed, so outstanding delays defer no removal beyond the eviction
   // timeout.
-  const Duration max_outstanding_delay = (timing.eviction_timeout + timeout_margin_) / kFailureDelayFactor;
-  samples.clear();
+  const Duration max_outstanding_delay =
+      (config_.timing.eviction_timeout + timeout_margin_) / kFailureDelayFactor;
+  // Load delays some servers of a machine more than others, so the silence of all is no evidence of load.
+  // Their late replies are.
+  const PositionSet silent_domains = find_silent_domains(delays, silent);
+  std::vector<Duration> samples;
   for (const MemberDelay& delay : delays) {
     PeakDelay& peak = records_[delay.position].peak_delay;
+    const Duration outstanding_delay =
+        silent_domains.contains(delay.position) ? Duration{} : delay.get_longest();
     if (delay.is_connected)
-      samples.push_back(std::max(peak.get_peak(), std::min(delay.get_longest(), max_outstanding_delay)));
+      samples.push_back(std::max(peak.get_peak(), std::min(outstanding_delay, max_outstanding_delay)));
     peak.decay_peak();
   }
-  min_failure_delay_ = kFailureDelayFactor * select_delay(samples, max_failed_count);
+  min_failure_delay_ = kFailureDelayFactor * select_delay(samples, get_max_failed_count());
 }
 
 PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
@@ -70,7 +100,7 @@ PositionSet FailureDetector::find_blocking_members(const PositionSet& lagging,
 
 MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> delays,
                                                 const WaitingWork& work) {
-  update_timeouts(delays);
+  update_timeout_margin(delays);
   const Timing& timing = config_.timing;
   const Duration lag_timeout = timing.lag_timeout + timeout_margin_;
   MemberFailures failures;
@@ -79,6 +109,7 @@ MemberFailures FailureDetector::detect_failures(std::span<const MemberDelay> del
     if (!delay.is_connected || delay.is_stopping || delay.get_longest() > lag_timeout)
       failures.lagging.insert(delay.position);
   }
+  update_min_failure_delay(delays, failures.silent);
   const PositionSet blocking = find_blocking_members(failures.lagging, work);
   for (const MemberDelay& delay : delays) {
     const bool is_blocking = blocking.contains(delay.position);

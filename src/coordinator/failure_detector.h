@@ -10,6 +10,7 @@ namespace batchstore {
 
 struct MemberDelay {
   Position position = 0;
+  ServerId server = 0;
   Duration silence{};  // The age of the oldest request that it has not answered.
   Duration stall{};    // The age of its oldest outstanding sync, fetch or disk check.
   bool is_connected = true;
@@ -58,7 +59,12 @@ class FailureDetector {
     Duration round_trip{};  // Rises faster than it falls, since a server speeds up without reads.
   };
 
-  void update_timeouts(std::span<const MemberDelay> delays);
+  void update_timeout_margin(std::span<const MemberDelay> delays);
+  // Returns the members of each host, rack or zone that has several, all of them `silent`. Returns none
+  // unless most members answer.
+  PositionSet find_silent_domains(std::span<const MemberDelay> delays, const PositionSet& silent) const;
+  void update_min_failure_delay(std::span<const MemberDelay> delays, const PositionSet& silent);
+  size_t get_max_failed_count() const;
   PositionSet find_blocking_members(const PositionSet& lagging, const WaitingWork& work) const;
 
   const RowClasses& classes_;

@@ -26,6 +26,7 @@ std::vector<MemberDelay> MemberMonitor::measure_delays() {
     const ServerLink& link = context_.links.get_link(group_.view.members[position].server);
     const MemberHealth& health = group_.sessions[position].reply.health;
     delays.push_back({.position = position,
+                      .server = group_.view.members[position].server,
                       .silence = link.get_silence(context_.get_time()),
                       .stall = std::max({unjoined_duration, health.sync_delay, health.fetch_delay}),
                       .is_connected = link.has_replied,

@@ -12,12 +12,21 @@ using namespace std::chrono_literals;
 // Every row has all 14 positions as holders, with f = 5 and w = 2.
 class FailureDetectorTest : public testing::Test {
  protected:
+  FailureDetectorTest() { set_servers_per_host(1); }
+
+  void set_servers_per_host(int count) {
+    config_.servers.clear();
+    for (int server = 0; server < 14; ++server)
+      config_.servers.push_back({.address = std::to_string(server / count) + ":1"});
+  }
+
   // The first `count` members have `delay`.
   MemberFailures detect_failures(size_t count, const MemberDelay& delay,
                                  const WaitingWork& work = {.skip_limit = 2}) {
     std::vector<MemberDelay> delays(count, delay);
     delays.resize(14);
-    for (Position position = 0; position < delays.size(); ++position) delays[position].position = position;
+    for (Position position = 0; position < delays.size(); ++position)
+      delays[position].server = delays[position].position = position;
     return detector_.detect_failures(delays, work);
   }
 
@@ -48,6 +57,38 @@ TEST_F(FailureDetectorTest, RemovesMembersThatBlockWorkAfterTheBlockingTimeout) 
 TEST_F(FailureDetectorTest, TakesManyLaggingMembersForOverloadUnlessTheirConnectionsClosed) {
   EXPECT_TRUE(detect_failures(6, {.silence = 1s}).failed.empty());
   EXPECT_EQ(detect_failures(6, {.silence = 1s, .is_connected = false}).failed.size(), 6);
+}
+
+TEST_F(FailureDetectorTest, RemovesWholeSilentHostsAfterTheBlockingTimeout) {
+  set_servers_per_host(3);
+  EXPECT_TRUE(detect_failures(6, {.silence = 250ms}).failed.empty());
+  EXPECT_EQ(detect_failures(6, {.silence = 251ms}).failed, make_range(0, 6));
+}
+
+TEST_F(FailureDetectorTest, RemovesAWholeSilentRackOrZoneOfSingleServerHosts) {
+  for (std::string NodeConfig::*const domain : {&NodeConfig::rack, &NodeConfig::zone}) {
+    set_servers_per_host(1);
+    for (ServerId server = 0; server < 14; ++server) config_.servers[server].*domain = server < 6 ? "a" : "b";
+    EXPECT_EQ(detect_failures(6, {.silence = 251ms}).failed, make_range(0, 6));
+  }
+}
+
+TEST_F(FailureDetectorTest, SuspectsOverloadIfTheHostStillAnswers) {
+  set_servers_per_host(7);
+  EXPECT_TRUE(detect_failures(6, {.silence = 1s}).failed.empty());
+  set_servers_per_host(6);
+  EXPECT_TRUE(detect_failures(6, {.stall = 1s}).failed.empty());
+}
+
+TEST_F(FailureDetectorTest, SuspectsOverloadIfTheSilentHostHasAnsweredLate) {
+  set_servers_per_host(6);
+  for (Position position = 0; position < 6; ++position) detector_.record_reply(position, 200ms, 0ms);
+  EXPECT_TRUE(detect_failures(6, {.silence = 700ms}).failed.empty());
+}
+
+TEST_F(FailureDetectorTest, SuspectsOverloadIfMostHostsAreSilent) {
+  set_servers_per_host(2);
+  EXPECT_TRUE(detect_failures(8, {.silence = 1s}).failed.empty());
 }
 
 TEST_F(FailureDetectorTest, RemembersAnOverloadWhileItsLastMembersAreStillSilent) {
