@@ -92,14 +92,16 @@ std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
   if (!prints_json) {
     return fmt::format("{}hosts {}, etcd endpoints {}\n\n{}", describe_layout(plan.config, plan.parameters),
                        list_hosts(plan.config).size(), plan.config.etcd.endpoints.size(),
-                       format_tolerance_table(plan.tolerances));
+                       format_tolerance_table(plan.tolerances) + format_zone_loss_table(plan.zone_losses));
   }
   Json json = {{"code", plan.config.code},
                {"servers", plan.config.servers.size()},
                {"gateways", plan.config.gateways.size()},
                {"hosts", list_hosts(plan.config)}};
-  for (const GroupTolerance& tolerance : plan.tolerances)
-    json["groups"].push_back(convert_tolerance_to_json(tolerance));
+  for (GroupId group = 0; group < plan.tolerances.size(); ++group) {
+    json["groups"].push_back(convert_tolerance_to_json(plan.tolerances[group]));
+    json["groups"].back()["zones"] = convert_zone_losses_to_json(plan.zone_losses[group]);
+  }
   return format_json(json);
 }
 

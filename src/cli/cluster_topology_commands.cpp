@@ -69,6 +69,7 @@ void add_replace_options(CLI::App& command, ChangeArguments& arguments) {
       ->required()
       ->transform(normalize_host);
   command.add_option("--rack", arguments.replacement.rack, "The rack of NEW_HOST; default: that of HOST");
+  command.add_option("--zone", arguments.replacement.zone, "The zone of NEW_HOST; default: that of HOST");
   command.add_flag("--confirm-stopped", arguments.is_confirmed_stopped,
                    "The processes of HOST have ended, and are not merely suspended or unreachable");
 }
@@ -112,7 +113,9 @@ absl::Status run_expand(const ChangeArguments& arguments) {
               assess_plan(plan, arguments.allows_data_loss, count_known_groups(config, status)));
         }
         fmt::print("{}{}", describe_layout(plan.config, plan.parameters),
-                   plan.tolerances.empty() ? "" : format_tolerance_table(plan.tolerances));
+                   plan.tolerances.empty()
+                       ? ""
+                       : format_tolerance_table(plan.tolerances) + format_zone_loss_table(plan.zone_losses));
         std::fflush(stdout);
         print_warnings(plan.warnings);
         return edit;

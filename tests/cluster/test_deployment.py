@@ -21,8 +21,8 @@ def test_plan_reports_the_losses_that_each_group_survives(tmp_path):
     assert (plan["code"], plan["servers"], len(plan["groups"])) == ("simplex15,simplex15", 480, 2)
     assert plan["gateways"] == 8
     for group in plan["groups"]:
-        assert group["host_losses"] == {"survived": 2, "servers": 6, "coordinators": 2, "data": 12}
-        assert group["rack_losses"] == {"survived": 1, "servers": 1, "coordinators": 2, "data": 2}
+        assert group["host_losses"] == {"survived": 2, "servers": 6, "writes": 9, "coordinators": 2, "data": 12}
+        assert group["rack_losses"] == {"survived": 2, "servers": 1, "writes": 2, "coordinators": 2, "data": 2}
     assert "already holds a cluster" in get_error(*arguments)
 
 

@@ -21,6 +21,8 @@ absl::StatusOr<std::vector<Host>> subtract_existing_servers(const ClusterConfig&
     }
     if (host->rack != server.rack)
       return make_invalid_argument("host {} is in rack '{}', not '{}'", host->name, server.rack, host->rack);
+    if (host->zone != server.zone)
+      return make_invalid_argument("host {} is in zone '{}', not '{}'", host->name, server.zone, host->zone);
     --host->server_count;
   }
   return hosts;

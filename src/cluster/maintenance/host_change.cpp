@@ -61,14 +61,16 @@ absl::Status check_spare_count(const ClusterStatus& status, const std::string& h
   return absl::OkStatus();
 }
 
-// The leader gives each position to a spare on the host that has the fewest.
+// Within a zone, the leader gives each position to a spare on the host that has the fewest. Which one a spare
+// gets is not known yet, so their count bounds the residual distance.
 absl::Status check_spare_hosts(const ClusterStatus& status, const std::string& host,
                                int64_t max_position_count) {
   for (GroupId group = 0; group < status.groups.size(); ++group) {
     std::map<std::string, uint32_t> position_counts;
     for (const ServerId server : status.groups[group].members)
       ++position_counts[normalize_host(get_host(*status.nodes[server].node.config))];
-    if (std::ranges::any_of(position_counts,
+    if (status.groups[group].tolerance.hosts.data == 0 &&
+        std::ranges::any_of(position_counts,
                             [&](const auto& entry) { return entry.second > max_position_count; }))
       continue;
     uint32_t safe_spare_count = 0;

@@ -6,10 +6,10 @@
 
 namespace batchstore {
 
-// Gives the nodes of `host`, which must be down, the address of `replacement`. An empty rack keeps theirs.
-// Changes nothing if `replacement` has taken them already.
-// Needs a session with Role::kNode. Unless `is_confirmed_stopped`, it assumes that the silent nodes may
-// resume, and sets the servers' replacement_revision.
+// Gives the nodes of `host`, which must be down, the address of `replacement`. An empty rack or zone keeps
+// theirs. Changes nothing if `replacement` has taken them already. Needs a session with Role::kNode. Unless
+// `is_confirmed_stopped`, it assumes that the silent nodes may resume, and sets the servers'
+// replacement_revision.
 absl::StatusOr<TopologyEdit> replace_host(ClusterSession& session, const ClusterStatus& status,
                                           const std::string& host, const Host& replacement,
                                           bool is_confirmed_stopped);

@@ -30,7 +30,20 @@ absl::StatusOr<FileContents> adopt_etcd_files(const std::filesystem::path& secre
   return contents;
 }
 
-void compute_tolerances(DeploymentPlan& plan) {
+void warn_of_zone_losses(DeploymentPlan& plan) {
+  for (GroupId group = 0; group < plan.zone_losses.size(); ++group) {
+    const std::vector<ZoneLoss>& losses = plan.zone_losses[group];
+    const auto worst = std::ranges::max_element(losses, {}, &ZoneLoss::service);
+    if (losses.size() < 2 || worst->service == ZoneLossService::kReadWrite) continue;
+    plan.warnings.push_back(fmt::format(
+        "without zone '{}', the service of group {} is '{}'; spread the servers and coordinators evenly over "
+        "more zones, or choose a code with a larger distance",
+        worst->zone, group, get_service_name(worst->service)));
+    return;
+  }
+}
+
+void compute_tolerances(const Layout& layout, DeploymentPlan& plan) {
   const ClusterConfig& config = plan.config;
   for (GroupId group = 0; group < config.group_count; ++group) {
     NodeConfigs members;
@@ -40,8 +53,10 @@ void compute_tolerances(DeploymentPlan& plan) {
     for (const NodeConfig& node : config.coordinators) {
       if (node.group == group) coordinators.push_back(&node);
     }
-    plan.tolerances.push_back(compute_group_tolerance(plan.parameters, config.limits, members, coordinators));
+    plan.tolerances.push_back(compute_group_tolerance(layout, config.limits, members, coordinators));
+    plan.zone_losses.push_back(list_zone_losses(layout, config, members, coordinators));
   }
+  warn_of_zone_losses(plan);
   if (std::ranges::any_of(plan.tolerances,
                           [](const GroupTolerance& group) { return group.hosts.servers == 0; })) {
     plan.warnings.push_back(
@@ -80,7 +95,8 @@ absl::Status check_etcd_security(const DeploymentPlan& plan, const PlanOptions& 
 }  // namespace
 
 absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group) {
-  compute_tolerances(plan);
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
+  compute_tolerances(*layout, plan);
   const auto group = std::ranges::find(plan.tolerances.begin() + first_group, plan.tolerances.end(), 0U,
                                        [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
   if (group == plan.tolerances.end() || allows_data_loss) return absl::OkStatus();

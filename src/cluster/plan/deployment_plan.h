@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/plan/cluster_creation.h"
-#include "cluster/plan/fault_tolerance.h"
+#include "cluster/plan/zone_loss.h"
 
 namespace batchstore {
 
@@ -20,7 +20,8 @@ struct PlanOptions {
 struct DeploymentPlan {
   ClusterConfig config;
   LayoutParameters parameters;
-  std::vector<GroupTolerance> tolerances;  // By group.
+  std::vector<GroupTolerance> tolerances;          // By group.
+  std::vector<std::vector<ZoneLoss>> zone_losses;  // By group.
   std::vector<std::string> warnings;
 };
 
@@ -28,8 +29,8 @@ struct DeploymentPlan {
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
                                                      const PlanOptions& options);
 
-// Fills in the tolerances and warnings. Unless `allows_data_loss` is set, fails if the loss of one host could
-// lose rows of a group from `first_group` on.
+// Fills in the tolerances, zone losses and warnings. Unless `allows_data_loss` is set, fails if the loss of
+// one host could lose rows of a group from `first_group` on.
 absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group);
 
 }  // namespace batchstore

@@ -20,19 +20,18 @@ namespace {
 
 constexpr uint32_t kMaxServersPerHost = 4096;
 
-enum class Column : uint8_t { kHost, kServers, kRack, kUntitled, kIgnored };
+enum class Column : uint8_t { kHost, kServers, kRack, kZone, kUntitled, kIgnored };
 
 using Cells = std::vector<std::string>;
 using Fields = std::map<Column, std::string>;
 
 Column classify_column(const std::string& title) {
   static const std::map<std::string, Column> columns = {
-      {"", Column::kUntitled},       {"host", Column::kHost},
-      {"hosts", Column::kHost},      {"hostname", Column::kHost},
-      {"address", Column::kHost},    {"ip", Column::kHost},
-      {"servers", Column::kServers}, {"servercount", Column::kServers},
-      {"slots", Column::kServers},   {"rack", Column::kRack},
-      {"zone", Column::kRack}};
+      {"", Column::kUntitled},       {"host", Column::kHost},           {"hosts", Column::kHost},
+      {"hostname", Column::kHost},   {"address", Column::kHost},        {"ip", Column::kHost},
+      {"servers", Column::kServers}, {"servercount", Column::kServers}, {"slots", Column::kServers},
+      {"rack", Column::kRack},       {"zone", Column::kZone},           {"availabilityzone", Column::kZone},
+      {"az", Column::kZone}};
   const auto entry =
       columns.find(absl::StrReplaceAll(absl::AsciiStrToLower(title), {{" ", ""}, {"_", ""}, {"-", ""}}));
   return entry == columns.end() ? Column::kIgnored : entry->second;
@@ -102,13 +101,14 @@ bool is_header(const Cells& cells) {
     return std::ranges::count(cells, column, classify_column);
   };
   return count_columns(Column::kHost) > 0 &&
-         (cells.size() == 1 || count_columns(Column::kServers) + count_columns(Column::kRack) > 0);
+         (cells.size() == 1 ||
+          count_columns(Column::kServers) + count_columns(Column::kRack) + count_columns(Column::kZone) > 0);
 }
 
-// Without a header, the cells are host, servers and rack in this order, or key=value pairs.
+// Without a header, the cells are host, servers, rack and zone in this order, or key=value pairs.
 absl::StatusOr<Fields> assign_fields(const Cells& cells, const std::vector<Column>& header) {
   const std::vector<Column> columns =
-      header.empty() ? std::vector{Column::kHost, Column::kServers, Column::kRack} : header;
+      header.empty() ? std::vector{Column::kHost, Column::kServers, Column::kRack, Column::kZone} : header;
   Fields fields;
   for (size_t index = 0; index < cells.size(); ++index) {
     Column column = index < columns.size() ? columns[index] : Column::kUntitled;
@@ -116,13 +116,13 @@ absl::StatusOr<Fields> assign_fields(const Cells& cells, const std::vector<Colum
     if (const size_t separator = value.find('='); header.empty() && separator != std::string::npos) {
       column = classify_column(value.substr(0, separator));
       if (column == Column::kIgnored)
-        return make_invalid_argument("unknown key in '{}'; expected servers= or rack=", value);
+        return make_invalid_argument("unknown key in '{}'; expected servers=, rack= or zone=", value);
       value.erase(0, separator + 1);
     }
     if (value.empty() || column == Column::kIgnored) continue;
     if (column == Column::kUntitled && fields.empty()) continue;  // A row index.
     if (column == Column::kUntitled || !fields.emplace(column, value).second) {
-      return make_invalid_argument("unexpected value '{}'; expected HOST [SERVERS [RACK]]", value);
+      return make_invalid_argument("unexpected value '{}'; expected HOST [SERVERS [RACK [ZONE]]]", value);
     }
   }
   return fields;
@@ -170,16 +170,18 @@ class HostListParser {
     BATCHSTORE_ASSIGN_OR_RETURN(Fields fields, assign_fields(cells, header_));
     // Case is ignored, so that one failure domain is never counted as two.
     Host host{.name = normalize_host(fields[Column::kHost]),
-              .rack = absl::AsciiStrToLower(fields[Column::kRack])};
+              .rack = absl::AsciiStrToLower(fields[Column::kRack]),
+              .zone = absl::AsciiStrToLower(fields[Column::kZone])};
     if (!is_valid_host(host.name) || host.name == "total") {
       return make_invalid_argument("'{}' is not a host name or IP address", fields[Column::kHost]);
     }
     if (const auto [entry, is_new] = line_numbers_.emplace(host.name, line_number); !is_new) {
       return make_invalid_argument("host {} is also on line {}", host.name, entry->second);
     }
-    if (!list_.hosts.empty() && host.rack.empty() != list_.hosts.front().rack.empty()) {
-      return make_invalid_argument("only one of {} and {} has a rack; give a rack for all hosts or for none",
-                                   host.name, list_.hosts.front().name);
+    for (const auto& [domain, title] : {std::pair(&Host::rack, "rack"), std::pair(&Host::zone, "zone")}) {
+      if (list_.hosts.empty() || (host.*domain).empty() == (list_.hosts.front().*domain).empty()) continue;
+      return make_invalid_argument("only one of {0} and {1} has a {2}; give a {2} for all hosts or for none",
+                                   host.name, list_.hosts.front().name, title);
     }
     if (fields.contains(Column::kServers)) {
       BATCHSTORE_ASSIGN_OR_RETURN(host.server_count, parse_server_count(fields[Column::kServers]));
@@ -217,7 +219,7 @@ class HostListParser {
       return static_cast<uint32_t>(count);
     }
     return make_invalid_argument(
-        "server count '{}' is not an integer from 0 to {}; expected HOST [SERVERS [RACK]]", text,
+        "server count '{}' is not an integer from 0 to {}; expected HOST [SERVERS [RACK [ZONE]]]", text,
         kMaxServersPerHost);
   }
 
@@ -235,7 +237,7 @@ class HostListParser {
                                      title);
       }
       if (column == Column::kIgnored)
-        add_warning(fmt::format("ignoring column '{}'; expected host, servers or rack", title));
+        add_warning(fmt::format("ignoring column '{}'; expected host, servers, rack or zone", title));
       header_.push_back(column);
     }
     return absl::OkStatus();

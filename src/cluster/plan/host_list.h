@@ -14,6 +14,7 @@ struct Host {
   std::string name;  // A DNS name or an IP address.
   uint32_t server_count = 0;
   std::string rack;  // Empty on all hosts or on none.
+  std::string zone;  // Likewise.
   bool operator==(const Host&) const = default;
 };
 

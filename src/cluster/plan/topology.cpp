@@ -1,11 +1,13 @@
 #include "cluster/plan/topology.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <numeric>
 #include <set>
 
 #include "cluster/node.h"
+#include "cluster/plan/zone_placement.h"
 #include "common/errors.h"
 #include "config/config_validation.h"
 
@@ -14,36 +16,54 @@ namespace {
 
 using HostIndex = size_t;
 
-// Counts the nodes of one group on each host and in each rack.
+// Returns for each host the index of its domain, which `get_key` names.
+std::vector<size_t> index_domains(const std::vector<Host>& hosts, const auto& get_key) {
+  std::map<decltype(get_key(hosts.front())), size_t> indices;
+  std::vector<size_t> domains;
+  for (const Host& host : hosts)
+    domains.push_back(indices.emplace(get_key(host), indices.size()).first->second);
+  return domains;
+}
+
+std::string get_zone(const Host& host) { return host.zone; }
+
+// Racks of different zones may have one name.
+std::pair<std::string, std::string> get_qualified_rack(const Host& host) { return {host.zone, host.rack}; }
+
+// Counts the nodes of one group in each zone, on each host and in each rack.
 class DomainLoad {
  public:
-  explicit DomainLoad(const std::vector<Host>& hosts) : host_loads_(hosts.size()), rack_loads_(hosts.size()) {
-    std::map<std::string, size_t> indices;
-    for (const Host& host : hosts)
-      rack_indices_.push_back(indices.emplace(host.rack, indices.size()).first->second);
-  }
+  explicit DomainLoad(const std::vector<Host>& hosts)
+      : zone_loads_(hosts.size()),
+        host_loads_(hosts.size()),
+        rack_loads_(hosts.size()),
+        zone_indices_(index_domains(hosts, get_zone)),
+        rack_indices_(index_domains(hosts, get_qualified_rack)) {}
 
-  std::pair<uint32_t, uint32_t> get_load(HostIndex host) const {
-    return {host_loads_[host], rack_loads_[rack_indices_[host]]};
+  std::tuple<uint32_t, uint32_t, uint32_t> get_load(HostIndex host) const {
+    return {zone_loads_[zone_indices_[host]], host_loads_[host], rack_loads_[rack_indices_[host]]};
   }
 
   void add_node(HostIndex host) {
+    ++zone_loads_[zone_indices_[host]];
     ++host_loads_[host];
     ++rack_loads_[rack_indices_[host]];
   }
 
  private:
+  std::vector<uint32_t> zone_loads_;
   std::vector<uint32_t> host_loads_;
   std::vector<uint32_t> rack_loads_;
+  std::vector<size_t> zone_indices_;
   std::vector<size_t> rack_indices_;
 };
 
-// Deals the servers to the groups in rack and host order, so that the groups' shares of every host and every
-// rack differ by at most one server.
+// Deals the servers to the groups in zone, rack and host order, so that the groups' shares of every domain
+// differ by at most one server.
 std::vector<std::vector<HostIndex>> deal_servers(const std::vector<Host>& hosts, uint32_t group_count) {
   std::vector<HostIndex> order(hosts.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](HostIndex host) { return hosts[host].rack; });
+  std::ranges::stable_sort(order, {}, [&](HostIndex host) { return get_qualified_rack(hosts[host]); });
   std::vector<std::vector<HostIndex>> groups(group_count);
   size_t dealt_count = 0;
   for (const HostIndex host : order) {
@@ -65,6 +85,37 @@ void order_positions(const std::vector<Host>& hosts, uint32_t position_count,
   }
 }
 
+// Permutes the members of a group so that each zone, or without zones each rack, has the positions that
+// arrange_zones chooses. Groups with equal shares of the domains share one search.
+class ZoneArranger {
+ public:
+  ZoneArranger(const std::vector<Host>& hosts, const Layout& layout)
+      : layout_(layout),
+        host_zones_(hosts.empty() || hosts.front().zone.empty() ? index_domains(hosts, get_qualified_rack)
+                                                                : index_domains(hosts, get_zone)) {}
+
+  void arrange_members(std::span<HostIndex> members) {
+    std::vector<size_t> zones;
+    std::map<size_t, std::deque<HostIndex>> zone_members;
+    for (const HostIndex host : members) {
+      zones.push_back(host_zones_[host]);
+      zone_members[zones.back()].push_back(host);
+    }
+    std::vector<size_t>& arrangement = arrangements_[std::multiset(zones.begin(), zones.end())];
+    if (arrangement.empty()) arrangement = arrange_zones(layout_, zones);
+    for (size_t position = 0; position < members.size(); ++position) {
+      std::deque<HostIndex>& candidates = zone_members[arrangement[position]];
+      members[position] = candidates.front();
+      candidates.pop_front();
+    }
+  }
+
+ private:
+  const Layout& layout_;
+  std::vector<size_t> host_zones_;
+  std::map<std::multiset<size_t>, std::vector<size_t>> arrangements_;
+};
+
 // Appends nodes to a configuration, or moves them within it.
 class NodePlacer {
  public:
@@ -80,8 +131,11 @@ class NodePlacer {
   }
 
   NodeConfig make_node(NodeRole role, std::string name, GroupId group, const Host& host) {
-    NodeConfig node{
-        .name = std::move(name), .address = take_address(host), .group = group, .rack = host.rack};
+    NodeConfig node{.name = std::move(name),
+                    .address = take_address(host),
+                    .group = group,
+                    .rack = host.rack,
+                    .zone = host.zone};
     if (has_data_directory(role)) node.data_directory = options_.data_root / node.name / "data";
     if (role == NodeRole::kEtcd) {
       node.peer_address = take_address(host);
@@ -91,9 +145,9 @@ class NodePlacer {
     return node;
   }
 
-  // Prefers hosts, and then racks, with few nodes of the same role and group. Then it prefers hosts without
-  // servers, and with few other nodes. A gateway avoids the coordinators' and servers' hosts, whose load it
-  // would add to, before it considers racks.
+  // Prefers hosts, then zones, and then racks, with few nodes of the same role and group. Then it prefers
+  // hosts without servers, and with few other nodes. A gateway avoids the coordinators' and servers' hosts,
+  // whose load it would add to, before it considers zones.
   NodeConfig place_control_node(NodeRole role, std::string name, GroupId group) {
     DomainLoad peers(hosts_);
     std::vector<HostUse> uses(hosts_.size());
@@ -108,12 +162,12 @@ class NodePlacer {
     }
     const auto get_cost = [&](const Host& host) {
       const HostIndex index = &host - hosts_.data();
-      const auto [host_load, rack_load] = peers.get_load(index);
+      const auto [zone_load, host_load, rack_load] = peers.get_load(index);
       const HostUse& use = uses[index];
       const bool has_servers = use.has_servers || host.server_count != 0;
       const auto interference =
           role == NodeRole::kGateway ? std::pair(use.has_coordinator, has_servers) : std::pair(false, false);
-      return std::tuple(host_load, interference, rack_load, has_servers, use.control_node_count);
+      return std::tuple(host_load, interference, zone_load, rack_load, has_servers, use.control_node_count);
     };
     return make_node(role, std::move(name), group, *std::ranges::min_element(hosts_, {}, get_cost));
   }
@@ -198,6 +252,8 @@ uint32_t choose_gateway_count(size_t server_count) {
 absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
                          ClusterConfig& config) {
   if (config.servers.empty()) config.layout_server_count = count_servers(hosts);
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_layout(config.code, config.layout_server_count));
+  ZoneArranger arranger(hosts, *layout);
   NodePlacer placer(hosts, options, config);
   const uint32_t added_group_count = count_servers(hosts) / options.position_count;
   const GroupId first_group = added_group_count == 0 ? 0 : config.group_count;
@@ -207,7 +263,10 @@ absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& 
     std::ranges::rotate(groups, groups.end() - config.servers.size() % groups.size());
   for (GroupId group = first_group; group < config.group_count; ++group) {
     std::vector<HostIndex>& servers = groups[group - first_group];
-    if (added_group_count != 0) order_positions(hosts, options.position_count, servers);
+    if (added_group_count != 0) {
+      order_positions(hosts, options.position_count, servers);
+      arranger.arrange_members(std::span(servers).first(options.position_count));
+    }
     for (const HostIndex host : servers) {
       const std::string name = fmt::format("server-{}", config.servers.size());
       config.servers.push_back(placer.make_node(NodeRole::kServer, name, group, hosts[host]));
@@ -244,7 +303,7 @@ std::vector<Host> describe_hosts(const ClusterConfig& config) {
   for (const Node& node : list_deployed_nodes(config)) {
     if (node.role == NodeRole::kGateway) continue;
     const auto [entry, is_new] = indices.emplace(get_host(*node.config), hosts.size());
-    if (is_new) hosts.push_back({entry->first, 0, node.config->rack});
+    if (is_new) hosts.push_back({entry->first, 0, node.config->rack, node.config->zone});
     if (node.role == NodeRole::kServer) ++hosts[entry->second].server_count;
   }
   return hosts;
@@ -260,6 +319,7 @@ void rename_host(const std::string& host, const Host& replacement, ClusterConfig
       }
       node.listen_address.clear();
       if (!replacement.rack.empty()) node.rack = replacement.rack;
+      if (!replacement.zone.empty()) node.zone = replacement.zone;
     }
   }
   update_etcd_endpoints(config.etcd);

@@ -43,7 +43,7 @@ TopologyOptions infer_topology_options(const ClusterConfig& config);
 // Returns the host list of `config`. It omits the hosts that have only gateways, which may be trainers.
 std::vector<Host> describe_hosts(const ClusterConfig& config);
 
-// Moves the nodes of `host` to `replacement`, with their ports. An empty rack keeps theirs.
+// Moves the nodes of `host` to `replacement`, with their ports. An empty rack or zone keeps theirs.
 void rename_host(const std::string& host, const Host& replacement, ClusterConfig& config);
 
 // Marks the servers of `host` as removed, and places its other nodes on the remaining hosts. A host that has

@@ -70,27 +70,28 @@ NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
                                                                      : NodeState::kCatchingUp;
 }
 
-void summarize_groups(const LayoutParameters& parameters, const Limits& limits, ClusterStatus& status) {
-  std::vector<NodeConfigs> members(status.groups.size());
+void summarize_groups(const Layout& layout, const Limits& limits, ClusterStatus& status) {
+  const LayoutParameters& parameters = layout.get_parameters();
+  std::vector<NodeConfigs> members(status.groups.size(), NodeConfigs(parameters.position_count));
   std::vector<NodeConfigs> coordinators(status.groups.size());
   std::vector<uint32_t> planned_counts(status.groups.size());
   for (const NodeStatus& node : status.nodes) {
     const NodeConfig* config = node.node.config;
-    if (node.state == NodeState::kInSync) {
-      members[config->group].push_back(config);
+    if (node.state == NodeState::kInSync && node.position) {
+      members[config->group].at(*node.position) = config;
+      ++status.groups[config->group].in_sync_count;
       const PositionSet& slow = status.groups[config->group].leader_status.slow;
-      if (node.position && !slow.contains(*node.position)) ++planned_counts[config->group];
+      if (!slow.contains(*node.position)) ++planned_counts[config->group];
     }
     if (node.get_coordinator_status() != nullptr && !node.has_other_file)
       coordinators[config->group].push_back(config);
   }
   for (GroupId id = 0; id < status.groups.size(); ++id) {
     GroupStatus& group = status.groups[id];
-    group.in_sync_count = static_cast<uint32_t>(members[id].size());
     if (group.leader_status.accepts_reads) {
       group.current_batch_size = get_current_batch_size(parameters, planned_counts[id]);
     }
-    group.tolerance = compute_group_tolerance(parameters, limits, members[id], coordinators[id]);
+    group.tolerance = compute_group_tolerance(layout, limits, members[id], coordinators[id]);
   }
 }
 
@@ -168,7 +169,7 @@ ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& l
     node.has_other_file =
         reply != nullptr && group.leader && reply->topology_hash != group.leader_status.topology_hash;
   }
-  summarize_groups(parameters, config.limits, status);
+  summarize_groups(layout, config.limits, status);
   for (GroupStatus& group : status.groups)
     group.unreadable_table = find_unreadable_table(layout, status, group);
   summarize_metadata(status);

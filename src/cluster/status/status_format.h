@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/plan/zone_loss.h"
 #include "cluster/status/cluster_status.h"
 
 namespace batchstore {
@@ -15,6 +16,7 @@ std::string format_json(const Json& value);
 Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters& parameters,
                             const ClusterStatus& status);
 Json convert_tolerance_to_json(const GroupTolerance& tolerance);
+Json convert_zone_losses_to_json(const std::vector<ZoneLoss>& losses);
 
 // Returns a table of the groups, then the nodes that need attention, or with `lists_all_nodes` every node.
 std::string format_status_text(const ClusterConfig& config, const LayoutParameters& parameters,
@@ -22,6 +24,9 @@ std::string format_status_text(const ClusterConfig& config, const LayoutParamete
 
 // Returns a table with one row per group and kind of failure domain.
 std::string format_tolerance_table(const std::vector<GroupTolerance>& groups);
+
+// Returns an empty line and a table with one row per group and zone, or nothing without zones.
+std::string format_zone_loss_table(const std::vector<std::vector<ZoneLoss>>& groups);
 
 // Returns one character per position: its token use between two snapshots that are `interval` apart.
 std::string format_load_map(const ClusterConfig& config, const ClusterStatus& previous,

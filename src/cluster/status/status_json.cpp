@@ -21,6 +21,7 @@ Json convert_node(const NodeStatus& node) {
                {"address", config.address}};
   if (!config.metrics_address.empty()) json["metrics_address"] = config.metrics_address;
   if (!config.rack.empty()) json["rack"] = config.rack;
+  if (!config.zone.empty()) json["zone"] = config.zone;
   if (!node.reply.ok()) json["error"] = std::string(node.reply.status().message());
   if (node.has_other_file) json["error"] = "its cluster.toml differs from its leader's";
   if (node.node.role == NodeRole::kServer) {
@@ -94,11 +95,27 @@ Json convert_tolerance_to_json(const GroupTolerance& tolerance) {
   const auto convert_losses = [](const LossTolerance& losses) -> Json {
     return {{"survived", losses.get_survived_count()},
             {"servers", losses.servers},
+            {"writes", losses.writes},
             {"coordinators", losses.coordinators},
             {"data", losses.data}};
   };
   return {{"host_losses", convert_losses(tolerance.hosts)},
-          {"rack_losses", tolerance.racks ? convert_losses(*tolerance.racks) : Json()}};
+          {"rack_losses", tolerance.racks ? convert_losses(*tolerance.racks) : Json()},
+          {"zone_losses", tolerance.zones ? convert_losses(*tolerance.zones) : Json()}};
+}
+
+Json convert_zone_losses_to_json(const std::vector<ZoneLoss>& losses) {
+  Json json = Json::array();
+  for (const ZoneLoss& loss : losses) {
+    json.push_back({{"zone", loss.zone},
+                    {"positions", loss.position_count},
+                    {"service", get_service_name(loss.service)},
+                    {"residual_distance", loss.residual_distance},
+                    {"f", loss.fault_limit},
+                    {"proven_t", loss.proven_batch_size},
+                    {"sampled_t", loss.sampled_batch_size}});
+  }
+  return json;
 }
 
 Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters& parameters,

@@ -130,18 +130,32 @@ char get_load_symbol(NodeState state, double rate, double full_rate) {
 }  // namespace
 
 std::string format_tolerance_table(const std::vector<GroupTolerance>& groups) {
-  Table rows = {
-      {"GROUP", "DOMAIN", "LOSSES SURVIVED", "WITHIN F", "WITH A COORDINATOR", "WITHOUT DATA LOSS"}};
+  Table rows = {{"GROUP", "DOMAIN", "LOSSES SURVIVED", "WITHIN F", "WITH WRITES", "WITH A COORDINATOR",
+                 "WITHOUT DATA LOSS"}};
   for (GroupId id = 0; id < groups.size(); ++id) {
     const auto add_row = [&](const char* domain, const LossTolerance& losses) {
       rows.push_back({fmt::to_string(id), domain, fmt::to_string(losses.get_survived_count()),
-                      fmt::to_string(losses.servers), fmt::to_string(losses.coordinators),
-                      fmt::to_string(losses.data)});
+                      fmt::to_string(losses.servers), fmt::to_string(losses.writes),
+                      fmt::to_string(losses.coordinators), fmt::to_string(losses.data)});
     };
     add_row("host", groups[id].hosts);
     if (const auto& racks = groups[id].racks) add_row("rack", *racks);
+    if (const auto& zones = groups[id].zones) add_row("zone", *zones);
   }
   return format_table(rows);
+}
+
+std::string format_zone_loss_table(const std::vector<std::vector<ZoneLoss>>& groups) {
+  Table rows = {{"GROUP", "LOST ZONE", "POSITIONS", "SERVICE", "DISTANCE", "F", "PROVEN T'", "SAMPLED T'"}};
+  for (GroupId id = 0; id < groups.size(); ++id) {
+    for (const ZoneLoss& loss : groups[id]) {
+      rows.push_back({fmt::to_string(id), loss.zone, fmt::to_string(loss.position_count),
+                      get_service_name(loss.service), fmt::to_string(loss.residual_distance),
+                      fmt::to_string(loss.fault_limit), fmt::to_string(loss.proven_batch_size),
+                      fmt::to_string(loss.sampled_batch_size)});
+    }
+  }
+  return rows.size() == 1 ? "" : "\n" + format_table(rows);
 }
 
 std::string format_status_text(const ClusterConfig& config, const LayoutParameters& parameters,

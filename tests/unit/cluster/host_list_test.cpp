@@ -24,6 +24,15 @@ TEST(HostList, ReadsEveryCommonForm) {
   }
 }
 
+TEST(HostList, ReadsZonesWithAndWithoutRacks) {
+  for (const char* text :
+       {"a 4 r1 Z1", "a zone=z1 servers=4 rack=r1", "Availability Zone,Host,Rack,Servers\nz1,a,r1,4"})
+    EXPECT_THAT(parse_host_list(text, std::nullopt).value().hosts, ElementsAre(Host{"a", 4, "r1", "z1"}))
+        << text;
+  for (const char* text : {"a 4 zone=z1", "host,zone\na,z1"})
+    EXPECT_THAT(parse_host_list(text, 4).value().hosts, ElementsAre(Host{"a", 4, "", "z1"})) << text;
+}
+
 TEST(HostList, AppliesTheDefaultCount) {
   EXPECT_THAT(parse_host_list("a\n::1\n", std::nullopt).value().hosts,
               ElementsAre(Host{"a", 1}, Host{"::1", 1}));
@@ -44,7 +53,8 @@ TEST(HostList, NamesTheLineAndCauseOfEachError) {
       {"a -1\n", "server count '-1'"},
       {"a 1.5\n", "server count '1.5'"},
       {"a nan\n", "server count 'nan'"},
-      {"a 1 r extra\n", "unexpected value 'extra'"},
+      {"a 1 r z\nb 1 r\n", "line 2: only one of b and a has a zone"},
+      {"a 1 r z extra\n", "unexpected value 'extra'"},
       {"a disks=1\n", "unknown key in 'disks=1'"},
       {"root@a 1\n", "'root@a' is not a host name"},
       {"10.0.0.256 1\n", "is not a host name"},
