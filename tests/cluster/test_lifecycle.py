@@ -43,7 +43,7 @@ def test_up_returns_with_every_member_in_sync_and_no_eviction(shared_cluster):
     status = shared_cluster.get_status()
     states = sorted(node["state"] for node in status["nodes"])
     assert states == ["in_sync"] * 7 + ["leader", "spare", "standby", "up"]
-    assert (status["groups"][0]["evictions"], status["read_budget"]) == (0, 5000)
+    assert (status["groups"][0]["evictions"], status["read_budget"]) == (0, 100_000)
     assert sorted(list_processes(shared_cluster.directory)) == sorted(node["pid"] for node in status["nodes"])
 
 
@@ -66,7 +66,7 @@ def test_secrets_are_private(shared_cluster):
 
 def test_up_on_a_running_cluster_prints_the_code_and_restarts_nothing(shared_cluster):
     pids = [node["pid"] for node in shared_cluster.list_nodes()]
-    output = shared_cluster.create(8, "--code", "simplex7", "--read-budget", 5000).stdout
+    output = shared_cluster.create(8, "--code", "simplex7", "--read-budget", 100_000).stdout
     assert "simplex7: n = 7, k = 3, t = 4, f = 1, t' = 3, storage 2.33x" in output
     assert [node["pid"] for node in shared_cluster.list_nodes()] == pids
 

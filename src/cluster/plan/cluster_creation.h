@@ -8,7 +8,9 @@
 
 namespace batchstore {
 
-inline constexpr uint32_t kDefaultReadBudget = 5000;
+// The random reads per second of an ordinary SSD. Every cluster.toml states its budget, so only new clusters
+// get it.
+inline constexpr uint32_t kDefaultReadBudget = 100'000;
 inline constexpr const char* kClusterFileName = "cluster.toml";
 inline constexpr const char* kSecretsDirectoryName = "secrets";
 
