@@ -44,11 +44,11 @@ def get_quantile_ms(histogram: Counter[int], quantile: float) -> float:
     return 0
 
 
-def merge_latencies(results: Sequence[Result], name: str) -> Result:
+def merge_latencies(results: Sequence[Result], prefix: str) -> Result:
     histogram: Counter[int] = Counter()
     for result in results:
-        histogram.update(dict(result[f"{name}_histogram"]))
-    return {f"{name}_{label}_ms": get_quantile_ms(histogram, value) for label, value in QUANTILES.items()}
+        histogram.update(dict(result[f"{prefix}histogram"]))
+    return {f"{prefix}{label}_ms": get_quantile_ms(histogram, value) for label, value in QUANTILES.items()}
 
 
 def merge_timelines(results: Sequence[Result]) -> list[Result]:
@@ -93,7 +93,12 @@ def merge_results(results: Sequence[Result], clock_error_ms: float) -> Result:
     }
     for name in ("batch", "write", "burst"):
         if all(f"{name}_histogram" in result for result in results):
-            merged |= merge_latencies(results, name)
+            merged |= merge_latencies(results, f"{name}_")
+    if all("phases" in result for result in results):
+        merged["phases"] = {
+            name: merge_latencies([result["phases"][name] for result in results], "")
+            for name in results[0]["phases"]
+        }
     if all("timeline" in result for result in results):
         merged["timeline"] = merge_timelines(results)
     return merged | check_observations(results, clock_error_ms)

@@ -23,6 +23,7 @@ struct LoadOptions {
   uint32_t in_flight = 0;  // Nonzero: a closed loop with this many reads per worker.
   uint32_t batch_size = 64;
   double update_rate = 0;
+  uint32_t update_batch_size = 1;
   bool has_uniform_updates = false;
   bool is_lock_step = false;
   double burst_seconds = 0;

@@ -3,6 +3,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <new>
@@ -57,7 +58,22 @@ inline bool claim_atomically(uint64_t& target, uint64_t value) {
          current == value;
 }
 
-// An insert-only hash table with linear probing. Entry has a member `key`; 0 marks an unused entry.
+// An insert-only set with false positives, which is small enough to stay in the CPU's caches.
+class SharedKeyFilter {
+ public:
+  void insert_key(uint64_t key) const { std::atomic_ref(get_word(key)).fetch_or(get_mask(key)); }
+  bool may_contain(uint64_t key) const { return (load_atomically(get_word(key)) & get_mask(key)) != 0; }
+
+ private:
+  static constexpr size_t kWordCount = size_t{1} << 16U;
+
+  uint64_t& get_word(uint64_t key) const { return words_[mix_bits(key) / 64 % kWordCount]; }
+  static uint64_t get_mask(uint64_t key) { return uint64_t{1} << mix_bits(key) % 64; }
+
+  SharedMemoryArray<uint64_t> words_{kWordCount};
+};
+
+// An insert-only hash table with open addressing. Entry has a member `key`; 0 marks an unused entry.
 template <typename Entry>
 class SharedHashTable {
  public:
@@ -86,9 +102,16 @@ class SharedHashTable {
 
  private:
   static constexpr size_t kMaxProbes = 128;
+  static constexpr size_t kProbesPerPrefix = 4;
+  static constexpr size_t kMinPrefixSize = 1 << 15;
 
+  // The probes try ever longer prefixes of the table. So few keys occupy few pages, which each process must
+  // fault in, and the earliest keys, which are the hottest, share the fewest.
   Entry& get_candidate(uint64_t key, size_t probe) const {
-    return entries_[(mix_bits(key) + probe) & (get_entries().size() - 1)];
+    const size_t step = probe / kProbesPerPrefix;
+    const size_t prefix_size =
+        std::min(kMinPrefixSize << std::min<size_t>(2 * step, 32), get_entries().size());
+    return entries_[(mix_bits(key + (step << 56U)) + probe % kProbesPerPrefix) & (prefix_size - 1)];
   }
 
   SharedMemoryArray<Entry> entries_;

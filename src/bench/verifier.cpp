@@ -21,10 +21,14 @@ Verifier::Verifier(const VerifierOptions& options)
       newest_versions_(std::min(2 * options.row_count, kMaxTrackedRows)),
       version_records_(kMaxTrackedVersions) {}
 
+Verifier::NewestVersion* Verifier::find_newest_version(uint64_t id) const {
+  return changed_rows_.may_contain(id) ? newest_versions_.find_entry(id + 1) : nullptr;
+}
+
 void Verifier::get_minimum_versions(std::span<const int64_t> ids,
                                     std::span<uint64_t> minimum_versions) const {
   for (size_t index = 0; index < ids.size(); ++index) {
-    NewestVersion* newest = newest_versions_.find_entry(static_cast<uint64_t>(ids[index]) + 1);
+    NewestVersion* newest = find_newest_version(static_cast<uint64_t>(ids[index]));
     minimum_versions[index] = std::max(initial_version_, newest ? load_atomically(newest->version) : 0);
   }
 }
@@ -42,6 +46,9 @@ bool Verifier::record_version(const CallRecord& call, size_t index, uint64_t tag
   const bool is_observed =
       options_.observed_row_count != 0 && rows_.get_rank(id) < options_.observed_row_count;
   if (version == initial_version_ && !is_observed) return true;
+  const uint64_t hash = derive_seed(version, tag) | 1U;
+  NewestVersion* newest = find_newest_version(id);
+  if (!is_observed && newest && load_atomically(newest->recorded_hash) == hash) return true;
 
   VersionRecord* record =
       version_records_.find_or_insert_entry(std::max<uint64_t>(derive_seed(id, version), 1));
@@ -54,10 +61,13 @@ bool Verifier::record_version(const CallRecord& call, size_t index, uint64_t tag
   }
   bool is_tracked = record != nullptr;
   if (version > call.minimum_versions[index]) {
-    NewestVersion* newest = newest_versions_.find_or_insert_entry(id + 1);
+    changed_rows_.insert_key(id);
+    newest = newest_versions_.find_or_insert_entry(id + 1);
     if (newest) raise_atomically(newest->version, version);
     is_tracked = is_tracked && newest != nullptr;
   }
+  if (!is_observed && record && newest && load_atomically(newest->version) == version)
+    std::atomic_ref(newest->recorded_hash).store(hash);
   if (!is_tracked) ++verdict.untracked_rows;
   return true;
 }

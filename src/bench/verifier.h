@@ -64,8 +64,12 @@ class Verifier {
   struct NewestVersion {
     uint64_t key;  // id + 1.
     uint64_t version;
+    // A hash of a version up to `version` and the tag that its VersionRecord has, or 0. Most reads match it,
+    // and so spare the page fault and cache miss of that record.
+    uint64_t recorded_hash;
   };
 
+  NewestVersion* find_newest_version(uint64_t id) const;
   // Returns the tag of a row whose content is valid for its version.
   std::optional<uint64_t> find_valid_tag(uint64_t id, uint64_t version, Bytes row) const;
   // Returns false if the version was seen before with another tag.
@@ -75,6 +79,7 @@ class Verifier {
   VerifierOptions options_;
   RowPermutation rows_{options_.row_count, options_.seed};
   uint64_t initial_version_;
+  SharedKeyFilter changed_rows_;                    // Has the id of each entry of newest_versions_.
   SharedHashTable<NewestVersion> newest_versions_;  // Only rows above their initial version.
   SharedHashTable<VersionRecord> version_records_;
 };

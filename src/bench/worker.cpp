@@ -1,7 +1,10 @@
 #include "bench/worker.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <ctime>
+#include <memory>
 #include <random>
 
 #include "bench/row_content.h"
@@ -23,6 +26,18 @@ Duration get_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+// Discards the content. Like NumPy's large arrays, the buffer asks for huge pages.
+void grow_buffer(Buffer& buffer, size_t size) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20U;
+  if (buffer.size() >= size) return;
+  buffer = Buffer();
+  buffer.reserve(size);
+  void* start = buffer.data();
+  if (size_t length = size; std::align(kHugePageBytes, kHugePageBytes, start, length) != nullptr)
+    madvise(start, length, MADV_HUGEPAGE);
+  buffer.resize(size);
+}
+
 }  // namespace
 
 uint64_t draw_entropy() {
@@ -38,7 +53,18 @@ Worker::Worker(const BenchContext& context, uint32_t index, Client client, Table
           context.options.row_bytes),
       tags_(draw_entropy()),
       client_(std::move(client)),
-      table_(std::move(table)) {}
+      table_(std::move(table)) {
+  // The page faults of the first lookup's buffer would count as its latency.
+  const BenchOptions& options = context.options;
+  if (!options.trace) {
+    grow_buffer(add_idle_call(RequestKind::kRead).rows,
+                size_t{options.loads.front().batch_size} * options.row_bytes);
+  }
+}
+
+Worker::Call& Worker::add_idle_call(RequestKind kind) {
+  return *get_idle_calls(kind).emplace_back(calls_.emplace_back(std::make_unique<Call>()).get());
+}
 
 void Worker::run_phase(const Phase& phase) {
   const ClientStatistics initial_statistics = client_.get_statistics();
@@ -54,9 +80,14 @@ void Worker::run_phase(const Phase& phase) {
     for (Stream& stream : streams_) {
       Call* call = take_due_call(stream, get_phase_time());
       if (call == nullptr) continue;
+      const bool is_open_loop = !is_closed_loop(stream);
       lock.unlock();
       start_call(*call);
+      // Only now, so that drawing the ids does not delay the call. No other thread uses an open loop's
+      // source.
+      const bool has_next_request = is_open_loop && stream.source(stream.next_request);
       lock.lock();
+      if (is_open_loop) stream.has_next_request = has_next_request;
     }
     const Duration now = get_phase_time();
     const std::optional<Duration> wake_time = find_wake_time(now);
@@ -84,23 +115,25 @@ Worker::Call* Worker::take_due_call(Stream& stream, Duration now) {
     stream.has_next_request = false;
   }
   if (!stream.has_next_request || stream.next_request.time > now || is_at_limit(stream)) return nullptr;
-  if (idle_calls_.empty()) idle_calls_.push_back(calls_.emplace_back(std::make_unique<Call>()).get());
-  Call* call = idle_calls_.back();
-  idle_calls_.pop_back();
+  std::vector<Call*>& idle_calls = get_idle_calls(stream.kind);
+  Call* call = idle_calls.empty() ? &add_idle_call(stream.kind) : idle_calls.back();
+  idle_calls.pop_back();
   call->stream = &stream;
   call->tag = tags_.draw_bits() | 2U;  // Neither 0 nor kImportedTag.
   std::swap(call->request, stream.next_request);
-  if (is_closed_loop(stream)) call->request.time = now;
   ++stream.call_count;
   stream.row_count += call->request.ids.size();
-  stream.has_next_request = stream.source(stream.next_request);
+  if (is_closed_loop(stream)) {
+    stream.has_next_request = stream.source(stream.next_request);
+    call->request.time = get_phase_time();
+  }
   return call;
 }
 
 void Worker::release_call(Call& call) {
   --call.stream->call_count;
   call.stream->row_count -= call.request.ids.size();
-  idle_calls_.push_back(&call);
+  get_idle_calls(call.stream->kind).push_back(&call);
 }
 
 // Returns nullopt once the phase is complete.
@@ -131,7 +164,7 @@ void Worker::start_call(Call& call) {
   if (call.rows.size() > std::max<size_t>(4 * ids.size(), phase_.load.batch_size) * row_bytes) {
     call.rows = Buffer();
   }
-  if (call.rows.size() < ids.size() * row_bytes) call.rows.resize(ids.size() * row_bytes);
+  grow_buffer(call.rows, ids.size() * row_bytes);
   const MutableBytes rows(call.rows.data(), ids.size() * row_bytes);
   const bool is_write = call.stream->kind == RequestKind::kWrite;
   for (size_t index = 0; is_write && index < ids.size(); ++index) {

@@ -47,8 +47,11 @@ class Worker {
   };
 
   // These require mutex_.
+  std::vector<Call*>& get_idle_calls(RequestKind kind) { return idle_calls_[static_cast<size_t>(kind)]; }
+  Call& add_idle_call(RequestKind kind);
   bool is_closed_loop(const Stream& stream) const;
   bool is_at_limit(const Stream& stream) const;
+  // In an open loop, the caller must replace the stream's next_request afterwards.
   Call* take_due_call(Stream& stream, Duration now);
   void release_call(Call& call);
   std::optional<Duration> find_wake_time(Duration now) const;
@@ -66,7 +69,8 @@ class Worker {
   RandomSource tags_;
   std::array<Stream, 3> streams_;
   std::vector<std::unique_ptr<Call>> calls_;
-  std::vector<Call*> idle_calls_;
+  // By RequestKind, so that a small write never occupies the buffer of a large lookup.
+  std::array<std::vector<Call*>, 3> idle_calls_;
   Client client_;
   Table table_;
 };

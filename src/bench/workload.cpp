@@ -31,7 +31,8 @@ class SyntheticSource {
     const RowPermutation rows(
         options_.row_count,
         get_hot_set_seed(is_closed_loop() ? get_steady_time() - phase_.start_time : *time));
-    for (int64_t& id : request.ids) id = static_cast<int64_t>(rows.get_id(draw_rank()));
+    for (int64_t& id : request.ids) id = static_cast<int64_t>(draw_rank());
+    for (int64_t& id : request.ids) id = static_cast<int64_t>(rows.get_id(static_cast<uint64_t>(id)));
     return true;
   }
 
@@ -39,7 +40,7 @@ class SyntheticSource {
   bool is_closed_loop() const { return kind_ == RequestKind::kRead && phase_.load.in_flight != 0; }
 
   size_t get_request_size() const {
-    if (kind_ == RequestKind::kWrite) return 1;
+    if (kind_ == RequestKind::kWrite) return phase_.load.update_batch_size;
     return kind_ == RequestKind::kRead ? phase_.load.batch_size : phase_.load.burst_row_count;
   }
 

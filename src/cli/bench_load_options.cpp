@@ -20,6 +20,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
   add_number(command, "--seconds", options.seconds, 0.001, kMaxSeconds, "Duration of the run or each trial");
   add_number(command, "--batch", options.batch_size, 1, kMaxBatchSize, "Ids per lookup");
   add_number(command, "--update-rate", options.update_rate, 0, kMaxRate, "Rows written per second");
+  add_number(command, "--update-batch", options.update_batch_size, 1, kMaxBatchSize, "Rows per update call")
+      ->needs("--update-rate");
   command.add_flag("--uniform-updates", options.has_uniform_updates, "Update all rows equally often");
   command.add_flag("--lock-step", options.is_lock_step, "All workers start each batch at the same time")
       ->excludes("--in-flight");

@@ -6,17 +6,11 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/vector_clones.h"
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
 #include <xxh_x86dispatch.h>
-#endif
-
-// ThreadSanitizer's runtime is not initialized when ifunc resolvers run.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-#define BATCHSTORE_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define BATCHSTORE_VECTOR_CLONES
 #endif
 
 namespace batchstore {

@@ -39,6 +39,37 @@ def test_concurrent_writers_verify_on_a_new_and_a_reused_table(shared_cluster: C
     assert min(uncached["write_p99_ms"], uncached["batch_p50_ms"], uncached["tokens_per_row"]) > 0
 
 
+def test_updates_go_in_batches_at_the_same_row_rate(shared_cluster: Cluster) -> None:
+    options = "--rows 60 --row-bytes 64 --zipf 1.3 --rate 4000 --workers 3 --seconds 1 --seed 1 --histograms"
+    report = run_bench(shared_cluster, f"{options} --update-rate 2000 --update-batch 20")
+    call_count = sum(count for _, count in report["write_histogram"])
+    assert report["written_rows"] == 20 * call_count
+    assert 1400 < report["written_rows"] < 2600
+    assert (report["failed_batches"], report["untracked_rows"]) == (0, 0)
+    bench = ("bench", "--cluster", shared_cluster.cluster_file, "--rows", 60, "--rate", 1)
+    assert "--update-batch requires --update-rate" in get_error(*bench, "--update-batch", 20)
+
+
+def test_reports_the_phases_of_lookups(shared_cluster: Cluster) -> None:
+    names = ["client_queue", "plan", "confirmation", "read", "decode"]
+    options = "--rows 50 --in-flight 1 --batch 8 --seconds 0.5 --cache-bytes 0"
+    report = run_bench(shared_cluster, f"{options} --histograms")
+    phases = report["phases"]
+    assert list(phases) == names
+    assert min(phases[name]["p50_ms"] for name in ("plan", "read", "decode")) > 0
+
+    def sum_microseconds(histogram: list[list[int]]) -> int:
+        assert sum(count for _, count in histogram) == report["batches"]
+        return sum(bound * count for bound, count in histogram)
+
+    # Each sample is rounded up by at most 1 microsecond plus 0.8%.
+    total = sum_microseconds(report["batch_histogram"])
+    phase_total = sum(sum_microseconds(phase["histogram"]) for phase in phases.values())
+    assert phase_total == pytest.approx(total, abs=0.01 * total + 5 * report["batches"])
+    lines = run_batchstore("bench", "--cluster", shared_cluster.cluster_file, *options.split()).stdout
+    assert [line.split()[0] for line in lines.splitlines()[-6:]] == ["phase", *names]
+
+
 def test_only_workers_of_one_host_share_a_cache(shared_cluster: Cluster, tmp_path: Path) -> None:
     trace = tmp_path / "job.trace"
     trace.write_text("0 0 R 1,2\n500000 2 R 1,2\n1000000 1 R 1,2\n1500000 4 R 1,2\n")

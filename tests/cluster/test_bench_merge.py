@@ -34,6 +34,14 @@ def test_merges_rates_and_quantiles(tmp_path: Path) -> None:
     assert (merged["batch_p50_ms"], merged["batch_p99_ms"], merged["batch_max_ms"]) == (1, 5, 9)
 
 
+def test_merges_the_quantiles_of_each_phase(tmp_path: Path) -> None:
+    fast = {"phases": {"plan": {"histogram": [[100, 98]]}, "read": {"histogram": [[3000, 98]]}}}
+    slow = {"phases": {"plan": {"histogram": [[7000, 2]]}, "read": {"histogram": [[1000, 2]]}}}
+    phases = merge_results(tmp_path, fast, slow)[1]["phases"]
+    quantiles = {name: (phase["p50_ms"], phase["p99_ms"]) for name, phase in phases.items()}
+    assert quantiles == {"plan": (0.1, 7), "read": (3, 3)}
+
+
 def test_detects_a_stale_read_beyond_the_clock_error(tmp_path: Path) -> None:
     writer = {"observations": [[7, 9, 222, 10_000, 0]]}
     for read_start_time, expected_count in ((10_900, 0), (11_100, 1)):

@@ -12,7 +12,8 @@ std::optional<std::string> LookupRecorder::record_lookup(const Lookup& lookup, D
   ++lookup_count_;
   for (const PhaseField& field : kPhaseFields) totals_.*field.member += lookup.phases.*field.member;
   const Duration duration = sum_phases(lookup.phases);
-  if (lookup.may_be_slow || slow_threshold_ <= Duration{} || duration <= slow_threshold_) return std::nullopt;
+  if (lookup.is_background || slow_threshold_ <= Duration{} || duration <= slow_threshold_)
+    return std::nullopt;
   if (now < next_log_time_) {
     ++unlogged_count_;
     return std::nullopt;

@@ -15,7 +15,7 @@ class LookupRecorder {
     std::string_view table_name;  // Of its first table.
     size_t table_count = 1;
     size_t id_count = 0;
-    bool may_be_slow = false;  // It is never logged.
+    bool is_background = false;  // It is meant to be slow, and never logged.
   };
 
   // See ClientOptions::slow_lookup_threshold.

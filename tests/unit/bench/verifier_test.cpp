@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <numeric>
+
 #include "bench/row_content.h"
 #include "common/bytes.h"
 
@@ -129,6 +131,53 @@ TEST_F(VerifierTest, RecordsObservations) {
   const VersionRecord& record = records.front();
   EXPECT_EQ(std::tuple(record.id, record.version, record.tag), std::tuple(kId, kOldVersion, kOldTag));
   EXPECT_EQ(std::tuple(record.last_read_start_time, ~record.inverted_first_end_time), std::tuple(1024, 2000));
+}
+
+// Unlike kId in VerifierTest, no row is observed, so reads take the shortcut of NewestVersion.
+TEST(BatchVerifier, ChecksEachRowOfABatchedWriteWithRepeatedIds) {
+  const Verifier verifier({.row_count = 100});
+  const std::vector<int64_t> ids = {3, kId, 9, kId};
+  std::vector<uint64_t> minimum_versions(ids.size());
+  const auto write_batch = [&](const std::vector<uint64_t>& versions, uint64_t tag) {
+    verifier.get_minimum_versions(ids, minimum_versions);
+    const Verdict verdict = verifier.check_write({ids, minimum_versions, versions}, tag);
+    return verdict.wrong_rows + verdict.stale_rows;
+  };
+  EXPECT_EQ(write_batch({kOldVersion + 1, kOldVersion, kOldVersion + 2, kOldVersion}, kOldTag), 0);
+  EXPECT_EQ(TestCall(verifier).finish_read(kOldVersion, make_row(kOldTag)), "correct");
+  EXPECT_EQ(write_batch({kNewVersion + 1, kNewVersion, kOldVersion, kNewVersion}, kNewTag), 1);
+  EXPECT_EQ(TestCall(verifier).finish_read(kNewVersion, make_row(kNewTag)), "correct");
+  EXPECT_EQ(TestCall(verifier).finish_read(kNewVersion, make_row(kOldTag)), "wrong");
+  EXPECT_EQ(TestCall(verifier).finish_read(kNewVersion, make_row(kNewTag, 9)), "wrong");
+  EXPECT_EQ(TestCall(verifier).finish_read(kOldVersion, make_row(kOldTag)), "stale");
+  EXPECT_EQ(TestCall(verifier).finish_read(kOldVersion, make_row(kNewTag)), "wrong");
+}
+
+TEST(BatchVerifier, TracksEveryRowOfALargeTable) {
+  constexpr int64_t kRowCount = 1'000'000;
+  const Verifier verifier({.row_count = kRowCount});
+  std::vector<int64_t> ids(kRowCount);
+  std::iota(ids.begin(), ids.end(), 0);
+  std::vector<uint64_t> minimum_versions(kRowCount);
+  std::vector<uint64_t> versions(kRowCount);
+  std::iota(versions.begin(), versions.end(), kOldVersion);
+  verifier.get_minimum_versions(ids, minimum_versions);
+  EXPECT_EQ(verifier.check_write({ids, minimum_versions, versions}, kOldTag).untracked_rows, 0);
+  verifier.get_minimum_versions(ids, minimum_versions);
+  EXPECT_TRUE(minimum_versions == versions);
+}
+
+TEST(RowContent, DetectsAChangeOfEachWordAtEverySize) {
+  for (size_t row_bytes = kMinBenchRowBytes; row_bytes <= 200; row_bytes += 8) {
+    Buffer row(row_bytes);
+    fill_row(kId, kOldTag, row);
+    ASSERT_EQ(decode_row_tag(kId, row), kOldTag) << row_bytes;
+    for (size_t offset = 0; offset < row_bytes; offset += 8) {
+      Buffer changed_row = row;
+      changed_row[offset] ^= std::byte{1};
+      ASSERT_EQ(decode_row_tag(kId, changed_row), std::nullopt) << row_bytes << " " << offset;
+    }
+  }
 }
 
 TEST(SparseVerifier, AcceptsZerosOnlyBeforeTheFirstWrite) {

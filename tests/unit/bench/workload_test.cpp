@@ -113,6 +113,14 @@ TEST(Workload, UpdatesFollowTheHotSetUnlessUniform) {
       2);
 }
 
+TEST(Workload, UpdateBatchesKeepTheRowRate) {
+  const BenchOptions options{
+      .row_count = 1000, .worker_count = 2, .loads = {{.update_rate = 20'000, .update_batch_size = 50}}};
+  const std::vector<Request> writes = list_requests(options, 0, RequestKind::kWrite);
+  EXPECT_NEAR(writes.size(), 2000, 150);
+  for (const Request& write : writes) ASSERT_EQ(write.ids.size(), 50);
+}
+
 TEST(Workload, WorkersShareStepTimesAndBurstRows) {
   const BenchOptions options{.row_count = 1000,
                              .worker_count = 2,
