@@ -34,7 +34,7 @@ class Connection:
         secret = hmac.digest(secret, struct.pack("<I", len(cluster_id)) + cluster_id.encode(), "sha256")
         self.process = subprocess.Popen(
             [
-                *("timeout", "60", "openssl", "s_client", "-quiet", "-tls1_3", "-alpn", "batchstore/5"),
+                *("timeout", "60", "openssl", "s_client", "-quiet", "-tls1_3", "-alpn", "batchstore/6"),
                 *("-connect", node["address"], "-psk", hmac.digest(secret, bytes(32), "sha256").hex()),
                 *("-psk_identity", hmac.digest(secret, b"", "sha256")[:8].hex()),
                 *("-no-CAfile", "-no-CApath", "-no-CAstore"),

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "client/phases/phase_names.h"
 #include "client/phases/phase_timer.h"
 #include "unit/client/scripted_cluster.h"
