@@ -106,12 +106,17 @@ class Table {
   // call with an id beyond the row count that it knows. The reference stays valid as long as the table's
   // handles.
   const TableInfo& get_info() const;
+  // Also adopts the table's incarnation.
   Status refresh_info() const;
   // Adds unwritten rows, to the optimizer states too. Takes constant time and moves no data. A table cannot
   // shrink.
   Status resize(uint64_t row_count) const;
   // Differs between tables that had the same name at different times.
   uint64_t get_creation_id() const;
+  // Each restore raises the table's incarnation. A write names the handle's as of its call, and fails with
+  // kStaleHandle unless that is the table's. The handle's changes only in refresh_info, and in its client's
+  // restores and accept_restores. The handles from its open_optimizer_state share it.
+  uint64_t get_incarnation() const;
 
   Operation get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                       CallOptions options = {}) const;
@@ -136,7 +141,7 @@ class Table {
   // Client::drop_table frees it.
   Result<Table> create_snapshot(const std::string& name) const;
   // Returns all rows, their versions and the optimizer states to those of the table's newest snapshot,
-  // `name`. The table's writes that are in progress fail, and change nothing afterwards. After
+  // `name`. Earlier writes change nothing afterwards, and the handles of other clients become stale. After
   // kOutcomeUnknown, the cluster restores all rows or none, and never after a repetition of the call.
   Status restore_snapshot(const std::string& name) const;
   bool is_snapshot() const;
@@ -181,8 +186,9 @@ struct TableWrite {
   OptimizerStep step;  // For kGradient.
   std::optional<Table>
       optimizer_state;  // For kGradient, except with kSgd: table.open_optimizer_state(step.kind).
-  // For kPut on Adam's state: bits 0, 1 and 2 keep the stored m, v and t. Servers of 0.5.0 ignore it.
+  // For kPut on Adam's state: bits 0, 1 and 2 keep the stored m, v and t.
   uint8_t kept_state_parts = 0;
+  std::optional<uint64_t> incarnation;  // By default, table.get_incarnation().
 };
 
 struct TableSnapshot {
@@ -221,6 +227,8 @@ struct OpenOptions {
   bool follows_name = false;
   // If not 0, opens the table with this Table::get_creation_id(), even if it has been renamed.
   uint64_t creation_id = 0;
+  // By default the table's. With Table::get_incarnation() of another handle, the new one is stale if that is.
+  std::optional<uint64_t> incarnation;
 };
 
 // Destroying the last Client and Table handle waits for the queued writes, and then cancels the calls in
@@ -253,6 +261,8 @@ class Client {
   // share one instant, and the call takes effect on all or none.
   Result<std::vector<Table>> create_snapshots(std::span<const TableSnapshot> snapshots) const;
   Status restore_snapshots(std::span<const TableSnapshot> snapshots) const;
+  // Lets all handles of this client write to the tables that other clients have restored so far.
+  Status accept_restores() const;
 
   // One call on rows of several tables of this client. It completes when every table's share has ended, with
   // kOutcomeUnknown if any share did, else with the first error. If one write is invalid or has a non-finite

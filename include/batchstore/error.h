@@ -23,6 +23,8 @@ enum class ErrorCode : uint8_t {
   kCancelled,
   kNonFinite,  // A gradient, or the row or optimizer state that it would give, has an infinity or a NaN.
   kDiskFull,   // A server that holds the row or table has a full disk.
+  // The table has been restored since the writing handle got its incarnation. See Table::get_incarnation.
+  kStaleHandle,
 };
 
 struct [[nodiscard]] Status {

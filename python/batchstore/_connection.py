@@ -26,7 +26,7 @@ class NativeHandles:
         self.queued_writes[operation] = observed_ids
 
     def save_table_infos(self) -> None:
-        """Copies each table's name and row count to its Python object, which outlives the native handle."""
+        """Copies each table's info and incarnation to its Python object, which outlives the native handle."""
         for reference in self.tables.keyrefs():
             if (table := reference()) is not None:
                 table._save_info()

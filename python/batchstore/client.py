@@ -117,7 +117,7 @@ class Client(Connection):
         With `follow_name`, it only reads, and each lookup reads the one table that has the name then.
         """
         native_table = self._get_handles().client.open_table(
-            check_text("name", name), check_type("follow_name", follow_name, bool), 0
+            check_text("name", name), check_type("follow_name", follow_name, bool), 0, None
         )
         return Table(self, native_table, follow_name)
 
@@ -148,6 +148,10 @@ class Client(Connection):
         pairs = _convert_snapshots(snapshots)
         with report_changes((table.get_creation_id(), None) for table, _ in pairs):
             self._get_handles().client.restore_snapshots(pairs)
+
+    def accept_restores(self) -> None:
+        """Lets all handles of this client write to the tables that other clients have restored so far."""
+        self._get_handles().client.accept_restores()
 
     def import_table(
         self,

@@ -70,7 +70,11 @@ class DiskFullError(Error):
 
 
 class CancelledError(Error):
-    """The call was cancelled, or a restore of the table ended the write."""
+    """The call was cancelled."""
+
+
+class StaleHandleError(Error):
+    """The table has been restored. Table.refresh_info or Client.accept_restores lets the handle write."""
 
 
 class LocalClusterError(Error):
@@ -92,4 +96,5 @@ ERROR_TYPES: dict[str, type[Error]] = {
     "cancelled": CancelledError,
     "non_finite": NonFiniteError,
     "disk_full": DiskFullError,
+    "stale_handle": StaleHandleError,
 }

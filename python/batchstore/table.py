@@ -17,7 +17,6 @@ from batchstore._arguments import (
     find_member,
 )
 from batchstore._arrays import Array, convert_ids, convert_rows, is_tensor
-from batchstore._call_time import get_call_time_ns
 from batchstore._connection import Connection
 from batchstore._native import CallKind, OptimizerKind
 from batchstore._output import Output, allocate_output, wrap_output
@@ -63,8 +62,8 @@ class NativeRequest(NamedTuple):
     step: _native.OptimizerStep | None
     optimizer_state: _native.Table | None = None
     kept_state_parts: int = 0
-    call_time_ns: int = 0
-    """Of time.monotonic_ns. A restore that is called later ends the write."""
+    incarnation: int = 0
+    """Table.incarnation from before the arguments were converted."""
     observed_id: int = 0
     """Of Table._get_observed_id. The extension module ignores it."""
 
@@ -76,6 +75,8 @@ class Table:
     ids.shape + (dim,). `timeout` is in seconds and defaults to the client's.
     """
 
+    _incarnation: int | None = None  # For the native handle that a fork or unpickling opens.
+
     def __init__(self, client: Connection, native_table: _native.Table, follows_name: bool = False) -> None:
         self.client = client
         self._follows_name = follows_name
@@ -85,7 +86,8 @@ class Table:
         client._get_handles().tables[self] = native_table
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_info": self.info}
+        self._save_info()
+        return dict(self.__dict__)
 
     @property
     def info(self) -> TableInfo:
@@ -96,9 +98,19 @@ class Table:
     def _save_info(self) -> None:
         if native_table := self.client._find_native_table(self):
             self._info = TableInfo(*native_table.get_info())
+            self._incarnation = native_table.get_incarnation()
+
+    @property
+    def incarnation(self) -> int:
+        """Each restore raises the table's. A write raises StaleHandleError unless the handle has the same.
+
+        The handle's changes only in refresh_info, and in its client's restores and accept_restores. The
+        handles of its optimizer states share it, and a forked or unpickled copy starts with it.
+        """
+        return self._get_native_table().get_incarnation()
 
     def refresh_info(self) -> TableInfo:
-        """Reads the name and row count from the cluster."""
+        """Reads the name, row count and incarnation from the cluster."""
         self._get_native_table().refresh_info()
         return self.info
 
@@ -114,7 +126,7 @@ class Table:
     def restore_snapshot(self, name: str) -> None:
         """Returns all rows and optimizer states to those of this table's newest snapshot, `name`.
 
-        The table's writes that are in progress fail, and change nothing afterwards.
+        Earlier writes change nothing afterwards. The handles of other clients become stale: see incarnation.
         """
         snapshots = [(self._get_native_table(), check_text("name", name))]
         with report_changes([(self.creation_id, None)]):
@@ -173,7 +185,7 @@ class Table:
 
     def put(self, ids: ArrayLike, rows: ArrayLike, *, timeout: float | None = None) -> Versions:
         """Stores the rows durably and returns their new versions. Of repeated ids, the last row is stored."""
-        request = self._prepare_write(get_call_time_ns(), CallKind.put, convert_ids(ids), "rows", rows)
+        request = self._prepare_write(self.incarnation, CallKind.put, convert_ids(ids), "rows", rows)
         return self._write_rows(request, timeout)
 
     def add(
@@ -189,18 +201,18 @@ class Table:
         With `stochastic_rounding`, a 16-bit sum is exact on average, and a non-finite sum is refused.
         """
         kind, step = (CallKind.gradient, _STOCHASTIC_ADD) if stochastic_rounding else (CallKind.add, None)
-        request = self._prepare_write(get_call_time_ns(), kind, convert_ids(ids), "deltas", deltas, step)
+        request = self._prepare_write(self.incarnation, kind, convert_ids(ids), "deltas", deltas, step)
         return self._write_rows(request, timeout)
 
     def compare_and_set(
         self, id: int, expected_version: int, row: ArrayLike, *, timeout: float | None = None
     ) -> int:
         """Stores `row` and returns its new version, or raises VersionMismatchError. 0 means never written."""
-        call_time_ns, ids = get_call_time_ns(), convert_ids(id)
+        incarnation, ids = self.incarnation, convert_ids(id)
         if ids.size != 1:
             raise InvalidArgumentError(f"id has {ids.size} elements; expected 1")
         version = convert_unsigned("expected_version", expected_version)
-        request = self._prepare_write(call_time_ns, CallKind.compare_and_set, ids.reshape(()), "row", row)
+        request = self._prepare_write(incarnation, CallKind.compare_and_set, ids.reshape(()), "row", row)
         return int(self._write_rows(request, timeout, version))
 
     def open_optimizer_state(self, kind: str) -> "Table":
@@ -254,7 +266,8 @@ class Table:
 
     def _open_native_table(self) -> _native.Table:
         creation_id = 0 if self._follows_name else self.creation_id
-        return self.client._get_handles().client.open_table(self.name, self._follows_name, creation_id)
+        client = self.client._get_handles().client
+        return client.open_table(self.name, self._follows_name, creation_id, self._incarnation)
 
     def _get_native_table(self) -> _native.Table:
         native_tables = self.client._get_handles().tables
@@ -295,7 +308,7 @@ class Table:
 
     def _prepare_write(
         self,
-        call_time_ns: int,
+        incarnation: int,
         kind: CallKind,
         ids: NDArray[np.int64],
         parameter: str,
@@ -312,13 +325,13 @@ class Table:
             versions,
             kind,
             convert_step(step) if step else None,
-            call_time_ns=call_time_ns,
+            incarnation=incarnation,
             observed_id=self._get_observed_id(),
         )
 
     def _put_state_parts(self, ids: ArrayLike, rows: ArrayLike, kept_parts: int) -> None:
         """Like put on an optimizer state. `kept_parts` is TableWrite::kept_state_parts."""
-        request = self._prepare_write(get_call_time_ns(), CallKind.put, convert_ids(ids), "rows", rows)
+        request = self._prepare_write(self.incarnation, CallKind.put, convert_ids(ids), "rows", rows)
         self._write_rows(request._replace(kept_state_parts=kept_parts), None)
 
     def _write_rows(

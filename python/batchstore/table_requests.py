@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike
 
 from batchstore._arguments import check_iterable, check_type
 from batchstore._arrays import Array, convert_ids
-from batchstore._call_time import get_call_time_ns
 from batchstore._native import CallKind
 from batchstore.errors import ArgumentTypeError
 from batchstore.optimizer import OptimizerStep
@@ -59,20 +58,24 @@ Write = Put | Add | Gradient
 
 
 def convert_writes(writes: Iterable[Write]) -> list[NativeRequest]:
-    call_time_ns = get_call_time_ns()
-    return [_convert_write(write, call_time_ns) for write in check_iterable("writes", writes)]
+    pinned_writes = [(write, _get_table(write).incarnation) for write in check_iterable("writes", writes)]
+    return [_convert_write(write, incarnation) for write, incarnation in pinned_writes]
 
 
-def _convert_write(write: Write, call_time_ns: int) -> NativeRequest:
+def _get_table(write: Write) -> Table:
     if not isinstance(write, Write):
         raise ArgumentTypeError(f"writes contains a {type(write).__name__}; expected Put, Add or Gradient")
-    table, ids = check_type("table", write.table, Table), convert_ids(write.ids)
+    return check_type("table", write.table, Table)
+
+
+def _convert_write(write: Write, incarnation: int) -> NativeRequest:
+    table, ids = write.table, convert_ids(write.ids)
     if isinstance(write, Put):
-        return table._prepare_write(call_time_ns, CallKind.put, ids, "rows", write.rows)
+        return table._prepare_write(incarnation, CallKind.put, ids, "rows", write.rows)
     if isinstance(write, Add):
-        return table._prepare_write(call_time_ns, CallKind.add, ids, "deltas", write.deltas)
+        return table._prepare_write(incarnation, CallKind.add, ids, "deltas", write.deltas)
     step = check_type("step", write.step, OptimizerStep)
-    request = table._prepare_write(call_time_ns, CallKind.gradient, ids, "gradients", write.gradients, step)
+    request = table._prepare_write(incarnation, CallKind.gradient, ids, "gradients", write.gradients, step)
     if write.optimizer_state is None:
         return request
     state = check_type("optimizer_state", write.optimizer_state, Table)

@@ -32,7 +32,8 @@ void bind_enums(nb::module_& module) {
       .value("unwritten_row", ErrorCode::kUnwrittenRow)
       .value("cancelled", ErrorCode::kCancelled)
       .value("non_finite", ErrorCode::kNonFinite)
-      .value("disk_full", ErrorCode::kDiskFull);
+      .value("disk_full", ErrorCode::kDiskFull)
+      .value("stale_handle", ErrorCode::kStaleHandle);
   nb::enum_<DataType> data_types(module, "DataType");
   for (const ElementType& element : kElementTypes) {
     if (element.data_type) data_types.value(std::string(element.name).c_str(), *element.data_type);
@@ -115,8 +116,11 @@ Table create_table(const Client& client, const std::string& name, uint64_t row_c
   return get_value(run_interruptibly([=] { return client.create_table(name, options); }));
 }
 
-Table open_table(const Client& client, const std::string& name, bool follows_name, uint64_t creation_id) {
-  return get_value(run_interruptibly([=] { return client.open_table(name, {follows_name, creation_id}); }));
+Table open_table(const Client& client, const std::string& name, bool follows_name, uint64_t creation_id,
+                 std::optional<uint64_t> incarnation) {
+  return get_value(run_interruptibly([=] {
+    return client.open_table(name, {follows_name, creation_id, incarnation});
+  }));
 }
 
 void rename_table(const Client& client, const std::string& name, const std::string& new_name, bool replaces) {
@@ -138,6 +142,10 @@ std::vector<Table> create_snapshots(const Client& client, const SnapshotPairs& p
 
 void restore_snapshots(const Client& client, const SnapshotPairs& pairs) {
   check_status(run_interruptibly([=] { return client.restore_snapshots(convert_snapshots(pairs)); }));
+}
+
+void accept_restores(const Client& client) {
+  check_status(run_interruptibly([=] { return client.accept_restores(); }));
 }
 
 void resize_table(const Table& table, uint64_t row_count) {
@@ -236,6 +244,7 @@ void bind_classes(nb::module_& module) {
       .def("is_snapshot", &Table::is_snapshot)
       .def("resize", &resize_table)
       .def("get_creation_id", &Table::get_creation_id)
+      .def("get_incarnation", &Table::get_incarnation)
       .def("open_optimizer_state", &open_optimizer_state)
       .def("find_optimizer_state", &find_optimizer_state)
       .def("drop_optimizer_state", &drop_optimizer_state)
@@ -248,12 +257,13 @@ void bind_classes(nb::module_& module) {
       .def_static("connect", &connect_client, required, required, required, required, required, required,
                   nb::arg() = std::chrono::duration<double>(ClientOptions{}.slow_lookup_threshold).count())
       .def("create_table", &create_table)
-      .def("open_table", &open_table)
+      .def("open_table", &open_table, required, required, required, nullable)
       .def("list_tables", &list_tables)
       .def("rename_table", &rename_table)
       .def("drop_table", &drop_table)
       .def("create_snapshots", &create_snapshots)
       .def("restore_snapshots", &restore_snapshots)
+      .def("accept_restores", &accept_restores)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
            required, required, required, required, required)
       .def("wait_for_queued_writes", &wait_for_queued_writes)

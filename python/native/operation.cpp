@@ -1,6 +1,5 @@
 #include "operation.h"
 
-#include "client/api/call_time_scope.h"
 #include "client/api/row_calls.h"
 #include "common/check.h"
 
@@ -19,17 +18,7 @@ constexpr size_t kKindField = 4;
 constexpr size_t kStepField = 5;
 constexpr size_t kOptimizerStateField = 6;
 constexpr size_t kKeptStatePartsField = 7;
-constexpr size_t kCallTimeField = 8;
-
-// Python's time.monotonic_ns reads the same clock.
-std::chrono::steady_clock::time_point get_call_time(nb::handle request) {
-  return std::chrono::steady_clock::time_point(Duration(nb::cast<int64_t>(request[kCallTimeField])));
-}
-
-// The first request was prepared first.
-std::chrono::steady_clock::time_point get_first_call_time(const nb::list& requests) {
-  return requests.empty() ? std::chrono::steady_clock::now() : get_call_time(requests[0]);
-}
+constexpr size_t kIncarnationField = 8;
 
 // Afterwards, Client::enqueue_writes need not read the catalog.
 void check_id_range_interruptibly(const TableWrite& write, Duration timeout) {
@@ -71,6 +60,7 @@ TableWrite BufferedOperation::retain_write(nb::handle request) {
       retain_buffer<const int64_t>(request[kIdsField]), retain_buffer<const std::byte>(request[kValuesField]),
       retain_buffer<uint64_t>(request[kVersionsField])};
   write.kept_state_parts = nb::cast<uint8_t>(request[kKeptStatePartsField]);
+  write.incarnation = nb::cast<uint64_t>(request[kIncarnationField]);
   if (kind != CallKind::kGradient) return write;
   write.type = WriteType::kGradient;
   write.step = nb::cast<OptimizerStep>(request[kStepField]);
@@ -102,11 +92,8 @@ BufferedOperation::Pointer BufferedOperation::start_lookups(const Client& client
 
 void BufferedOperation::run_writes(const Client& client, const nb::list& requests, Timeout timeout) {
   auto result = std::make_unique<BufferedOperation>(client);
-  {  // Ends before the wait, in which a signal handler may start a later write.
-    const client::CallTimeScope call_time_scope(get_first_call_time(requests));
-    result->operation_ =
-        client.write_many_async(result->retain_writes(requests), result->make_options(timeout));
-  }
+  result->operation_ =
+      client.write_many_async(result->retain_writes(requests), result->make_options(timeout));
   result->wait(std::nullopt);
 }
 
@@ -116,18 +103,12 @@ void BufferedOperation::run_compare_and_set(const Client& client, const nb::tupl
   const TableWrite write = result->retain_write(request);
   BATCHSTORE_CHECK(write.ids.size() == 1);
   CallOptions options = result->make_options(timeout);
-  options.versions = write.versions;
-  {
-    const client::CallTimeScope call_time_scope(get_call_time(request));
-    result->operation_ = write.table.compare_and_set_async(write.ids.front(), expected_version, write.values,
-                                                           std::move(options));
-  }
+  result->operation_ = client::submit_compare_and_set(write, expected_version, options);
   result->wait(std::nullopt);
 }
 
 BufferedOperation::Pointer BufferedOperation::enqueue_writes(const Client& client, const nb::list& requests,
                                                              Timeout timeout) {
-  const client::CallTimeScope call_time_scope(get_first_call_time(requests));
   auto result = std::make_unique<BufferedOperation>(client);
   std::vector<TableWrite> writes = result->retain_writes(requests);
   for (TableWrite& write : writes) {

@@ -3,7 +3,6 @@
 
 #include "cache/host_cache.h"
 #include "client/call.h"
-#include "client/catalog/generation_history.h"
 #include "client/flow/retry_budget.h"
 #include "client/links/reply_timeout.h"
 #include "client/links/topology_tracker.h"
@@ -29,7 +28,6 @@ struct ClientContext {
   bool is_gateway = false;  // It follows the leaders without any call, and passes on their topologies.
   // How often a leader or a gateway was lost or replaced. The cluster may have another history afterwards.
   uint64_t leader_loss_count = 0;
-  GenerationHistory generations;
   ClientStatistics statistics;
   std::unique_ptr<cache::HostCache> cache;  // Null if the client has none.
   FlowController flow_controller{runtime, config};

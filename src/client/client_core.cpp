@@ -71,7 +71,6 @@ struct ClientCore::State {
   client::ClientContext context;
   std::optional<client::GatewayLink> gateways;
   client::GroupClients groups;
-  client::RestoreGenerations restore_generations;
   client::ServerRouter router{context, groups};
   client::ServerPool& servers = router.get_servers();
   client::ReadSender read_sender{context, servers};
@@ -95,30 +94,24 @@ CallId ClientCore::get_rows(const TableSpec& table, const LookupArguments& argum
 
 CallId ClientCore::write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids,
                               Bytes rows, Version expected_version, std::span<uint64_t> versions,
-                              Duration deadline, StatusCallback on_complete, const WriteOrigin& origin) {
+                              Duration deadline, StatusCallback on_complete,
+                              std::optional<uint64_t> incarnation) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, entry, state_->restore_generations, entry,
-      client::WriteArguments{kind, ids, rows, expected_version, versions, {}, origin},
+      Role::kWriter, deadline, entry, entry,
+      client::WriteArguments{
+          kind, ids, rows, expected_version, versions, {}, incarnation.value_or(table.restore_generation)},
       std::move(on_complete));
-}
-
-CallId ClientCore::read_restore_generation(const TableSpec& table, int64_t first_id, Duration call_time,
-                                           Duration deadline,
-                                           absl::AnyInvocable<void(Result<uint64_t>)> on_complete) {
-  const auto entry = state_->tables.get_table(table);
-  return state_->start_table_call<client::RestoreGenerationCall>(Role::kWriter, deadline, entry,
-                                                                 state_->restore_generations, entry, first_id,
-                                                                 call_time, std::move(on_complete));
 }
 
 CallId ClientCore::update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
                                Bytes inputs, std::span<uint64_t> versions, Duration deadline,
-                               StatusCallback on_complete, const WriteOrigin& origin) {
+                               StatusCallback on_complete, std::optional<uint64_t> incarnation) {
   const auto entry = state_->tables.get_table(table);
   return state_->start_table_call<client::WriteCall>(
-      Role::kWriter, deadline, entry, state_->restore_generations, entry,
-      client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update, origin},
+      Role::kWriter, deadline, entry, entry,
+      client::WriteArguments{WriteKind::kUpdate, ids, inputs, 0, versions, update,
+                             incarnation.value_or(table.restore_generation)},
       std::move(on_complete));
 }
 

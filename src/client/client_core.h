@@ -36,12 +36,6 @@ struct LookupArguments {
   LookupTiming timing;
 };
 
-// Orders a write that starts later than its caller has made it, and the restores of its table.
-struct WriteOrigin {
-  std::optional<Duration> call_time;           // By default, its start.
-  std::optional<uint64_t> restore_generation;  // By default, derived from call_time.
-};
-
 // PeerReader's rules for spans, callbacks and deadlines apply to every call. Contracts are those of
 // batchstore/client.h.
 class ClientCore final : public PeerReader {
@@ -60,15 +54,11 @@ class ClientCore final : public PeerReader {
   CallId get_rows(const TableSpec& table, const LookupArguments& arguments, Duration deadline,
                   StatusCallback on_complete);
 
-  // `expected_version` applies to kCompareAndSet, which takes one id.
+  // `expected_version` applies to kCompareAndSet, which takes one id. `incarnation` defaults to that of
+  // `table`.
   CallId write_rows(const TableSpec& table, WriteKind kind, std::span<const int64_t> ids, Bytes rows,
                     Version expected_version, std::span<uint64_t> versions, Duration deadline,
-                    StatusCallback on_complete, const WriteOrigin& origin = {});
-
-  // Yields the `restore_generation` for a write that was submitted at `call_time`, with `first_id`, and
-  // starts later.
-  CallId read_restore_generation(const TableSpec& table, int64_t first_id, Duration call_time,
-                                 Duration deadline, absl::AnyInvocable<void(Result<uint64_t>)> on_complete);
+                    StatusCallback on_complete, std::optional<uint64_t> incarnation = {});
 
   CallId decode_symbols(const TableSpec& table, Position position, std::span<const StripeId> stripes,
                         Duration deadline, absl::AnyInvocable<void(StripeId, Bytes)> on_symbol,
@@ -77,7 +67,7 @@ class ClientCore final : public PeerReader {
   // Like write_rows with WriteKind::kUpdate. `inputs` has get_update_bytes() per id.
   CallId update_rows(const TableSpec& table, const RowUpdate& update, std::span<const int64_t> ids,
                      Bytes inputs, std::span<uint64_t> versions, Duration deadline,
-                     StatusCallback on_complete, const WriteOrigin& origin = {});
+                     StatusCallback on_complete, std::optional<uint64_t> incarnation = {});
 
   // A change completes when the cluster has taken all its steps and every group serves the result.
   CallId submit_command(CatalogCommand command, Duration deadline,

@@ -83,8 +83,8 @@ enum class ReplyCode : uint8_t {
   kHistoryTooShort,  // The primary does not remember all writes after WriteRequest::since.
   kNonFinite,        // An update would store an infinity or a NaN.
   kDiskFull,
-  kOutdatedTable,  // A restore preceded the arrival of the write, which names an earlier restore.
-  kRestored,       // A restore began after the arrival of the write.
+  kEarlierIncarnation,  // The write names an incarnation of its table that has ended.
+  kLaterIncarnation,    // It names one that the primary does not have yet, or that a cold copy has undone.
 };
 
 // Sent before a node closes a connection on which it received a malformed or forbidden frame.

@@ -18,10 +18,10 @@ struct WriteOperation {
   TableId table = 0;
   uint64_t creation_id = 0;  // See has_identity. Table ids repeat after a cluster has been restored.
   WriteKind kind = WriteKind::kPut;
-  Version expected_version = 0;     // For kCompareAndSet.
-  RowUpdate update;                 // For kUpdate.
-  uint64_t restore_generation = 0;  // Of a catalog. A restore in a later one ends the writes.
-  BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update, restore_generation)
+  Version expected_version = 0;  // For kCompareAndSet.
+  RowUpdate update;              // For kUpdate.
+  uint64_t incarnation = 0;      // A primary accepts only that of its catalog.
+  BATCHSTORE_FIELDS(table, creation_id, kind, expected_version, update, incarnation)
 
   // Returns the size of each RowWrite::input.
   size_t get_input_bytes(const TableOptions& options) const {
@@ -69,7 +69,7 @@ struct WriteResult {
   uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kOk;
   bool is_in_doubt = false;
-  // kOk: the version written. kVersionMismatch: the current one. kOutdatedTable: the restore_generation.
+  // kOk: the version written. kVersionMismatch: the current one.
   Version version = 0;
   BATCHSTORE_FIELDS(request_id, code, is_in_doubt, version)
 };

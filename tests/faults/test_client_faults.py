@@ -15,6 +15,7 @@ from pathlib import Path
 
 import batchstore
 import numpy as np
+import pytest
 from bench_load import BENCH_TABLE_ID, list_row_holders
 from fault_cluster import MAX_FAULT_DELAY_SECONDS, FaultCluster
 from fault_run import FaultRun
@@ -178,7 +179,7 @@ def add_to_all_rows(cluster_file: Path, pipe: Connection) -> None:
     table.add(range(len(table)), np.zeros(WRITTEN_SHAPE))
     pipe.send("connected")
     pipe.recv()
-    with contextlib.suppress(batchstore.CancelledError, batchstore.OutcomeUnknownError):
+    with contextlib.suppress(batchstore.StaleHandleError, batchstore.OutcomeUnknownError):
         table.add(range(len(table)), np.ones(WRITTEN_SHAPE))
 
 
@@ -245,7 +246,7 @@ def test_a_paused_client_repeats_no_unanswered_write_after_a_restore(run: FaultR
     run.check_promises()
 
 
-def test_a_write_that_starts_after_a_restore_succeeds(new_run: FaultRun) -> None:
+def test_a_write_after_a_restore_succeeds_once_its_handle_is_refreshed(new_run: FaultRun) -> None:
     """The writers' handles precede the restore. One is idle, and one writes just before the restore."""
     new_run.start_cluster(code=SCALE.two_group_code)
     new_run.start_recorder()
@@ -259,6 +260,12 @@ def test_a_write_that_starts_after_a_restore_succeeds(new_run: FaultRun) -> None
         with cluster.inject_faults(generator) if has_faults else contextlib.nullcontext():
             table.restore_snapshot("zeros")
             for handle in handles:
+                if handle.client is not table.client:
+                    with pytest.raises(
+                        (batchstore.StaleHandleError, batchstore.OutcomeUnknownError), match="restored"
+                    ):
+                        handle.add(ids, np.ones(WRITTEN_SHAPE))
+                    handle.refresh_info()
                 handle.add(ids, np.ones(WRITTEN_SHAPE))
         assert_array_equal(table.get(ids), np.full(WRITTEN_SHAPE, len(handles)))
     new_run.check_promises()

@@ -40,14 +40,15 @@ def test_restore_ends_a_write_that_waits_for_a_queued_write():
         slow_write = Add(slow_table, np.arange(slow_row_count), np.ones((slow_row_count, 4)))
         first = trainer.enqueue_writes([Add(table, [0], ONES), slow_write])
         second = trainer.enqueue_writes([Add(table, [0], 1000 * ONES)])
-        table.put([1], ONES)  # After this, the trainer has a view.
+        table.put([1], ONES)
         administrator.open_table("items").restore_snapshot("checkpoint")
         assert not first.done()
+        table.refresh_info()
         table.put([2], ONES)
         first.cancel()
         with contextlib.suppress(batchstore.Error):
             trainer.flush()
-        with pytest.raises(batchstore.CancelledError, match="restore"):
+        with pytest.raises(batchstore.StaleHandleError, match="restore"):
             second.result()
         assert table.get([0, 1, 2])[:, 0].tolist() == [0, 0, 1]
 
@@ -67,8 +68,9 @@ def test_restore_ends_a_write_that_waits_for_space_in_the_queue():
         blocked_call = executor.submit(trainer.enqueue_writes, [Add(table, [0], ONES)])
         time.sleep(2)
         administrator.open_table("items").restore_snapshot("checkpoint")
+        table.refresh_info()
         blocked_call.result()
-        with contextlib.suppress(batchstore.CancelledError):
+        with contextlib.suppress(batchstore.StaleHandleError):
             trainer.flush()
         assert table.get(0)[0] == 0
 
@@ -93,9 +95,10 @@ def test_restore_ends_a_write_that_waits_for_its_table_to_open(create_table, mon
         "enqueue_writes": lambda: (client.enqueue_writes([Add(unpickled, [0], ONES)]), client.flush()),
     }
     with client:
-        with pytest.raises(batchstore.CancelledError, match="restore"):
+        with pytest.raises(batchstore.StaleHandleError, match="restore"):
             writes[method]()
         assert table.get(0)[0] == 0
+        unpickled.refresh_info()
         writes[method]()
         assert table.get(0)[0] == 1
 
@@ -167,9 +170,9 @@ def test_restore_ends_a_write_whose_arguments_are_being_converted(client, create
             return np.array([0])
 
     def generate_writes():
+        yield Add(table, [0], ONES)
         table.restore_snapshot(snapshot.name)
         table.put([1], ONES)
-        yield Add(table, [0], ONES)
 
     writes = {
         "put": lambda: table.put(SlowIds(), ONES),
@@ -177,6 +180,6 @@ def test_restore_ends_a_write_whose_arguments_are_being_converted(client, create
         "write_many": lambda: client.write_many(generate_writes()),
         "enqueue_writes": lambda: (client.enqueue_writes(generate_writes()), client.flush()),
     }
-    with pytest.raises(batchstore.CancelledError, match="restore"):
+    with pytest.raises(batchstore.StaleHandleError, match="restore"):
         writes[method]()
     assert table.get([0, 1])[:, 0].tolist() == [0, method in ("write_many", "enqueue_writes")]

@@ -1,12 +1,15 @@
 """Restores while nodes are down."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 
 import batchstore
 import numpy as np
 import pytest
-from support.local_cluster import wait_until
+from support.local_cluster import TOLERANT_TIMING, wait_until
 
 ROW_COUNT = 64
 
@@ -38,9 +41,65 @@ def test_the_steps_of_a_restore_share_its_timeout(local_cluster, create_table, p
     snapshot = source.create_snapshot(f"{source.name}-snapshot")
     with local_cluster.connect(timeout=5) as client, ThreadPoolExecutor() as executor:
         table = client.open_table(source.name)
-        with pause_nodes("coordinator"):
-            restore = executor.submit(table.restore_snapshot, snapshot.name)
-            wait_until(restore.running, "the restore is called")
-            time.sleep(4.5)  # Its last step takes over 1.1 s.
+        with ExitStack() as etcd_pause:
+            with pause_nodes("server"):  # Delays the check of the snapshot.
+                restore = executor.submit(table.restore_snapshot, snapshot.name)
+                wait_until(restore.running, "the restore is called")
+                time.sleep(3)
+                etcd_pause.enter_context(pause_nodes("etcd"))  # Delays the change of the catalog.
+            time.sleep(3.5)  # The second step alone would have time left.
         with pytest.raises(batchstore.Error, match=r"timed out|timeout"):
             restore.result()
+
+
+def create_checkpoint(client, table_count):
+    """Returns the tables, which have Adagrad states and a change since their snapshots, with their names."""
+    with ThreadPoolExecutor(16) as executor:
+        tables = list(
+            executor.map(lambda index: client.create_table(f"f{index}", 100, 1), range(table_count))
+        )
+        list(executor.map(lambda table: table.open_optimizer_state("adagrad"), tables))
+    names = {table: f"{table.name}-saved" for table in tables}
+    client.create_snapshots(names)
+    client.write_many([batchstore.Put(table, [0], [[9]]) for table in tables])
+    return names
+
+
+def test_a_restore_checks_its_tables_concurrently(start_cluster):
+    """The paused server stays in sync, and delays each of the 128 lists by over 1 s."""
+    timing = ("--set", "timing.lag_timeout_ms=200000", "--set", "timing.eviction_timeout_ms=400000")
+    cluster = start_cluster(7, "--code", "simplex7", *timing)
+    with (
+        batchstore.connect(cluster.cluster_file, cache_bytes=0, timeout=100) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        names = create_checkpoint(client, 64)
+        with pause_servers(cluster.list_nodes(role="server")[3:4]):
+            restore = executor.submit(client.restore_snapshots, names)
+            wait_until(lambda: cluster.get_status()["groups"][0]["paused_tables"], "the restore has begun")
+        restore.result()
+        assert not any(rows.any() for rows in client.get_many((table, [0]) for table in names))
+
+
+def test_a_failed_check_names_its_table_and_a_silent_server(start_cluster):
+    cluster = start_cluster(3, "--code", "simplex3", *TOLERANT_TIMING)
+    with batchstore.connect(cluster.cluster_file, timeout=120) as client:
+        create_checkpoint(client, 1)
+        with batchstore.connect(cluster.cluster_file, timeout=5) as short_client:
+            table = short_client.open_table("f0")
+            message = r"nothing was restored, because snapshot 'f0-saved.*' of table 'f0' .* server-[12] at"
+            with pause_servers(cluster.list_nodes(role="server")[1:]):
+                with pytest.raises(batchstore.TimeoutError, match=message):
+                    table.restore_snapshot("f0-saved")
+        assert client.open_table("f0").get(0)[0] == 9
+
+
+@contextmanager
+def pause_servers(nodes):
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)

@@ -40,10 +40,13 @@ Status wait_for_all_groups(const Client::State& client, const CatalogVersion& ve
 }
 
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
-                         const TableSpec* parent, bool follows_name) {
+                         const TableSpec* parent, bool follows_name,
+                         std::shared_ptr<HandleIncarnation> incarnation) {
   if (!spec.ok()) return spec.get_status();
-  return Table(std::make_shared<Table::State>(
-      Table::State{client, std::make_shared<client::TableBinding>(*spec, parent, follows_name)}));
+  if (!incarnation)
+    incarnation = std::make_shared<HandleIncarnation>(spec->creation_id, spec->restore_generation);
+  return Table(std::make_shared<Table::State>(Table::State{
+      client, std::make_shared<client::TableBinding>(*spec, parent, follows_name), std::move(incarnation)}));
 }
 
 Table bind_to_current_name(const Table& table) {
@@ -51,8 +54,8 @@ Table bind_to_current_name(const Table& table) {
   const std::shared_ptr<const TableSpec> parent = state.binding->get_parent();
   TableSpec named = parent ? *parent : *state.binding->get_spec();
   named.creation_id = get_named_identity(named);
-  return parent ? *make_table(state.client, *state.binding->get_spec(), &named)
-                : *make_table(state.client, named);
+  return parent ? *make_table(state.client, *state.binding->get_spec(), &named, false, state.incarnation)
+                : *make_table(state.client, named, nullptr, false, state.incarnation);
 }
 
 Status wait_for_write_queue(const Client::State& client) {

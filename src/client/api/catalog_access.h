@@ -12,9 +12,11 @@ Result<std::vector<TableSpec>> update_catalog(const Client::State& client, const
 std::vector<TableSpec> list_published_tables(std::vector<TableSpec> tables);
 // Waits until all groups have applied the catalog `version`. Requires a DeadlineScope.
 Status wait_for_all_groups(const Client::State& client, const CatalogVersion& version);
-// `parent` is null unless `spec` is an optimizer's state.
+// `parent` is null unless `spec` is an optimizer's state. By default, the handle has the incarnation of
+// `spec`.
 Result<Table> make_table(const std::shared_ptr<Client::State>& client, const Result<TableSpec>& spec,
-                         const TableSpec* parent = nullptr, bool follows_name = false);
+                         const TableSpec* parent = nullptr, bool follows_name = false,
+                         std::shared_ptr<HandleIncarnation> incarnation = nullptr);
 // Returns a handle of `table`, or of an optimizer state, whose writes end with kNotFound once the table has
 // been renamed.
 Table bind_to_current_name(const Table& table);

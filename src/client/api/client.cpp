@@ -5,7 +5,6 @@
 #include "client/api/deadline_scope.h"
 #include "client/api/restore_check.h"
 #include "client/api/row_calls.h"
-#include "client/catalog/view_lifetime.h"
 #include "io/background_thread.h"
 #include "placement/state_table.h"
 #include "protocol/row_update.h"
@@ -27,10 +26,22 @@ Result<TableSpec> find_table(const Result<std::vector<TableSpec>>& tables, const
   return *table;
 }
 
-Status update_binding(const Table::State& table, const CatalogCommand& command) {
+Result<std::vector<TableSpec>> update_binding(const Table::State& table, const CatalogCommand& command) {
   const std::shared_ptr<const TableSpec> previous = table.binding->get_spec();
-  const Result<std::vector<TableSpec>> tables = update_catalog(*table.client, command);
-  return tables.ok() ? table.binding->update_entry(*tables, previous) : tables.get_status();
+  Result<std::vector<TableSpec>> tables = update_catalog(*table.client, command);
+  if (!tables.ok()) return tables;
+  if (Status status = table.binding->update_entry(*tables, previous); !status.ok()) return status;
+  return tables;
+}
+
+Result<TableSpec> find_table_to_open(const std::vector<TableSpec>& tables, const std::string& name,
+                                     uint64_t creation_id) {
+  if (creation_id == 0) return find_table(tables, name);
+  const auto table = std::ranges::find(tables, creation_id, &TableSpec::creation_id);
+  if (table != tables.end() && table->parent_id == 0) return *table;
+  return Status{ErrorCode::kNotFound,
+                fmt::format("table '{}' was dropped{}", name,
+                            find_table(tables, name).ok() ? "; its name now refers to another table" : "")};
 }
 
 // Also waits for the client's queued writes.
@@ -140,15 +151,15 @@ Result<Table> Client::import_table(const std::string& name, const TableOptions& 
 }
 
 Result<Table> Client::open_table(const std::string& name, const OpenOptions& options) const {
+  const uint64_t acceptance_count = options.incarnation ? 0 : state_->incarnations.get_acceptance_count();
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
-  if (!tables.ok() || options.creation_id == 0)
-    return make_table(state_, find_table(tables, name), nullptr, options.follows_name);
-  const auto table = std::ranges::find(*tables, options.creation_id, &TableSpec::creation_id);
-  if (table != tables->end() && table->parent_id == 0)
-    return make_table(state_, *table, nullptr, options.follows_name);
-  return Status{ErrorCode::kNotFound,
-                fmt::format("table '{}' was dropped{}", name,
-                            find_table(tables, name).ok() ? "; its name now refers to another table" : "")};
+  if (!tables.ok()) return tables.get_status();
+  const Result<TableSpec> table = find_table_to_open(*tables, name, options.creation_id);
+  if (!table.ok()) return table.get_status();
+  return make_table(
+      state_, table, nullptr, options.follows_name,
+      std::make_shared<client::HandleIncarnation>(
+          table->creation_id, options.incarnation.value_or(table->restore_generation), acceptance_count));
 }
 
 Status Client::rename_table(const std::string& name, const std::string& new_name, IfExists if_exists) const {
@@ -183,17 +194,23 @@ Result<std::vector<Table>> Client::create_snapshots(std::span<const TableSnapsho
 
 Status Client::restore_snapshots(std::span<const TableSnapshot> snapshots) const {
   const client::DeadlineScope deadline_scope(state_->options.timeout);
-  const auto change_time =
-      std::chrono::steady_clock::now() + client::kMaxViewDelay * 10 / 9;  // Clocks may drift.
   const Result<std::vector<NamedSnapshot>> arguments = prepare_snapshots(*this, snapshots);
   if (!arguments.ok()) return arguments.get_status();
   if (Status status = client::check_snapshots_readable(*state_, *arguments); !status.ok()) return status;
-  const Duration delay = change_time - std::chrono::steady_clock::now();
-  if (client::DeadlineScope::limit_timeout(delay) < delay)
-    return {ErrorCode::kTimeout,
-            "nothing was restored, because the timeout is too short; a restore takes about 2 s"};
-  std::this_thread::sleep_until(change_time);
-  return update_catalog(*state_, RestoreSnapshots{*arguments}).get_status();
+  Result<std::vector<TableSpec>> tables = update_catalog(*state_, RestoreSnapshots{*arguments});
+  if (!tables.ok()) return tables.get_status();
+  std::erase_if(*tables, [&](const TableSpec& table) {
+    return std::ranges::none_of(*arguments,
+                                [&](const auto& snapshot) { return snapshot.table.id == table.id; });
+  });
+  state_->incarnations.accept_incarnations(*tables);
+  return {};
+}
+
+Status Client::accept_restores() const {
+  const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
+  if (tables.ok()) state_->incarnations.accept_incarnations(*tables);
+  return tables.get_status();
 }
 
 Result<Table> Table::create_snapshot(const std::string& name) const {
@@ -212,10 +229,26 @@ bool Table::is_snapshot() const { return state_->binding->get_spec()->is_snapsho
 
 Status Table::resize(uint64_t row_count) const {
   if (Status status = client::check_writable(*state_->binding); !status.ok()) return status;
-  return update_binding(*state_, ResizeTable{*state_->binding->get_spec(), row_count});
+  return update_binding(*state_, ResizeTable{*state_->binding->get_spec(), row_count}).get_status();
 }
 
-Status Table::refresh_info() const { return update_binding(*state_, ListTables{}); }
+Status Table::refresh_info() const {
+  client::IncarnationRegistry& incarnations = state_->client->incarnations;
+  const uint64_t acceptance_count = incarnations.get_acceptance_count();
+  const Result<std::vector<TableSpec>> tables = update_binding(*state_, ListTables{});
+  if (!tables.ok()) return tables.get_status();
+  const std::shared_ptr<const TableSpec> spec = state_->binding->get_spec();
+  const auto table =
+      std::ranges::find(*tables, spec->parent_id != 0 ? spec->parent_id : spec->id, &TableSpec::id);
+  if (table != tables->end())
+    incarnations.set_incarnation(*state_->incarnation,
+                                 {table->creation_id, table->restore_generation, acceptance_count});
+  return {};
+}
+
+uint64_t Table::get_incarnation() const {
+  return state_->client->incarnations.get_incarnation(*state_->incarnation);
+}
 
 Result<std::vector<TableInfo>> Client::list_tables() const {
   const Result<std::vector<TableSpec>> tables = update_catalog(*state_, ListTables{});
@@ -256,15 +289,17 @@ Result<Table> Table::open_optimizer_state(OptimizerKind optimizer) const {
   }
   const Result<TableSpec> spec = find_state_table(tables, parent, optimizer);
   if (!spec.ok()) return spec.get_status();
-  return make_table(state_->client, spec, &*std::ranges::find(*tables, parent.id, &TableSpec::id));
+  return make_table(state_->client, spec, &*std::ranges::find(*tables, parent.id, &TableSpec::id), false,
+                    state_->incarnation);
 }
 
 Result<Table> client::find_optimizer_state(const Table& table, OptimizerKind optimizer) {
-  const auto& [client, binding] = table.get_state();
+  const auto& [client, binding, incarnation] = table.get_state();
   const Result<std::vector<TableSpec>> tables = update_catalog(*client, ListTables{});
   const Result<TableSpec> spec = find_state_table(tables, *binding->get_spec(), optimizer);
   if (!spec.ok()) return spec.get_status();
-  return make_table(client, spec, &*std::ranges::find(*tables, spec->parent_id, &TableSpec::id));
+  return make_table(client, spec, &*std::ranges::find(*tables, spec->parent_id, &TableSpec::id), false,
+                    incarnation);
 }
 
 Status Table::drop_optimizer_state(OptimizerKind optimizer) const {

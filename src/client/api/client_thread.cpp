@@ -7,7 +7,6 @@
 #include <atomic>
 #include <cstdio>
 
-#include "client/api/call_time_scope.h"
 #include "client/api/cancellation_scope.h"
 #include "client/api/deadline_scope.h"
 #include "client/phases/phase_names.h"
@@ -117,7 +116,6 @@ Operation ClientThread::submit_operation(OperationRequest request) {
   if (request.is_queued_write) has_queued_write = true;
   const Duration now = engine_->loop->get_time();
   for (CallPart& part : request.parts) {
-    part.origin.call_time = now - CallTimeScope::get_elapsed_time();
     uint64_t max_id = 0;
     for (const int64_t id : part.ids) max_id = std::max(max_id, static_cast<uint64_t>(id));
     part.max_id = static_cast<int64_t>(max_id);
@@ -130,8 +128,13 @@ Operation ClientThread::submit_operation(OperationRequest request) {
 }
 
 Status ClientThread::run_call(Duration timeout, CallStarter start_call) {
-  OperationRequest request{.timeout = DeadlineScope::limit_timeout(timeout)};
-  request.parts.push_back({std::move(start_call)});
+  CallParts parts;
+  parts.push_back({std::move(start_call)});
+  return run_calls(timeout, std::move(parts));
+}
+
+Status ClientThread::run_calls(Duration timeout, CallParts parts) {
+  OperationRequest request{std::move(parts), DeadlineScope::limit_timeout(timeout)};
   // The mutex orders the submission and a stop request, so no call runs after request_stop has returned.
   std::mutex submission_mutex;
   std::optional<Operation> operation;
@@ -168,33 +171,14 @@ void ClientThread::schedule_operation(const OperationPointer& operation) {
       for (const int64_t id : part.ids) write.rows.emplace(part.table, id);
     }
   }
-  if (!is_waiting && !has_outdated_binding(operation->request.parts, engine_->core->get_leader_loss_count()))
-    return start_parts(operation);
-  read_restore_generations(operation);
-  if (operation->pending_count == 0) start_operation(operation);
-}
-
-void ClientThread::read_restore_generations(const OperationPointer& operation) {
-  for (CallPart& part : operation->request.parts) {
-    if (!part.written_table || part.ids.empty()) continue;
-    ++operation->pending_count;
-    engine_->core->read_restore_generation(*part.written_table, part.ids.front(), *part.origin.call_time,
-                                           operation->deadline,
-                                           [this, operation, &part](const Result<uint64_t>& generation) {
-                                             if (operation->phase != Phase::kWaiting) return;
-                                             if (!generation.ok())
-                                               return complete_operation(operation, generation.get_status());
-                                             part.origin.restore_generation = *generation;
-                                             if (--operation->pending_count == 0) start_operation(operation);
-                                           });
-  }
+  if (!is_waiting) start_operation(operation);
 }
 
 bool ClientThread::wait_for_queued_writes(const OperationPointer& operation) {
   const CallParts& parts = operation->request.parts;
   for (QueuedWrite& write : queued_writes_) {
     const auto shares_row = [&](const CallPart& part) {
-      if (!part.written_table && part.ids.size() > kMaxComparedIds)
+      if (!part.is_write && part.ids.size() > kMaxComparedIds)
         return std::ranges::count(write.operation->request.parts, part.table, &CallPart::table) != 0;
       return std::ranges::any_of(part.ids, [&](int64_t id) { return write.rows.contains({part.table, id}); });
     };
@@ -262,7 +246,7 @@ void ClientThread::start_parts(const OperationPointer& operation) {
 void ClientThread::finish_parts(const OperationPointer& operation) {
   Status status = std::exchange(operation->status, {});
   const auto may_have_new_entry = [](const CallPart& part) {
-    return part.binding && !part.written_table &&
+    return part.binding && !part.is_write &&
            (part.binding->follows_name() || has_added_row(*part.spec, {&part.max_id, 1}));
   };
   const bool needs_refresh = status.code == ErrorCode::kNotFound &&
@@ -314,7 +298,7 @@ void ClientThread::complete_operation(const OperationPointer& operation, Status 
 
 void ClientThread::record_lookup(Operation::State& operation) {
   const OperationRequest& request = operation.request;
-  if (request.parts.empty() || !request.parts[0].binding || request.parts[0].written_table) return;
+  if (request.parts.empty() || !request.parts[0].binding || request.parts[0].is_write) return;
   const Duration now = engine_->loop->get_time();
   operation.phases.client_queue += now - operation.submission_time - sum_phases(operation.phases);
   // During an exit, the caller's buffers may have been destroyed.

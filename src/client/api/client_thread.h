@@ -25,9 +25,8 @@ struct CallPart {
   CallStarter start_call;
   TableId table = 0;
   std::span<const int64_t> ids;
-  std::shared_ptr<TableBinding> binding;           // Null unless the call is on rows.
-  std::shared_ptr<const TableSpec> written_table;  // Null unless it writes. As of the submission.
-  WriteOrigin origin;  // Has a restore_generation if the write cannot start at its submission.
+  std::shared_ptr<TableBinding> binding;  // Null unless the call is on rows.
+  bool is_write = false;
   int64_t max_id = 0;  // Of `ids`, in unsigned order. Set at the submission.
   // Set when it starts, or refreshes its binding.
   std::shared_ptr<const TableSpec> spec;   // The binding's.
@@ -67,7 +66,8 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
   static std::shared_ptr<ClientThread> start(std::unique_ptr<ClientEngine> engine);
 
   Operation submit_operation(OperationRequest request);
-  // Submits one call that involves no rows, and waits for it. The CancellationScope applies.
+  // Submits calls that follow no queued write, and waits for all. The CancellationScope applies.
+  Status run_calls(Duration timeout, CallParts parts);
   Status run_call(Duration timeout, CallStarter start_call);
   // Returns once the call's buffers are no longer used.
   void cancel_call(const std::shared_ptr<Operation::State>& operation);
@@ -100,8 +100,6 @@ class ClientThread : public std::enable_shared_from_this<ClientThread> {
 
   void run_loop();
   void schedule_operation(const OperationPointer& operation);
-  // Lets a restore end the writes of `operation` although they have not started.
-  void read_restore_generations(const OperationPointer& operation);
   // Makes `operation` a dependent of the queued writes with which it shares a row. Returns whether there is
   // one.
   bool wait_for_queued_writes(const OperationPointer& operation);
@@ -162,7 +160,7 @@ struct Operation::State {
   Duration late_time{};  // From then until the I/O thread saw it.
   Duration deadline{};
   bool is_submitted_at_exit = false;  // By the exiting thread.
-  // kWaiting: the queued writes and restore generations that it awaits. kRunning: its calls in progress.
+  // kWaiting: the queued writes that it awaits. kRunning: its calls in progress.
   size_t pending_count = 0;
   std::unique_ptr<Timer> waiting_timer;
   CallId refresh_call = 0;

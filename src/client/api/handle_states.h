@@ -1,6 +1,7 @@
 // What the public Client and Table handles refer to.
 #pragma once
 
+#include "client/api/incarnation_registry.h"
 #include "client/api/write_queue.h"
 
 namespace batchstore {
@@ -19,11 +20,13 @@ struct Client::State {
   std::shared_ptr<client::WriteQueue> write_queue_owner =
       std::make_shared<client::WriteQueue>(thread, options.max_queued_writes);
   client::WriteQueue& write_queue = *write_queue_owner;
+  client::IncarnationRegistry incarnations;
 };
 
 struct Table::State {
   std::shared_ptr<Client::State> client;
   std::shared_ptr<client::TableBinding> binding;
+  std::shared_ptr<client::HandleIncarnation> incarnation;
 };
 
 }  // namespace batchstore

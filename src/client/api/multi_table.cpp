@@ -1,5 +1,4 @@
 // The Client's calls on the rows of several tables.
-#include "client/api/call_time_scope.h"
 #include "client/api/row_calls.h"
 
 namespace batchstore {
@@ -24,13 +23,12 @@ struct WriteCopy {
 
 Result<Operation> enqueue_copies(const Client::State& client, std::span<const TableWrite> writes,
                                  const CallOptions& options) {
-  const client::CallTimeScope call_time_scope;
   if (Status status = validate_handles(client, writes, options); !status.ok()) return status;
   const auto copies = std::make_shared<std::vector<WriteCopy>>();
   copies->reserve(writes.size());
   const Duration timeout = options.timeout.value_or(client.options.timeout);
   client::CallParts parts;
-  for (TableWrite write : writes) {
+  for (TableWrite& write : client::pin_incarnations(writes)) {
     if (Status status = client::validate_write(write); !status.ok()) return status;
     if (Status status = client::check_id_range(write.table, write.ids, timeout); !status.ok()) return status;
     if (!write.versions.empty())

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "client/api/call_time_scope.h"
 #include "client/api/catalog_access.h"
 #include "client/row_ids.h"
 #include "placement/state_table.h"
@@ -37,6 +36,10 @@ Status validate_optimizer(const TableSpec& table, const TableWrite& write) {
 std::shared_ptr<const TableSpec> get_written_table(const TableBinding& binding) {
   std::shared_ptr<const TableSpec> table = binding.get_spec();
   return table->parent_id == 0 ? table : binding.get_parent();
+}
+
+uint64_t get_incarnation(const TableWrite& write) {
+  return write.incarnation ? *write.incarnation : write.table.get_incarnation();
 }
 
 }  // namespace
@@ -94,7 +97,7 @@ Status validate_write(const TableWrite& write) {
 }
 
 Status check_id_range(const Table& table, std::span<const int64_t> ids, Duration timeout) {
-  const auto& [client, binding] = table.get_state();
+  const auto& [client, binding, incarnation] = table.get_state();
   const std::shared_ptr<const TableSpec> previous = binding->get_spec();
   // Inside on_complete, the queue refuses the write anyway.
   if (client->thread->is_current_thread() || !requires_larger_table(*previous, ids)) return {};
@@ -102,6 +105,12 @@ Status check_id_range(const Table& table, std::span<const int64_t> ids, Duration
   if (!reply.ok()) return reply.get_status();
   if (Status status = binding->update_entry(reply->catalog.tables, previous); !status.ok()) return status;
   return validate_row_arguments(*binding->get_spec(), 0, ids, 0, 0);
+}
+
+absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> writes) {
+  absl::InlinedVector<TableWrite, 1> pinned_writes(writes.begin(), writes.end());
+  for (TableWrite& write : pinned_writes) write.incarnation = get_incarnation(write);
+  return pinned_writes;
 }
 
 CallPart make_write_part(const TableWrite& write) {
@@ -113,19 +122,18 @@ CallPart make_write_part(const TableWrite& write) {
     update = {write.step,
               write.optimizer_state ? write.optimizer_state->get_state().binding->get_spec()->id : 0};
   }
-  const std::shared_ptr<const TableSpec> written_table = get_written_table(*table.binding);
   const WriteKind kind = write.type == WriteType::kAdd ? WriteKind::kAdd : WriteKind::kPut;
   return {[binding = table.binding.get(), update, kind, ids = write.ids, values = write.values,
-           versions = write.versions](ClientCore& core, const CallPart& part, Duration deadline,
-                                      StatusCallback on_complete) {
+           versions = write.versions, incarnation = get_incarnation(write)](
+              ClientCore& core, const CallPart&, Duration deadline, StatusCallback on_complete) {
             const std::shared_ptr<const TableSpec> spec = get_written_table(*binding);
             if (update)
               return core.update_rows(*spec, *update, ids, values, versions, deadline, std::move(on_complete),
-                                      part.origin);
+                                      incarnation);
             return core.write_rows(*spec, kind, ids, values, 0, versions, deadline, std::move(on_complete),
-                                   part.origin);
+                                   incarnation);
           },
-          written_table->id, write.ids, table.binding, written_table};
+          get_written_table(*table.binding)->id, write.ids, table.binding, true};
 }
 
 Operation submit_parts(const Client::State& client, CallParts parts, CallOptions& options) {
@@ -138,15 +146,31 @@ Operation submit_parts(const Client::State& client, CallParts parts, CallOptions
 
 Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
                         CallOptions& options) {
-  const CallTimeScope call_time_scope;  // Validation reads every element.
   for (const TableWrite& write : writes) std::ranges::fill(write.versions, 0);
   CallParts parts;
-  for (const TableWrite& write : writes) {
+  for (const TableWrite& write : pin_incarnations(writes)) {
     if (Status status = validate_write(write); !status.ok())
       return fail_operation(std::move(status), options.on_complete);
     parts.push_back(make_write_part(write));
   }
   return submit_parts(client, std::move(parts), options);
+}
+
+Operation submit_compare_and_set(const TableWrite& write, uint64_t expected_version, CallOptions& options) {
+  const Table::State& table = write.table.get_state();
+  std::ranges::fill(write.versions, 0);
+  if (Status status = check_writable(*table.binding); !status.ok())
+    return fail_operation(std::move(status), options.on_complete);
+  const auto id = std::make_shared<const int64_t>(write.ids.front());
+  auto start_call = [id, expected_version, row = write.values, versions = write.versions,
+                     incarnation = get_incarnation(write)](ClientCore& core, const CallPart& part,
+                                                           Duration deadline, StatusCallback on_complete) {
+    return core.write_rows(*part.spec, WriteKind::kCompareAndSet, part.ids, row, expected_version, versions,
+                           deadline, std::move(on_complete), incarnation);
+  };
+  CallParts parts;
+  parts.push_back({std::move(start_call), table.binding->get_spec()->id, {id.get(), 1}, table.binding, true});
+  return submit_parts(*table.client, std::move(parts), options);
 }
 
 }  // namespace batchstore::client

@@ -15,6 +15,8 @@ Status validate_write(const TableWrite& write);
 // For a queued write, whose caller does not wait for the result. Reads the catalog if `ids` exceed the known
 // row count.
 Status check_id_range(const Table& table, std::span<const int64_t> ids, Duration timeout);
+// Returns `writes`, each with an incarnation. A call does this first, since validation reads every element.
+absl::InlinedVector<TableWrite, 1> pin_incarnations(std::span<const TableWrite> writes);
 // Requires a valid `write`.
 CallPart make_write_part(const TableWrite& write);
 
@@ -22,5 +24,7 @@ Operation submit_parts(const Client::State& client, CallParts parts, CallOptions
 // Validates and starts `writes`.
 Operation submit_writes(const Client::State& client, std::span<const TableWrite> writes,
                         CallOptions& options);
+// `write` has one id, which is not used after the return.
+Operation submit_compare_and_set(const TableWrite& write, uint64_t expected_version, CallOptions& options);
 
 }  // namespace batchstore::client

@@ -9,12 +9,6 @@ Operation submit_write(const Table& table, WriteType type, std::span<const int64
   return client::submit_writes(*table.get_state().client, {&write, 1}, options);
 }
 
-Operation submit_part(const Table::State& table, client::CallPart part, CallOptions& options) {
-  client::CallParts parts;
-  parts.push_back(std::move(part));
-  return client::submit_parts(*table.client, std::move(parts), options);
-}
-
 }  // namespace
 
 const TableInfo& Table::get_info() const { return state_->binding->get_info(); }
@@ -23,9 +17,9 @@ uint64_t Table::get_creation_id() const { return state_->binding->get_creation_i
 
 Operation Table::get_async(std::span<const int64_t> ids, std::span<std::byte> rows,
                            CallOptions options) const {
-  return submit_part(*state_,
-                     client::make_lookup_part(*state_, ids, rows, options.versions, options.is_background),
-                     options);
+  client::CallParts parts;
+  parts.push_back(client::make_lookup_part(*state_, ids, rows, options.versions, options.is_background));
+  return client::submit_parts(*state_->client, std::move(parts), options);
 }
 
 Operation Table::put_async(std::span<const int64_t> ids, std::span<const std::byte> rows,
@@ -40,19 +34,8 @@ Operation Table::add_async(std::span<const int64_t> ids, std::span<const std::by
 
 Operation Table::compare_and_set_async(int64_t id, uint64_t expected_version, std::span<const std::byte> row,
                                        CallOptions options) const {
-  std::ranges::fill(options.versions, 0);
-  if (Status status = client::check_writable(*state_->binding); !status.ok())
-    return client::fail_operation(std::move(status), options.on_complete);
-  const auto id_owner = std::make_shared<const int64_t>(id);
-  auto start_call = [id_owner, expected_version, row, binding = state_->binding.get(),
-                     versions = options.versions](ClientCore& core, const client::CallPart& part,
-                                                  Duration deadline, StatusCallback on_complete) {
-    return core.write_rows(*binding->get_spec(), WriteKind::kCompareAndSet, {id_owner.get(), 1}, row,
-                           expected_version, versions, deadline, std::move(on_complete), part.origin);
-  };
-  const std::shared_ptr<const TableSpec> spec = state_->binding->get_spec();
-  return submit_part(*state_, {std::move(start_call), spec->id, {id_owner.get(), 1}, state_->binding, spec},
-                     options);
+  const TableWrite write{.table = *this, .ids = {&id, 1}, .values = row, .versions = options.versions};
+  return client::submit_compare_and_set(write, expected_version, options);
 }
 
 Status Table::get(std::span<const int64_t> ids, std::span<std::byte> rows, CallOptions options) const {

@@ -2,25 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "client/api/fork_safe_lock.h"
 #include "config/cluster_config.h"
-#include "io/fork_guard.h"
 #include "protocol/row_update.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
-namespace {
-
-// A forked child can use an inherited binding, so it must not inherit a locked mutex.
-class ForkSafeLock {
- public:
-  explicit ForkSafeLock(std::mutex& mutex) : lock_(mutex) {}
-
- private:
-  ForkGuard fork_guard_;
-  std::scoped_lock<std::mutex> lock_;
-};
-
-}  // namespace
 
 TableBinding::TableBinding(const TableSpec& table, const TableSpec* parent, bool follows_name)
     : follows_name_(follows_name) {

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "client/catalog/view_lifetime.h"
 #include "client/links/cluster_finder.h"
 #include "io/backoff.h"
 #include "protocol/row_values.h"
@@ -92,7 +91,6 @@ void CatalogCall::start() {
     uses_first_leader_ = groups_.empty();
   }
   retry_timer_ = context_.runtime.create_timer([this] {
-    if (phase_ == Phase::kAwaitingViewExpiry) return finish({});
     if (is_awaiting_leader_) ++rotation_;
     send_request();
   });
@@ -220,7 +218,6 @@ void CatalogCall::handle_list(CatalogReply reply) {
 }
 
 void CatalogCall::handle_success(CatalogReply reply) {
-  context_.generations.record_generation(reply.catalog.generation, context_.runtime.get_time());
   if (is_any_of<ListTables>(request_.command)) return handle_list(std::move(reply));
   if (phase_ == Phase::kReadingBase) {
     if (!handle_base(reply.catalog)) return;
@@ -244,14 +241,7 @@ void CatalogCall::handle_completion(Catalog catalog) {
   const auto exists = [&](uint64_t id) {
     return std::ranges::count(catalog.tables, id, &TableSpec::creation_id) != 0;
   };
-  if (is_any_of<RestoreSnapshots>(request_.command)) {
-    reply_.catalog = std::move(catalog);
-    phase_ = Phase::kAwaitingViewExpiry;
-    last_failure_ = {ErrorCode::kTimeout, "the restore is complete, but some clients may not know of it yet"};
-    return retry_timer_->set_deadline(context_.runtime.get_time() +
-                                      kViewLifetime * 10 / 9);  // Clocks may drift.
-  }
-  if (std::ranges::all_of(ids, exists)) {
+  if (is_any_of<RestoreSnapshots>(request_.command) || std::ranges::all_of(ids, exists)) {
     if (!ids.empty()) reply_.catalog = std::move(catalog);
     return finish({});
   }

@@ -22,7 +22,6 @@ class CatalogCall final : public Call {
     kReadingBase,  // For CatalogRequest::base_version.
     kSubmitting,
     kAwaiting,
-    kAwaitingViewExpiry,  // After a restore.
   };
 
   void start() override;

@@ -70,7 +70,6 @@ void TableRegistry::on_view_change(GroupId group) {
   branch_ids_.resize(groups_.size());
   const bool has_restarted = std::exchange(branch_ids_[group], branch_id).value_or(branch_id) != branch_id;
   has_seen_restart_ |= has_restarted;
-  if (has_restarted) context_.generations.limit_generations(generation);
   missing_creation_ids_.clear();  // A later copy may have been restored.
   std::vector<uint64_t> creation_ids;
   for (const auto& [key, table] : tables_) {

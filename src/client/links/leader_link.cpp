@@ -251,13 +251,6 @@ void LeaderLink::install_view(const ViewReply& reply, Duration request_time) {
   view_time_ = request_time;
   catalog_progress_ = reply.catalog_progress;
   backlogged_ = reply.backlogged;
-  const auto record_age = [this](const RestoreAge& age) {
-    const std::chrono::milliseconds restore_age(age.milliseconds);
-    context_.generations.record_generation(age.generation,
-                                           view_arrival_time_ - restore_age * 9 / 10);  // Clocks may drift.
-  };
-  std::ranges::for_each(catalog_progress_.earlier_ages, record_age);
-  record_age({catalog_progress_.served_generation, catalog_progress_.restore_age_milliseconds});
   record_commit_index(reply.commit_index);
   needs_view_ = false;
   on_change_();

@@ -33,18 +33,6 @@ WriteRequest make_request(const WriteSource& source, Duration now, std::vector<R
           .writes = std::move(writes)};
 }
 
-// Returns whether a delayed attempt must fail too, after one has found `version`. A row's version only
-// rises, except in a restore, and a restore that `operation` names does not end its attempts.
-bool is_mismatch_permanent(const LeaderLink& leader, const WriteOperation& operation, Version version) {
-  const auto may_lower_version = [&, epoch = get_stamp_epoch(version)](const RestoreCut& cut) {
-    return cut.table == operation.table && (!cut.is_final || cut.generation > operation.restore_generation ||
-                                            (cut.first_epoch <= epoch && epoch < cut.end_epoch));
-  };
-  return operation.expected_version < version &&
-         operation.restore_generation <= leader.get_catalog_progress().served_generation &&
-         std::ranges::none_of(leader.get_view().restore_cuts, may_lower_version);
-}
-
 }  // namespace
 
 GroupWriter::GroupWriter(ClientContext& context, LeaderLink& leader, ServerPool& servers)
@@ -137,10 +125,10 @@ std::optional<Status> GroupWriter::describe_delay(const WriteSource& source) con
   }
   if (write.last_code == ReplyCode::kDiskFull)
     return source.describe_rejection(write.index, {.code = write.last_code});
-  if (write.last_code == ReplyCode::kVersionMismatch) {
-    return Status{ErrorCode::kUnavailable, fmt::format("row {} has another version than expected_version, "
-                                                       "but the view of group {} does not rule out a restore",
-                                                       row, write.location.group)};
+  if (write.last_code == ReplyCode::kLaterIncarnation) {
+    return Status{ErrorCode::kUnavailable,
+                  fmt::format("group {}, which stores row {}, has not learned of the table's last restore",
+                              write.location.group, row)};
   }
   if (write.last_code == ReplyCode::kBusy) {
     return Status{ErrorCode::kBusy,
@@ -378,10 +366,11 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
     return complete_write(entry, {}, result.version);
   }
   if (!result.is_in_doubt && write.doubt_count > 0) --write.doubt_count;
-  if (result.code == ReplyCode::kOutdatedTable) write.source->handle_restore(result.version);
+  if (result.code == ReplyCode::kLaterIncarnation) write.source->verify_incarnation();
   Status status = write.source->describe_rejection(write.index, result);
+  // Within an incarnation a row's version only rises, so a delayed attempt must fail too.
   if (result.code == ReplyCode::kVersionMismatch &&
-      is_mismatch_permanent(leader_, write.source->get_operation(), result.version)) {
+      write.source->get_operation().expected_version < result.version) {
     return complete_write(entry, std::move(status), 0);
   }
   if (write.server != server) return;  // The answer to an earlier attempt.
@@ -392,11 +381,8 @@ void GroupWriter::handle_result(ServerId server, const WriteResult& result, Dura
     return;
   }
   if (result.code == ReplyCode::kBusy) return retry_after_busy(write, retry_time);
-  // A retry settles an attempt that is in doubt once the disk has space, or once the group's view rules out a
-  // restore.
-  const bool awaits_view = result.code == ReplyCode::kVersionMismatch && write.doubt_count > 0 &&
-                           write.source->get_operation().expected_version < result.version;
-  if (status.ok() || awaits_view ||
+  // A retry settles an attempt that is in doubt once the disk has space.
+  if (status.ok() ||
       result.code == (write.doubt_count == 0 ? ReplyCode::kHistoryTooShort : ReplyCode::kDiskFull)) {
     return schedule_retry(write, result.code);
   }

@@ -2,17 +2,27 @@
 
 #include <fmt/core.h>
 
+#include "client/catalog/catalog_call.h"
 #include "protocol/row_values.h"
 
 namespace batchstore::client {
+namespace {
+
+Status make_stale_handle_status(std::string_view row, std::string_view cause) {
+  return {ErrorCode::kStaleHandle,
+          fmt::format("cannot write {}: {}; to write to it again, call refresh_info() on the handle, or "
+                      "accept_restores() on its client",
+                      row, cause)};
+}
+
+}  // namespace
 
 WriteCall::WriteCall(ClientContext& context, const GroupClients& groups,
-                     RestoreGenerations& restore_generations, std::shared_ptr<const TableContext> table,
-                     const WriteArguments& arguments, StatusCallback on_complete)
+                     std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
+                     StatusCallback on_complete)
     : Call(std::move(on_complete)),
       context_(context),
       groups_(groups),
-      restore_generations_(restore_generations),
       table_(std::move(table)),
       arguments_(arguments),
       operation_{.table = table_->spec.id,
@@ -20,7 +30,7 @@ WriteCall::WriteCall(ClientContext& context, const GroupClients& groups,
                  .kind = arguments.kind,
                  .expected_version = arguments.expected_version,
                  .update = arguments.update,
-                 .restore_generation = get_known_restore_generation(restore_generations, table_->spec)},
+                 .incarnation = arguments.incarnation},
       input_bytes_(operation_.get_input_bytes(table_->spec.options)) {}
 
 Status WriteCall::validate_arguments() const {
@@ -43,36 +53,25 @@ void WriteCall::start() {
   if (Status status = validate_arguments(); !status.ok()) return finish(std::move(status));
   if (arguments_.ids.empty()) return finish({});
   if (arguments_.kind == WriteKind::kPut) repeats_ = RepeatIndex(arguments_.ids);
-  if (arguments_.origin.restore_generation) return start_rows(*arguments_.origin.restore_generation);
-  awaits_view_ = true;
-  start_rows_if_view_is_fresh();
-}
-
-LeaderLink& WriteCall::get_first_leader() const {
-  return groups_[table_->placement.locate_row(static_cast<uint64_t>(arguments_.ids[0])).group]->get_leader();
-}
-
-void WriteCall::start_rows_if_view_is_fresh() {
-  if (const std::optional<uint64_t> generation = find_view_generation(
-          context_.generations, groups_, get_first_leader(),
-          arguments_.origin.call_time.value_or(get_start_time()), operation_.restore_generation))
-    start_rows(*generation);
-}
-
-void WriteCall::start_rows(uint64_t restore_generation) {
-  awaits_view_ = false;
-  operation_.restore_generation = restore_generation;
   next_indexes_.resize(groups_.size());
   for (const auto& group : groups_) group->get_writer().add_source(*this);
 }
 
-void WriteCall::on_group_change() {
-  if (awaits_view_) start_rows_if_view_is_fresh();
-}
-
-void WriteCall::handle_restore(uint64_t restore_generation) {
-  if (restore_generations_.size() > kMaxTableCount) restore_generations_.clear();
-  restore_generations_[operation_.creation_id] = restore_generation;
+// Only etcd can tell a primary that lags from a restore that a cold copy has undone.
+void WriteCall::verify_incarnation() {
+  if (is_reading_catalog_ || is_incarnation_undone_) return;
+  auto on_catalog = [&calls = context_.calls, id = get_id()](const Result<CatalogReply>& reply) {
+    auto* const call = static_cast<WriteCall*>(calls.find_call(id));
+    if (call == nullptr) return;
+    call->is_reading_catalog_ = false;
+    if (!reply.ok() || reply->is_cached) return;
+    const TableSpec* const table = reply->catalog.find_table(call->operation_.table);
+    call->is_incarnation_undone_ =
+        table != nullptr && table->restore_generation != call->operation_.incarnation;
+  };
+  is_reading_catalog_ = true;
+  context_.calls.start_call(
+      std::make_unique<CatalogCall>(context_, groups_, ListTables{}, std::move(on_catalog)), get_deadline());
 }
 
 size_t WriteCall::get_row_cost() const { return input_bytes_ + kWriteOverheadBytes; }
@@ -113,9 +112,11 @@ Status WriteCall::describe_rejection(uint32_t index, const WriteResult& result) 
           "cannot write " + row + ": the disk of a server that holds it is full; drop a table or add space"};
     case ReplyCode::kUnknownTable:
       return make_table_dropped_status(*table_);
-    case ReplyCode::kOutdatedTable:
-    case ReplyCode::kRestored:
-      return {ErrorCode::kCancelled, "a restore of a snapshot ended the write to " + row};
+    case ReplyCode::kEarlierIncarnation:
+      return make_stale_handle_status(row, "the table has been restored from a snapshot");
+    case ReplyCode::kLaterIncarnation:
+      if (!is_incarnation_undone_) return {};
+      return make_stale_handle_status(row, "the cluster has returned to an earlier copy");
     case ReplyCode::kHistoryTooShort:
       return {ErrorCode::kOutcomeUnknown, "the primary of " + row + " no longer has the request id"};
     case ReplyCode::kInvalidArgument:
@@ -151,8 +152,6 @@ Status WriteCall::describe_timeout() const {
         ErrorCode::kTimeout,
         fmt::format("the call was still progressing, at {:.0f} rows/s; use a longer timeout or fewer ids",
                     rate)};
-  } else if (awaits_view_) {
-    status = describe_missing_view(get_first_leader());
   } else {
     for (const auto& group : groups_) status = group->get_writer().describe_delay(*this).value_or(status);
   }

@@ -1,8 +1,8 @@
 // Writes rows through the windows of their groups, and reports exactly which of them were written.
 #pragma once
 
+#include "client/group_client.h"
 #include "client/row_ids.h"
-#include "client/write/restore_generation.h"
 
 namespace batchstore::client {
 
@@ -13,14 +13,13 @@ struct WriteArguments {
   Version expected_version = 0;
   std::span<uint64_t> versions;
   RowUpdate update;
-  WriteOrigin origin;
+  uint64_t incarnation = 0;
 };
 
 class WriteCall final : public Call, private WriteSource {
  public:
-  WriteCall(ClientContext& context, const GroupClients& groups, RestoreGenerations& restore_generations,
-            std::shared_ptr<const TableContext> table, const WriteArguments& arguments,
-            StatusCallback on_complete);
+  WriteCall(ClientContext& context, const GroupClients& groups, std::shared_ptr<const TableContext> table,
+            const WriteArguments& arguments, StatusCallback on_complete);
 
  private:
   const WriteOperation& get_operation() const override { return operation_; }
@@ -30,25 +29,19 @@ class WriteCall final : public Call, private WriteSource {
   std::optional<Row> take_next_row(GroupId group) override;
   RowWrite make_row_write(uint32_t index) const override;
   Status describe_rejection(uint32_t index, const WriteResult& result) const override;
-  void handle_restore(uint64_t restore_generation) override;
+  void verify_incarnation() override;
   bool has_failed() const override { return !result_.ok(); }
   void complete_row(uint32_t index, Status status, Version version) override;
 
-  void on_group_change() override;
   void start() override;
   void stop() override;
   Status describe_timeout() const override;
   Status get_abort_status(Status cause) const override;
 
   Status validate_arguments() const;
-  // Returns the leader of the first id's group.
-  LeaderLink& get_first_leader() const;
-  void start_rows_if_view_is_fresh();
-  void start_rows(uint64_t restore_generation);
 
   ClientContext& context_;
   const GroupClients& groups_;
-  RestoreGenerations& restore_generations_;
   std::shared_ptr<const TableContext> table_;
   WriteArguments arguments_;
   WriteOperation operation_;
@@ -58,7 +51,8 @@ class WriteCall final : public Call, private WriteSource {
   size_t open_count_ = 0;
   size_t completed_count_ = 0;  // Includes repeated ids.
   Duration last_completion_time_ = Duration::min();
-  bool awaits_view_ = false;
+  bool is_reading_catalog_ = false;
+  bool is_incarnation_undone_ = false;
   Status result_;
 };
 

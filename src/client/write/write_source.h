@@ -29,8 +29,8 @@ class WriteSource {
   virtual RowWrite make_row_write(uint32_t index) const = 0;
   // Returns the error for a result that no retry can change, or OK for any other result.
   virtual Status describe_rejection(uint32_t index, const WriteResult& result) const = 0;
-  // A primary knows of a later restore than a request named.
-  virtual void handle_restore(uint64_t restore_generation) = 0;
+  // A primary has answered kLaterIncarnation.
+  virtual void verify_incarnation() = 0;
   // After a row has failed, only the attempts that are in doubt are settled.
   virtual bool has_failed() const = 0;
   // `version` is 0 unless the row was written. May call GroupWriter::remove_source.

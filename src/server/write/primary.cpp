@@ -27,10 +27,6 @@ Primary::Primary(const ServerContext& context, RoundGate& gate, PeerReader& peer
 
 void Primary::handle_write(ConnectionId connection, const WriteRequest& request) {
   const ReplyCode operation_code = check_operation(context_, request.operation);
-  const Version restore_generation =
-      operation_code == ReplyCode::kOutdatedTable
-          ? context_.state.get_tables().find_table(request.operation.table)->spec.restore_generation
-          : 0;
   std::vector<RowWrite> valid_writes;
   valid_writes.reserve(request.writes.size());
   for (const RowWrite& write : request.writes) {
@@ -42,10 +38,8 @@ void Primary::handle_write(ConnectionId connection, const WriteRequest& request)
         continue;
       }
     }
-    code == ReplyCode::kOk
-        ? valid_writes.push_back(write)
-        : intake_.send_result(connection,
-                              {.request_id = write.request_id, .code = code, .version = restore_generation});
+    code == ReplyCode::kOk ? valid_writes.push_back(write)
+                           : intake_.send_result(connection, {.request_id = write.request_id, .code = code});
   }
   if (intake_.is_full() && has_writable_row(request.operation.table, valid_writes)) refuse_blocked_writes();
   uint64_t turn_offset = 0;

@@ -28,7 +28,8 @@ RowKey get_row_key(const TableEntry& table, uint64_t row) {
 
 ReplyCode check_table_version(const TableSpec& table, const WriteOperation& operation) {
   if (!has_identity(table, operation.creation_id)) return ReplyCode::kUnknownTable;
-  return operation.restore_generation < table.restore_generation ? ReplyCode::kRestored : ReplyCode::kOk;
+  if (operation.incarnation < table.restore_generation) return ReplyCode::kEarlierIncarnation;
+  return operation.incarnation > table.restore_generation ? ReplyCode::kLaterIncarnation : ReplyCode::kOk;
 }
 
 ReplyCode check_operation(const ServerContext& context, const WriteOperation& operation) {
@@ -36,8 +37,7 @@ ReplyCode check_operation(const ServerContext& context, const WriteOperation& op
   const TableDirectory& tables = context.state.get_tables();
   const TableEntry* table = tables.find_visible_table(operation.table);
   if (table == nullptr) return tables.get_missing_table_code(operation.table);
-  if (const ReplyCode code = check_table_version(table->spec, operation); code != ReplyCode::kOk)
-    return code == ReplyCode::kRestored ? ReplyCode::kOutdatedTable : code;
+  if (const ReplyCode code = check_table_version(table->spec, operation); code != ReplyCode::kOk) return code;
   // A state table is written only through its parent's rows, whose queues order its writes.
   if (table->spec.parent_id != 0 || table->spec.is_snapshot() || operation.kind > WriteKind::kUpdate ||
       (operation.kind == WriteKind::kAdd && !is_floating_point(table->spec.options.data_type))) {

@@ -21,6 +21,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ErrorCode, {{ErrorCode::kInvalidArgument, "invalid_
                                          {ErrorCode::kUnwrittenRow, "unwritten_row"},
                                          {ErrorCode::kCancelled, "cancelled"},
                                          {ErrorCode::kNonFinite, "non_finite"},
+                                         {ErrorCode::kStaleHandle, "stale_handle"},
                                          {ErrorCode::kDiskFull, "disk_full"}})
 
 namespace history {

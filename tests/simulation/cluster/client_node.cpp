@@ -134,10 +134,12 @@ void ClientNode::start_snapshot(const TableSpec& table, const std::string& name,
   start_named_command(CreateSnapshots{{{table, name}}}, name, timeout, std::move(on_complete));
 }
 
-void ClientNode::start_restore(const TableSpec& table, const std::string& name, Duration timeout,
+void ClientNode::start_restore(TableSpec& table, const std::string& name, Duration timeout,
                                StatusCallback on_complete) {
   start_command(RestoreSnapshots{{{table, name}}}, timeout,
-                [on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+                [&table, on_complete = std::move(on_complete)](const Result<Catalog>& catalog) mutable {
+                  if (const TableSpec* entry = catalog.ok() ? catalog->find_table(table.id) : nullptr)
+                    table.restore_generation = entry->restore_generation;
                   on_complete(catalog.get_status());
                 });
 }

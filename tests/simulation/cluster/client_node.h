@@ -34,8 +34,8 @@ class ClientNode final : public Node {
                     ImportPart part = {});
   void start_snapshot(const TableSpec& table, const std::string& name, Duration timeout,
                       TableCallback on_complete);
-  void start_restore(const TableSpec& table, const std::string& name, Duration timeout,
-                     StatusCallback on_complete);
+  // Gives `table` its new incarnation if the call succeeds.
+  void start_restore(TableSpec& table, const std::string& name, Duration timeout, StatusCallback on_complete);
   void start_command(CatalogCommand command, Duration timeout,
                      absl::AnyInvocable<void(Result<Catalog>)> on_complete);
 

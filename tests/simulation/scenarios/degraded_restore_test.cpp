@@ -1,7 +1,6 @@
 // Restores while a server is unreachable, or a group or a client has no leader.
 #include <gtest/gtest-spi.h>
 
-#include "client/catalog/view_lifetime.h"
 #include "placement/placement.h"
 #include "simulation/scenarios/snapshot_scenario.h"
 
@@ -77,113 +76,57 @@ TEST_F(DegradedRestore, DiscardsTheRollForwardsThatWaitForAnUnreachableServer) {
   expect_value_after_restart(1);
 }
 
-class WriteWithoutView : public DegradedRestore {
+// The write waits for a view. The parameter says whether it is called before the restore or after it.
+class WriteAwaitingAView : public DegradedRestore, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     start_cluster({});
     create_changed_source();
-  }
-
-  PendingCall start_put_without_view() {
-    run_for(2s);  // The writer's view expires.
+    run_for(2s);  // The writer's commit index expires.
     intercept_frames(MessageType::kViewRequest, FrameAction::kHold, "client1");
-    return start_put(ids_, 3);
+    if (!GetParam()) restore_snapshot("first");
+    write_ = start_put(ids_, 3);
+    if (GetParam()) restore_snapshot("first");
+    run_for(1s);
   }
+
+  void expect_order_of_calls() {
+    ASSERT_FALSE(write_->has_value());
+    cluster_->set_frame_hook(nullptr);
+    EXPECT_EQ(wait_for_call(write_), GetParam() ? ErrorCode::kStaleHandle : ErrorCode::kOk);
+    expect_value(GetParam() ? 1 : 3);
+  }
+
+  PendingCall write_;
 };
+INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteAwaitingAView, testing::Bool());
 
-TEST_F(WriteWithoutView, IsCancelledByALaterRestore) {
-  const PendingCall write = start_put_without_view();
-  run_for(client::kMaxViewDelay);  // As Client::restore_snapshots does.
-  restore_snapshot("first");
-  cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
-  expect_value(1);
-  EXPECT_EQ(put_value(ids_, 4), ErrorCode::kOk);
+TEST_P(WriteAwaitingAView, KeepsItsOrderAfterALongWait) {
+  run_for(17s);
+  expect_order_of_calls();
 }
 
-TEST_F(WriteWithoutView, FollowsARestoreThatItsClientKnew) {
-  restore_snapshot("first");
-  ASSERT_EQ(put_value(ids_, 4), ErrorCode::kOk);
-  const PendingCall write = start_put_without_view();
-  run_for(1s);
-  cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(wait_for_call(write), ErrorCode::kOk);
-}
-
-// The parameter says whether the write is called before the restore of its own table or after it.
-class WriteDuringAnotherRestore : public WriteWithoutView, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteDuringAnotherRestore, testing::Bool());
-
-TEST_P(WriteDuringAnotherRestore, IsOrderedByTheRestoreOfItsOwnTable) {
+TEST_P(WriteAwaitingAView, KeepsItsOrderAfterARestoreOfAnotherTable) {
   const TableSpec written_table = std::exchange(source_, table_->spec);
   create_snapshot("other");
-  source_ = written_table;
-  if (!GetParam()) restore_snapshot("first");
-  const PendingCall write = start_put_without_view();
-  run_for(1s);
-  if (GetParam()) restore_snapshot("first");
-  source_ = table_->spec;
   restore_snapshot("other");
   source_ = written_table;
-  cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(wait_for_call(write), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
-  expect_value(GetParam() ? 1 : 3);
+  expect_order_of_calls();
 }
 
-// Expected to fail. See the README's known issues.
-TEST_F(WriteWithoutView, FollowsARestoreAfterAllCoordinatorsRestart) {
-  restore_snapshot("first");
-  const PendingCall write = start_put_without_view();
-  run_for(1s);
-  for (auto& coordinator : cluster_->coordinators) coordinator.crash();
-  for (auto& coordinator : cluster_->coordinators) coordinator.start();
-  cluster_->set_frame_hook(nullptr);
-  const ErrorCode code = wait_for_call(write);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
+TEST_P(WriteAwaitingAView, KeepsItsOrderAfterATakeover) {
+  cluster_->find_leader(0)->crash();
+  expect_order_of_calls();
 }
 
-// The leader overstates the restore's age by more than the time from the write's call to the restore.
-TEST_F(WriteWithoutView, IsCancelledByALaterRestoreAfterALongWaitForAFastLeaderClock) {
+TEST_P(WriteAwaitingAView, KeepsItsOrderAfterAllCoordinatorsRestartWithFastClocks) {
   for (auto& coordinator : cluster_->coordinators) {
     coordinator.crash();
     coordinator.set_fixed_clock({.drift_ppm = 50'000});
-    coordinator.start();
   }
-  run_for(5s);
-  const PendingCall write = start_put_without_view();
-  run_for(client::kMaxViewDelay * 10 / 9);  // As Client::restore_snapshots does.
-  restore_snapshot("first");
+  for (auto& coordinator : cluster_->coordinators) coordinator.start();
   run_for(16s);
-  cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
-  expect_value(1);
-}
-
-// Expected to fail. See the README's known issues.
-TEST_F(WriteWithoutView, FollowsARestoreAfterALongWait) {
-  run_for(2s);  // The writer's view expires.
-  intercept_frames(MessageType::kViewRequest, FrameAction::kHold, "client1");
-  restore_snapshot("first");
-  const PendingCall write = start_put(ids_, 3);
-  run_for(18s);
-  cluster_->set_frame_hook(nullptr);
-  const ErrorCode code = wait_for_call(write);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kCancelled), "");
-}
-
-// The parameter says whether the write is called before the restore or after it.
-class WriteAwaitingATakeover : public WriteWithoutView, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IsCalledFirst, WriteAwaitingATakeover, testing::Bool());
-
-TEST_P(WriteAwaitingATakeover, IsOrderedByItsCall) {
-  if (!GetParam()) restore_snapshot("first");
-  const PendingCall write = start_put_without_view();
-  run_for(1s);
-  if (GetParam()) restore_snapshot("first");
-  cluster_->find_leader(0)->crash();
-  cluster_->set_frame_hook(nullptr);
-  EXPECT_EQ(wait_for_call(write), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
-  expect_value(GetParam() ? 1 : 3);
+  expect_order_of_calls();
 }
 
 // Expected to fail. See the README's known issues.
@@ -195,6 +138,7 @@ TEST_F(DegradedRestore, OtherGroupsAcceptWritesWhileOneHasNoLeader) {
   cluster_->find_leader(1)->crash();
   cluster_->clients[0].start_restore(source_, "first", kCallTimeout, [](const Status&) {});
   run_for(3s);
+  refresh_source();
   const ErrorCode code = put_value(ids_, 3);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "");
 }

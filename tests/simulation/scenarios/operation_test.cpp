@@ -43,6 +43,9 @@ class Operations : public CatalogScenario {
     return call;
   }
 
+  // Like Table::refresh_info.
+  void refresh_values() { values_ = *cluster_->get_catalog().find_table(values_.id); }
+
   Rows read_values() {
     Rows rows(kRowCount);
     const auto start_lookup = [&](StatusCallback on_complete) {
@@ -109,6 +112,7 @@ TEST_F(Operations, ARestoreOutlivesItsClientAndItsLeader) {
   cluster_->find_leader(kOperationGroup)->lose_power();
   wait_until([&] { return !is_restore_pending(); });
   EXPECT_EQ(read_values(), zeros_);
+  refresh_values();
   EXPECT_EQ(wait_for_call(start_increment(1)), ErrorCode::kOk);
   EXPECT_EQ(read_values(), ones_);
 }
@@ -118,6 +122,7 @@ TEST_F(Operations, NoGroupTakesWritesBeforeAllHaveRestored) {
   const PendingCall restore = start_restore(0);
   run_for(1s);
   const uint64_t commit_count = cluster_->find_leader(0)->get_status().commits;
+  refresh_values();
   const PendingCall write = start_increment(1);
   run_for(3s);
   EXPECT_EQ(cluster_->find_leader(0)->get_status().commits, commit_count);
@@ -196,13 +201,13 @@ TEST_F(Operations, APausedClientThatHadNoReplyDoesNotRepeatItsWriteAfterARestore
     EXPECT_EQ(wait_for_call(start_restore(1)), ErrorCode::kOk);
     release_frames();
     get_client(0).resume();
-    EXPECT_EQ(wait_for_call(write), ErrorCode::kCancelled);
+    EXPECT_EQ(wait_for_call(write), ErrorCode::kStaleHandle);
     run_for(2s);
     EXPECT_EQ(read_values(), zeros_);
   }
 }
 
-TEST_F(Operations, AWriteThatStartsAfterARestoreSucceedsWithoutKnowingOfIt) {
+TEST_F(Operations, AWriteWithTheNewIncarnationSucceedsAlthoughItsClientMissedTheRestore) {
   EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
   get_client(0).pause();
   EXPECT_EQ(wait_for_call(start_restore(1)), ErrorCode::kOk);
@@ -211,107 +216,20 @@ TEST_F(Operations, AWriteThatStartsAfterARestoreSucceedsWithoutKnowingOfIt) {
   EXPECT_EQ(read_values(), ones_);
 }
 
-// The restore's caller has crashed, and client 0 has a view from just before the restore.
-class InterruptedRestore : public Operations {
- protected:
-  void SetUp() override {
-    Operations::SetUp();
-    run_for(2s);  // The next write requests a new view.
-    ASSERT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
-    start_restore(1);
-    wait_until([&] { return is_restore_pending(); });
-    get_client(1).crash();
-    wait_until([&] { return !is_restore_pending(); });
-    get_client(1).start();
+TEST_F(Operations, AnInterruptedRestoreRefusesTheEarlierIncarnationForGood) {
+  start_restore(1);
+  wait_until([&] { return is_restore_pending(); });
+  get_client(1).crash();
+  wait_until([&] { return !is_restore_pending(); });
+  get_client(1).start();
+  for (const Duration delay : {0s, 0s, 30s}) {
+    run_for(delay);
+    EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kStaleHandle);
   }
-};
-
-TEST_F(InterruptedRestore, CancelsOnlyTheFirstWriteOfAClientWithAnOlderView) {
-  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kCancelled);
   EXPECT_EQ(read_values(), zeros_);
+  refresh_values();
   EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
   EXPECT_EQ(read_values(), ones_);
-}
-
-TEST_F(InterruptedRestore, CancelsNoWriteAfterOneSecond) {
-  run_for(1s);
-  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
-  EXPECT_EQ(read_values(), ones_);
-}
-
-TEST_F(Operations, AWriteThatIsBoundToANameEndsWithARename) {
-  ASSERT_TRUE(run_command(RenameTable{values_, "staging"}).ok());
-  TableSpec staging = values_;
-  staging.name = "staging";
-  values_.creation_id = get_named_identity(staging);
-  EXPECT_EQ(wait_for_call(start_increment(0)), ErrorCode::kOk);
-  intercept_frames(MessageType::kWriteRequest, FrameAction::kHold);
-  const PendingCall write = start_increment(0);
-  ASSERT_TRUE(run_command(RenameTable{staging, "published"}, 1).ok());
-  run_for(100ms);
-  release_frames();
-  EXPECT_NE(wait_for_call(write), ErrorCode::kOk);
-  values_ = staging;
-  EXPECT_EQ(read_values(), ones_);
-}
-
-TEST_F(Operations, AStuckSnapshotLastsAsLongAsItsClient) {
-  std::optional<Result<TableSpec>> result;
-  get_client(0).start_snapshot(values_, "stuck", 10min,
-                               [&](const Result<TableSpec>& spec) { result = spec; });
-  wait_until([&] { return cluster_->get_catalog().tables.back().state == TableState::kCut; });
-  intercept_frames(MessageType::kProgressReply, FrameAction::kHold);
-  run_for(70s);
-  EXPECT_FALSE(result.has_value());
-  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "stuck");
-  get_client(0).lose_power();
-  run_for(32s);
-  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "zeros");
-}
-
-TEST_F(Operations, ARenewedLeaseChangesNoViewAndSurvivesATakeover) {
-  const Result<Catalog> catalog = run_command(CreateSnapshots{{{values_, "export"}}, 2000});
-  ASSERT_TRUE(catalog.ok());
-  const RenewLease renewal{values_.id, catalog->tables.back().id, {}, true};
-  const auto renew_repeatedly = [&] {
-    for (int count = 0; count < 10; ++count) {
-      EXPECT_TRUE(run_command(renewal).ok());
-      run_for(500ms);
-    }
-  };
-  const Epoch epoch = cluster_->get_view(1).epoch;
-  renew_repeatedly();
-  cluster_->find_leader(kOperationGroup)->crash();
-  renew_repeatedly();
-  EXPECT_EQ(cluster_->get_view(1).epoch, epoch);
-  EXPECT_EQ(cluster_->get_catalog().generation, catalog->generation);
-  run_for(2s);
-  EXPECT_EQ(cluster_->get_catalog().tables.back().name, "zeros");
-}
-
-TEST_F(Operations, AChangeThatARebuildOfTheCatalogLostIsNotAcknowledged) {
-  Catalog rebuilt = cluster_->get_catalog();
-  const uint64_t generation = rebuilt.generation;
-  rebuilt.rebuild_generation = rebuilt.generation += 1024;
-  rebuilt.recent_changes.clear();
-  cluster_->set_frame_hook([&](const FrameInfo& info) {
-    CatalogRequest request;
-    intercepted_count_ +=
-        decode_message(info.frame, request) && is_any_of<AwaitChange>(request.command) ? 1 : 0;
-    return get_message_type(info.frame) == MessageType::kFence ? FrameAction::kHold : FrameAction::kDeliver;
-  });
-  std::optional<Result<TableSpec>> result;
-  get_client(0).start_creation("lost", {1, 1}, kCallTimeout,
-                               [&](const Result<TableSpec>& spec) { result = spec; });
-  wait_for_interception();
-  ASSERT_EQ(cluster_->get_catalog().generation, generation + 1);
-  std::ranges::for_each(cluster_->coordinators, &Node::lose_power);
-  cluster_->set_frame_hook(nullptr);
-  cluster_->world.metadata.entries.at(kCatalogKey).value = encode_metadata(CatalogHead{rebuilt});
-  std::ranges::for_each(cluster_->coordinators, &Node::start);
-  wait_until([&] { return result.has_value(); });
-  EXPECT_EQ(result->get_status().code, ErrorCode::kOutcomeUnknown);
-  EXPECT_THAT(result->get_status().message, testing::HasSubstr("rebuilt"));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // A write is reported as refused if, and only if, none of its attempts can apply.
-#include <gtest/gtest-spi.h>
 
 #include "placement/placement.h"
 #include "simulation/scenarios/snapshot_scenario.h"
@@ -123,18 +122,13 @@ class RefusalsInTwoGroups : public Refusals {
     for (const size_t index : {2, 3})
       cluster_->world.links.block_link(cluster_->coordinators[index].get_name(), kMetadataHost);
   }
-  // The client's views expire, and it gets the newest generation from group 0.
-  void learn_generation_from_first_group() {
-    run_for(1500ms);
-    write_row(WriteKind::kPut, find_row_in_group(table_->spec, 0), 1);
-  }
   void create_table_without_second_group() {
     ids_ = {find_row_in_group(source_, 1)};
     ASSERT_EQ(put_value(ids_, 1), ErrorCode::kOk);
     isolate_second_group_from_etcd();
     cluster_->clients[0].start_creation("other", {.row_count = 1, .dimension = 1}, kCallTimeout,
                                         [](const Result<TableSpec>&) {});
-    learn_generation_from_first_group();
+    run_for(1500ms);
   }
   PendingCall start_restore_without_second_group() {
     ids_ = {find_row_in_group(source_, 1)};
@@ -145,12 +139,13 @@ class RefusalsInTwoGroups : public Refusals {
     // The restore call outlasts a compare-and-set that retries until its timeout.
     cluster_->clients[0].start_restore(source_, "empty", 2 * kCallTimeout,
                                        [restore](const Status& status) { *restore = status; });
-    learn_generation_from_first_group();
+    run_for(1500ms);
+    refresh_source();
     return restore;
   }
 };
 
-TEST_F(RefusalsInTwoGroups, AMismatchDuringARestoreSettlesNoDelayedAttempt) {
+TEST_F(RefusalsInTwoGroups, AGroupThatLacksARestoreReportsNoMismatchToItsIncarnation) {
   const PendingCall restore = start_restore_without_second_group();
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOutcomeUnknown);
   cluster_->world.links.heal_partitions();
@@ -158,7 +153,7 @@ TEST_F(RefusalsInTwoGroups, AMismatchDuringARestoreSettlesNoDelayedAttempt) {
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOk);  // As the delayed attempt would.
 }
 
-TEST_F(RefusalsInTwoGroups, ARetryAfterAMismatchAppliesOnceItsGroupHasTheRestore) {
+TEST_F(RefusalsInTwoGroups, ARetryAppliesOnceItsGroupHasTheRestore) {
   const PendingCall restore = start_restore_without_second_group();
   heal_partitions_after(3s);
   EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kOk);
@@ -166,18 +161,9 @@ TEST_F(RefusalsInTwoGroups, ARetryAfterAMismatchAppliesOnceItsGroupHasTheRestore
   EXPECT_EQ(read_values(source_), row_);
 }
 
-TEST_F(RefusalsInTwoGroups, AMismatchSettlesADelayedAttemptOnceItsGroupHasAnotherTable) {
-  create_table_without_second_group();
-  heal_partitions_after(3s);
-  EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kVersionMismatch);
-}
-
-// Expected to fail: the client cannot tell that the change which group 1 lacks is no restore.
 TEST_F(RefusalsInTwoGroups, AMismatchSettlesADelayedAttemptWhileItsGroupLacksAnotherTable) {
   create_table_without_second_group();
-  const ErrorCode code = run_delayed_compare_and_set(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kVersionMismatch), "kVersionMismatch");
-  EXPECT_EQ(code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(run_delayed_compare_and_set(0), ErrorCode::kVersionMismatch);
 }
 
 TEST_F(Refusals, ATakeoverLeavesARefusedWriteInNoDoubt) {

@@ -67,6 +67,9 @@ class SnapshotScenario : public CatalogScenario {
     EXPECT_EQ(cluster_->run_call<Status>(start_restore, 2 * kCallTimeout).message, "");
   }
 
+  // Like Table::refresh_info.
+  void refresh_source() { source_ = *cluster_->get_catalog().find_table(source_.id); }
+
   void drop_table(const TableSpec& table) {
     EXPECT_EQ(run_command(DropTable{table}).get_status().message, "");
   }

@@ -121,7 +121,7 @@ TEST_P(UnsentWrite, OfAClientWithoutAViewIsOrderedByItsCall) {
   if (GetParam()) restore_snapshot("empty");
   EXPECT_EQ(intercepted_count_, 0);
   cluster_->world.links.heal_partitions();
-  EXPECT_EQ(wait_for_call(call), GetParam() ? ErrorCode::kCancelled : ErrorCode::kOk);
+  EXPECT_EQ(wait_for_call(call), GetParam() ? ErrorCode::kStaleHandle : ErrorCode::kOk);
   EXPECT_EQ(read_values(source_), std::vector<float>(ids_.size(), GetParam() ? 0 : 1));
 }
 

@@ -12,6 +12,7 @@ class WaitingWrites : public SnapshotScenario {
     create_snapshot("empty");
     cluster_->clients[0].start_restore(source_, "empty", 1s, [](const Status&) {});
     wait_until([&] { return cluster_->get_view(0).has_pending_restore(source_.id); });
+    refresh_source();
     cluster_->world.metadata.is_available = false;
     run_for(2s);
   }

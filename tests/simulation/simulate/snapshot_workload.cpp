@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/catalog/view_lifetime.h"
 #include "simulation/cluster/final_checks.h"
 
 namespace batchstore::simulation {
@@ -127,14 +126,9 @@ void SnapshotWorkload::continue_restore(Step step) {
   const TableSpec& first_table = *catalog.find_table(restore_->snapshots.front()->spec.source_id);
   if (restore_->attempt_count == 1 && !restore_->is_repeated &&
       first_table.restore_generation > restore_->initial_generation) {
-    if (first_table.restore_source_id != 0) return step.on_complete(Status{});
-    // Waits as the interrupted call would have.
-    step.client.get_process()->get_runtime().schedule_after(
-        client::kViewLifetime * 10 / 9, [this, on_complete = std::move(step.on_complete)]() mutable {
-          finish_restore();
-          on_complete(Status{});
-        });
-    return;
+    if (!restore_->is_adopted) adopt_restore(catalog);
+    if (first_table.restore_source_id == 0) restore_.reset();
+    return step.on_complete(Status{});
   }
   for (const Snapshot* snapshot : restore_->snapshots) {
     if (has_open_calls_(*snapshot->table)) return step.on_complete(Status{});
@@ -153,28 +147,30 @@ void SnapshotWorkload::continue_restore(Step step) {
   }
   if (restore_->attempt_count == 0) {
     restore_->initial_generation = catalog.generation;
-    schedule_abandoned_write(step.client);
+    schedule_stale_write(step.client);
   }
   start_restore(std::move(step));
 }
 
-void SnapshotWorkload::schedule_abandoned_write(ClientNode& client) {
+void SnapshotWorkload::schedule_stale_write(ClientNode& client) {
   const RecordedTable& table = *random_.draw_element(restore_->snapshots)->table;
   auto ids = std::make_shared<std::vector<int64_t>>();
   for (const auto& [id, row] : table.rows) ids->push_back(id);
   random_.shuffle_elements(*ids);
   ids->resize(std::min(ids->size(), kSampledRowCount));
   SimulatedRuntime& runtime = client.get_process()->get_runtime();
-  const Duration delay = random_.draw_duration({}, 3 * cluster_.config.timing.heartbeat_interval);
-  runtime.schedule_after(delay, [=, this, &client, &runtime, spec = table.spec,
-                                 generation = restore_->initial_generation] {
-    if (!restore_ || restore_->initial_generation != generation) return;
-    // A write that starts after the restore's catalog change may follow it.
-    if (cluster_.get_catalog().find_table(spec.id)->restore_generation > generation) return;
+  const Duration delay = random_.draw_log_duration(std::chrono::milliseconds(1), std::chrono::seconds(5));
+  runtime.schedule_after(delay, [this, ids, &table, &client, &runtime, spec = table.spec] {
+    const bool is_stale =
+        table.spec.restore_generation != spec.restore_generation && allows_call(table, false);
     const auto rows = std::make_shared<Buffer>(ids->size() * get_row_bytes(spec.options), std::byte{0x5a});
-    const CallId call =
-        client.get_core().write_rows(spec, WriteKind::kPut, *ids, *rows, 0, {},
-                                     runtime.get_time() + kRecoveryTimeout, [ids, rows](const Status&) {});
+    const CallId call = client.get_core().write_rows(
+        spec, WriteKind::kPut, *ids, *rows, 0, {}, runtime.get_time() + kRecoveryTimeout,
+        [this, ids, rows, is_stale](const Status& status) {
+          if (status.ok() && is_stale && !ids->empty())
+            cluster_.monitor.report_violation("a write with an earlier incarnation succeeded");
+        });
+    if (random_.draw_boolean(0.5)) return;
     runtime.schedule_after(std::chrono::microseconds(10),
                            [&client, call] { client.get_core().cancel_call(call); });
   });
@@ -195,15 +191,20 @@ void SnapshotWorkload::start_restore(Step step) {
   step.client.start_command(
       command, timeout,
       [this, on_complete = std::move(step.on_complete)](const Result<Catalog>& catalog) mutable {
-        if (catalog.ok()) finish_restore();
+        if (catalog.ok()) {
+          adopt_restore(*catalog);
+          restore_.reset();
+        }
         on_complete(catalog.get_status());
       });
 }
 
-void SnapshotWorkload::finish_restore() {
-  const Restore restore = *std::exchange(restore_, std::nullopt);
-  for (const Snapshot* snapshot : restore.snapshots) {
-    spdlog::info("restored {}", snapshot->spec.name);
+void SnapshotWorkload::adopt_restore(const Catalog& catalog) {
+  restore_->is_adopted = true;
+  for (const Snapshot* snapshot : restore_->snapshots) {
+    spdlog::info("adopting the restore of {}", snapshot->spec.name);
+    snapshot->table->spec.restore_generation =
+        catalog.find_table(snapshot->spec.source_id)->restore_generation;
     for (auto& [id, row] : snapshot->table->rows) {
       const auto read = snapshot->first_reads.find(id);
       const Version version = read == snapshot->first_reads.end() ? snapshot->table->get_initial_version(id)

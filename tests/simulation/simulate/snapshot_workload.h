@@ -17,9 +17,10 @@ class SnapshotWorkload {
   // ended, or its client crashed.
   void start_step(ClientNode& client, const std::vector<RecordedTable*>& tables, Duration timeout,
                   StatusCallback on_complete);
-  // No call may start on such a table.
-  bool is_restoring(const RecordedTable& table) const {
-    return restore_ && std::ranges::count(restore_->snapshots, &table, &Snapshot::table) != 0;
+  // During a restore no lookup may start on its tables, and a write only once they have the new incarnation.
+  bool allows_call(const RecordedTable& table, bool is_write) const {
+    return !restore_ || std::ranges::count(restore_->snapshots, &table, &Snapshot::table) == 0 ||
+           (is_write && restore_->is_adopted);
   }
   // Requires a cluster without faults and calls. Finishes a restore, and reads all used rows of each
   // snapshot.
@@ -50,6 +51,7 @@ class SnapshotWorkload {
     uint32_t attempt_count = 0;
     uint64_t initial_generation = 0;  // Of the catalog before the first attempt.
     bool is_repeated = true;  // Otherwise the cluster must complete a first attempt that it has stored.
+    bool is_adopted = false;  // The tables have their new incarnations, and the histories are rolled back.
   };
   struct Step {
     ClientNode& client;
@@ -61,12 +63,13 @@ class SnapshotWorkload {
   void start_read(Snapshot& snapshot, size_t max_row_count, Step step);
   void start_drop(const TableSpec& spec, Step step);
   void continue_restore(Step step);
-  // During the first attempt, sends a put of invalid rows and cancels it. No read may ever return them.
-  void schedule_abandoned_write(ClientNode& client);
+  // Sends a put of invalid rows with the current incarnation during or after the restore, and may cancel it.
+  // No read may ever return them.
+  void schedule_stale_write(ClientNode& client);
   void start_restore(Step step);
   void check_row(Snapshot& snapshot, int64_t id);
-  // Removes the operations that the restore has undone from the table's history.
-  void finish_restore();
+  // Gives the tables their incarnations in `catalog`, and removes the operations that the restore undoes.
+  void adopt_restore(const Catalog& catalog);
 
   SimulatedCluster& cluster_;
   Random& random_ = cluster_.world.events.get_random();

@@ -131,11 +131,11 @@ void Workload::schedule_call(Worker& worker) {
       return snapshots_.start_step(*worker.client, tables, timeout,
                                    [this, &worker](const Status&) { schedule_call(worker); });
     }
-    if (snapshots_.is_restoring(*target.table) || (is_dropped && random_.draw_boolean(0.9)))
+    const bool is_write = random_.draw_boolean(worker.write_probability);
+    if (!snapshots_.allows_call(*target.table, is_write) || (is_dropped && random_.draw_boolean(0.9)))
       return schedule_call(worker);
     worker.table = target.table;
-    random_.draw_boolean(worker.write_probability) ? start_write(worker, target, timeout)
-                                                   : start_read(worker, target, timeout);
+    is_write ? start_write(worker, target, timeout) : start_read(worker, target, timeout);
   });
 }
 
@@ -188,6 +188,7 @@ void Workload::start_write(Worker& worker, Target& target, Duration timeout) {
         const bool has_failed =
             is_late || !is_permitted_write_result(status, *target.table, cluster_.config.limits);
         if ((has_failed && options_.must_writes_finish) || status.code == ErrorCode::kInvalidArgument ||
+            status.code == ErrorCode::kStaleHandle ||
             (status.code == ErrorCode::kNotFound && !target.table->may_be_dropped)) {
           cluster_.monitor.report_violation("a write failed: " + status.message);
         }
