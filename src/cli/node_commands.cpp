@@ -1,4 +1,4 @@
-// `server`, `coordinator`, `gateway` and `etcd`: one node in the foreground.
+// `server`, `coordinator`, `gateway`, `witness` and `etcd`: one node in the foreground.
 #include <fmt/format.h>
 #include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -25,6 +25,7 @@
 #include "server/server.h"
 #include "storage/huge_page_heap.h"
 #include "storage/posix_file_system.h"
+#include "witness/witness.h"
 
 namespace batchstore {
 namespace {
@@ -43,7 +44,7 @@ uint32_t count_usable_cores() {
 
 std::atomic<EventLoop*> signalled_loop = nullptr;
 
-// What servers, coordinators and gateways have in common. SIGINT and SIGTERM stop its loop.
+// What all nodes but the etcd members have in common. SIGINT and SIGTERM stop its loop.
 struct NodeProcess {
   ~NodeProcess() { signalled_loop = nullptr; }
 
@@ -76,7 +77,7 @@ struct NodeProcess {
     TcpOptions options{.max_accepted_connections = budget.accepted_connection_count,
                        .max_client_connections = budget.client_connection_count,
                        .io_thread_count = io_thread_count,
-                       .accepts_datagrams = node.role == NodeRole::kServer};
+                       .accepts_datagrams = confirms_terms(node.role)};
     BATCHSTORE_ASSIGN_OR_RETURN(options.encryption, parse_encryption(config.encryption));
     BATCHSTORE_ASSIGN_OR_RETURN(options.bind_addresses,
                                 list_bind_addresses(config, *node.config, node.config->address));
@@ -181,6 +182,15 @@ absl::Status run_gateway(const NodeOptions& options) {
       [&] { return make_gateway_metrics(process.config, *process.node.config, gateway->get_status()); });
 }
 
+absl::Status run_witness(const NodeOptions& options) {
+  NodeProcess process;
+  BATCHSTORE_RETURN_IF_ERROR(process.initialize(options, NodeRole::kWitness));
+  const NodeConfig& node = *process.node.config;
+  Witness witness(*process.network);
+  BATCHSTORE_RETURN_IF_ERROR(process.network->listen(node.address, witness));
+  return process.run_loop([&] { return make_witness_metrics(process.config, node, witness.get_status()); });
+}
+
 absl::Status run_etcd(const NodeOptions& options) {
   BATCHSTORE_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   BATCHSTORE_ASSIGN_OR_RETURN(const Node node, find_node(config, options.name, NodeRole::kEtcd));
@@ -216,6 +226,7 @@ void add_node_commands(CLI::App& app) {
   add_node_command(app, NodeRole::kServer, "Run one storage server", run_server);
   add_node_command(app, NodeRole::kCoordinator, "Run one coordinator", run_coordinator);
   add_node_command(app, NodeRole::kGateway, "Run one gateway", run_gateway);
+  add_node_command(app, NodeRole::kWitness, "Run one witness", run_witness);
   add_node_command(app, NodeRole::kEtcd, "Run one of the etcd members in cluster.toml", run_etcd);
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/replaced_members.h"
-
 namespace batchstore {
 namespace {
 
@@ -20,7 +18,7 @@ GroupState::GroupState(const std::shared_ptr<const Layout>& layout, const Cluste
       view(first_view),
       tables(layout),
       sessions(first_view.members.size()),
-      quorum(first_view, layout->get_parameters().distance, find_replaced_positions(config, first_view)),
+      quorum(config, first_view, layout->get_parameters().distance),
       commits(config.limits.remembered_changes, first_view.leader_id),
       settled_epoch(first_view.term) {}
 
@@ -90,17 +88,16 @@ void GroupState::end_session(Position position) {
   joined.erase(position);
 }
 
-void GroupState::apply_fence_reply(Position position, FenceReply reply, Duration now) {
+void GroupState::apply_fence_reply(Position position, FenceReply reply) {
   if (reply.epoch != sessions[position].first_epoch) return;
-  quorum.record_fence(position, now + reply.remaining_lease * 10 / 9);
+  quorum.record_fence(position);
   recovery.add_report(view, position, std::move(reply));
 }
 
-void GroupState::apply_heartbeat_reply(Position position, const HeartbeatReply& reply, Duration now) {
+void GroupState::apply_heartbeat_reply(Position position, const HeartbeatReply& reply) {
   sessions[position].reply = reply;
-  // The server's own setting counts, since the cluster files of two nodes can differ during a change.
-  quorum.record_lease(position, reply.request_time + reply.remaining_lease * 9 / 10);
-  quorum.record_reply(position, reply.probe_sequence, now);
+  quorum.record_lease(position, reply.request_time + config.timing.lease_duration);
+  quorum.record_reply(position, reply.probe_sequence);
   recovery.raise_required_index(position, reply.progress.durable_index);
   if (reply.epoch < seal_epoch) return;
   reply.progress.lacks_symbols ? incomplete.insert(position) : incomplete.erase(position);
@@ -134,7 +131,7 @@ PositionSet GroupState::advance_recovery(Duration now) {
 }
 
 bool GroupState::can_open(Duration now) const {
-  if (!quorum.has_deposed_predecessor(now) || !quorum.has_lease(now)) return false;  // I5.
+  if (!quorum.has_deposed_predecessor() || !quorum.has_lease(now)) return false;  // I5.
   // The last replies follow the majority's closely. Lookups before them would fail, and empty their caches.
   const auto is_awaited = [](const MemberSession& session) {
     return session.connection != 0 && session.reply.epoch == 0;

@@ -47,8 +47,8 @@ struct GroupState {
   // Until install_view, commits and confirmations must also satisfy `proposed`.
   void begin_view_write(const GroupView& proposed);
   void end_session(Position position);
-  void apply_fence_reply(Position position, FenceReply reply, Duration now);
-  void apply_heartbeat_reply(Position position, const HeartbeatReply& reply, Duration now);
+  void apply_fence_reply(Position position, FenceReply reply);
+  void apply_heartbeat_reply(Position position, const HeartbeatReply& reply);
   // Opens rows, joins members and opens the term, as far as the reports allow. Returns the members that
   // should get a LogUpdate at once.
   PositionSet advance_recovery(Duration now);

@@ -40,9 +40,30 @@ void Leader::step_down() {
   spdlog::info("term {} is over", group_.view.term);
   group_.phase = LeaderPhase::kDeposed;
   slice_timer_->cancel();
+  witnesses_.close_links();
   dispatcher_.end_sessions();
   confirmer_.release_requests();
   on_deposed_.set_deadline({});
+}
+
+WitnessLinks::Handlers Leader::make_witness_handlers() {
+  return {.on_fence_reply =
+              [this](WitnessIndex witness, bool has_session) {
+                group_.quorum.record_witness_fence(witness);
+                if (has_session) group_.quorum.begin_witness_session(witness, confirmer_.get_next_sequence());
+                event_timer_->set_deadline({});
+              },
+          .on_probe_reply =
+              [this](WitnessIndex witness, uint64_t sequence) {
+                group_.quorum.record_witness_reply(witness, sequence);
+                confirmer_.release_requests();
+              },
+          .on_link_closed = [this](WitnessIndex witness) { group_.quorum.end_witness_session(witness); }};
+}
+
+bool Leader::awaits_witnesses() const {
+  return group_.quorum.has_fenced_positions() && !group_.quorum.has_deposed_predecessor() &&
+         context_.get_time() - group_.start_time > context_.get_timing().get_blocking_timeout();
 }
 
 void Leader::run_slice() {
@@ -80,6 +101,7 @@ void Leader::run_tick(uint64_t tick) {
   group_.advance_watermarks(context_.get_time());
   apply_events();
   if (is_deposed()) return;
+  witnesses_.check_links(confirmer_.take_sequence());
   group_.check_invariants();
   plans_.observe_group();
   health_ = compute_health();
@@ -119,6 +141,7 @@ void Leader::apply_events() {
   if (writer_.get_phase() == ViewWriter::Phase::kDeposed) return step_down();
   const bool has_new_view = writer_.get_phase() == ViewWriter::Phase::kStored;
   if (has_new_view) install_view(writer_.take_proposal());
+  if (group_.quorum.has_fenced_positions()) witnesses_.begin_fencing();
   const LeaderPhase previous_phase = group_.phase;
   const PositionSet outdated_members = group_.advance_recovery(context_.get_time());
   if (group_.phase != previous_phase) {
@@ -145,7 +168,7 @@ void Leader::apply_events() {
 LeaderHealth Leader::compute_health() const {
   if (!monitor_.hears_majority(context_.get_timing().get_blocking_timeout())) return LeaderHealth::kIsolated;
   if (handover_deadline_) return LeaderHealth::kStopping;
-  const bool is_blocked = context_.catalog.is_store_unavailable() ||
+  const bool is_blocked = context_.catalog.is_store_unavailable() || awaits_witnesses() ||
                           writer_.get_blocked_duration() > context_.get_timing().get_blocking_timeout();
   return is_blocked ? LeaderHealth::kBlocked : LeaderHealth::kHealthy;
 }
@@ -186,8 +209,8 @@ void Leader::propose_view() {
   group_.recovery.set_full_disks(full_disks_);
   update_cuts(context_.catalog.get_catalog(), group_.get_cut_conditions(context_.get_group(), view), view);
   const auto tie_choices = [](const GroupView& other) {
-    return std::tie(other.members, other.drained, other.skip_limit, other.witnesses, other.snapshot_cuts,
-                    other.restore_cuts, other.opened_revision);
+    return std::tie(other.members, other.drained, other.skip_limit, other.witness_count, other.witnesses,
+                    other.snapshot_cuts, other.restore_cuts, other.opened_revision);
   };
   if (tie_choices(view) == tie_choices(group_.view) && !needs_new_epoch()) return;
   for (Position position = 0; position < view.members.size(); ++position) {
@@ -217,6 +240,8 @@ void Leader::install_view(const ViewProposal& proposal) {
                  has_old_disk ? "; it has an empty or outdated disk" : "");
     if (member.state == MemberState::kOut) ++context_.status.evictions;
   }
+  if (view.witness_count != group_.view.witness_count)
+    spdlog::info("epoch {}: {} witnesses confirm the term", view.epoch, view.witness_count);
   ++context_.status.view_changes;
   const PositionSet new_sessions =
       group_.install_view(view, proposal.catalog, connections, context_.get_time());
@@ -225,12 +250,12 @@ void Leader::install_view(const ViewProposal& proposal) {
   for (const Position position : group_.active | group_.unreachable)
     positions_[view.members[position].server] = position;
 
-  const Buffer fence = wire::encode(Fence::kType, Fence{.cluster_id = group_.config.cluster_id,
-                                                        .view = view,
-                                                        .catalog = proposal.catalog,
-                                                        .new_sessions = new_sessions,
-                                                        .has_closed_rows = group_.recovery.has_closed_rows(),
-                                                        .checks_reverted_stores = true});
+  const Buffer fence =
+      wire::encode(Fence::kType, Fence{.cluster_id = group_.config.cluster_id,
+                                       .view = view,
+                                       .catalog = proposal.catalog,
+                                       .new_sessions = new_sessions,
+                                       .has_closed_rows = group_.recovery.has_closed_rows()});
   for (const Position position : recipients | new_sessions) {
     const ConnectionId connection = context_.links.get_link(view.members[position].server).connection;
     std::ranges::copy(fence, context_.environment.network.append_frame(connection, fence.size()));
@@ -358,8 +383,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
   switch (get_message_type(frame)) {
     case MessageType::kTermProbe:
       return dispatch_message<TermProbe>(frame, [&](const TermProbe& probe) {
-        if (probe.term == group_.view.term)
-          group_.quorum.record_reply(*position, probe.sequence, context_.get_time());
+        if (probe.term == group_.view.term) group_.quorum.record_reply(*position, probe.sequence);
         confirmer_.release_requests();
       });
     case MessageType::kCommitRequest:
@@ -372,7 +396,7 @@ bool Leader::handle_server_frame(ServerId server, Bytes frame) {
                                               [&](auto& reply) { handle_heartbeat_reply(*position, reply); });
     default:
       return dispatch_message<FenceReply>(frame, [&](auto& reply) {
-        group_.apply_fence_reply(*position, std::move(reply), context_.get_time());
+        group_.apply_fence_reply(*position, std::move(reply));
         event_timer_->set_deadline({});
       });
   }
@@ -386,7 +410,7 @@ void Leader::handle_heartbeat_reply(Position position, const HeartbeatReply& rep
       reply.progress.is_serving != session.reply.progress.is_serving) {
     event_timer_->set_deadline({});
   }
-  group_.apply_heartbeat_reply(position, reply, context_.get_time());
+  group_.apply_heartbeat_reply(position, reply);
   monitor_.record_reply(position, reply);
   plans_.compensate_lag(position, reply);
   confirmer_.release_requests();
@@ -402,7 +426,7 @@ void Leader::handle_catalog_request(ConnectionId connection, const CatalogReques
     if (is_confirmed) return context_.catalog.handle_request(request, send_reply);
     send_reply({.request_id = request.request_id,
                 .code = ReplyCode::kRetry,
-                .cause = "the leader has not been confirmed by its servers"});
+                .cause = "the leader has not been confirmed by its witnesses or servers"});
   });
 }
 
@@ -455,6 +479,8 @@ void Leader::fill_status(CoordinatorStatus& status) {
   status.accepts_writes = accepts_writes_ && status.accepts_reads;
   status.view = group_.view;
   status.drain_sequence = drain_sequence_;
+  status.valid_witness_count = group_.quorum.get_valid_witnesses().size();
+  status.awaits_witnesses = awaits_witnesses();
   status.readable = group_.readable;
   status.slow = group_.slow;
   status.full_disks = full_disks_;

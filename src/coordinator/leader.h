@@ -44,6 +44,9 @@ class Leader {
   // Runs at the end of a turn of the event loop in which a view was stored, or reports or a catalog arrived.
   void apply_events();
   void step_down();
+  WitnessLinks::Handlers make_witness_handlers();
+  // Returns whether only witnesses have kept the term from opening, for the blocking timeout.
+  bool awaits_witnesses() const;
   LeaderHealth compute_health() const;
   void update_readable_positions();
 
@@ -72,7 +75,8 @@ class Leader {
   MemberMonitor monitor_{context_, group_};
   MtuMonitor mtu_monitor_{context_};
   MembershipPolicy policy_{group_};
-  TermConfirmer confirmer_{context_, group_};
+  WitnessLinks witnesses_{context_, group_.view.term, make_witness_handlers()};
+  TermConfirmer confirmer_{context_, group_, witnesses_};
   CommitService commits_{context_, confirmer_};
   PlanService plans_{context_, group_};
   PlanDispatcher dispatcher_{context_, group_, confirmer_, plans_};

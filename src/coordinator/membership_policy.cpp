@@ -1,7 +1,5 @@
 #include "coordinator/membership_policy.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "config/failure_domain.h"
@@ -53,9 +51,11 @@ GroupView MembershipPolicy::choose_view(const MembershipInput& input) {
                      view.members[position].state == MemberState::kOut ||
                      view.members[position].state == MemberState::kCatchingUp);
   }
-  if (group_.phase == LeaderPhase::kOpen) view.opened_revision = view.address_revision;
   // An earlier leader that is not deposed relies on the witnesses that it knows.
-  if (group_.phase == LeaderPhase::kOpen) choose_witnesses(view);
+  if (group_.phase != LeaderPhase::kOpen) return view;
+  view.opened_revision = view.address_revision;
+  view.witness_count = group_.quorum.choose_witness_count();
+  view.witnesses = {};
   return view;
 }
 
@@ -264,42 +264,6 @@ void MembershipPolicy::update_lag_flag(Member& member, Position position, Durati
   if (group_.lagging.contains(position)) last_lag_time = now;
   if (member.state != MemberState::kInSync) last_lag_time.reset();
   member.is_lagging = last_lag_time > now - group_.config.timing.get_settle_timeout();
-}
-
-// Prefers healthy members, then an even spread over zones, racks and hosts, then current witnesses.
-void MembershipPolicy::choose_witnesses(GroupView& view) const {
-  struct Candidate {
-    bool is_unhealthy = false;
-    size_t rank_in_domain = 0;
-    bool is_new = false;
-    uint64_t hash = 0;
-    Position position = 0;
-    auto operator<=>(const Candidate&) const = default;
-  };
-  const PositionSet healthy =
-      (view.get_positions(MemberState::kInSync) & group_.responsive) - view.get_lagging_positions();
-  std::vector<Candidate> candidates;
-  candidates.reserve(view.members.size());
-  for (Position position = 0; position < view.members.size(); ++position) {
-    candidates.push_back({.is_unhealthy = !healthy.contains(position),
-                          .is_new = !view.witnesses.contains(position),
-                          .hash = mix_bits(view.leader_id + position),
-                          .position = position});
-  }
-  const auto interleave_domains = [&](DomainLevel level) {
-    absl::flat_hash_map<DomainKey, size_t> counts;
-    for (Candidate& candidate : candidates)
-      candidate.rank_in_domain =
-          counts[get_domain_key(group_.config.servers[view.members[candidate.position].server], level)]++;
-    std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-      return std::pair(candidate.is_unhealthy, candidate.rank_in_domain);
-    });
-  };
-  std::ranges::sort(candidates);
-  std::ranges::for_each(kDomainLevels, interleave_domains);
-  candidates.resize(compute_witness_count(candidates.size(), group_.classes.get_parameters().distance));
-  view.witnesses = {};
-  for (const Candidate& candidate : candidates) view.witnesses.insert(candidate.position);
 }
 
 }  // namespace batchstore

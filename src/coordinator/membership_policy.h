@@ -59,7 +59,6 @@ class MembershipPolicy {
   ServerId choose_spare(const GroupView& view, Position position, const std::vector<ServerId>& spares) const;
   void fill_position(GroupView& view, Position position, const MembershipInput& input);
   void update_lag_flag(Member& member, Position position, Duration now);
-  void choose_witnesses(GroupView& view) const;
 
   const GroupState& group_;
   BacklogDetector backlog_detector_{group_};

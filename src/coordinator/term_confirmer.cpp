@@ -5,26 +5,24 @@ namespace {
 
 constexpr size_t kMaxWaitingBytes = size_t{32} << 20U;
 constexpr size_t kRequestOverheadBytes = 1024;
-// Limits overlapping probes to 20,000 messages per second.
-constexpr Duration kProbeIntervalPerTarget = std::chrono::microseconds(50);
-// Larger probes keep that interval even if they do not overlap, since they would occupy the leader's thread.
-constexpr size_t kMaxUnpacedTargetCount = 16;
-// More probes would shorten a confirmation by less than a quarter.
-constexpr int kProbesPerRoundTrip = 4;
+// Without witnesses, a probe goes to up to 255 positions. This limits them to 20,000 messages per second.
+constexpr Duration kProbeIntervalPerPosition = std::chrono::microseconds(50);
 
 }  // namespace
 
-TermConfirmer::TermConfirmer(const CoordinatorContext& context, const GroupState& group)
+TermConfirmer::TermConfirmer(const CoordinatorContext& context, const GroupState& group,
+                             WitnessLinks& witnesses)
     : context_(context),
       group_(group),
+      witnesses_(witnesses),
       timer_(context.environment.runtime.create_timer([this] { send_probe(); })) {}
 
 void TermConfirmer::confirm_term(size_t byte_count, ResultCallback on_result, Duration probe_interval) {
   if (waiting_bytes_ >= kMaxWaitingBytes) return on_result(false);
   const bool is_probe_pending = !requests_.empty() && requests_.back().sequence > last_probe_.sequence;
   probe_interval_ = is_probe_pending ? std::min(probe_interval_, probe_interval) : probe_interval;
-  requests_.push_back({.sequence = sent_sequence_ + 1,
-                       .deadline = context_.get_time() + context_.get_timing().lease_duration,
+  requests_.push_back({.sequence = get_next_sequence(),
+                       .arrival_time = context_.get_time(),
                        .byte_count = byte_count + kRequestOverheadBytes,
                        .on_result = std::move(on_result)});
   waiting_bytes_ += requests_.back().byte_count;
@@ -35,31 +33,53 @@ Duration TermConfirmer::get_late_time() const {
   return open_probes_.empty() ? Duration::max() : open_probes_.front().send_time + 2 * round_trip_;
 }
 
+Duration TermConfirmer::get_witness_timeout() const {
+  return context_.get_timing().get_retry_delay() + 4 * round_trip_;
+}
+
+Duration TermConfirmer::get_repeat_time() const {
+  if (open_probes_.empty()) return Duration::max();
+  if (!last_probe_.has_spare_targets) return get_late_time();
+  return last_probe_.has_witness_targets ? open_probes_.front().send_time + get_witness_timeout()
+                                         : Duration::max();
+}
+
+WitnessSet TermConfirmer::find_usable_witnesses() const {
+  const Duration timeout = get_witness_timeout();
+  if (!open_probes_.empty() && context_.get_time() >= open_probes_.front().send_time + timeout) return {};
+  const WitnessSet responsive = witnesses_.select_responsive(group_.quorum.get_valid_witnesses(), timeout);
+  return responsive.size() >= group_.quorum.get_witness_majority() ? responsive : WitnessSet{};
+}
+
 void TermConfirmer::schedule_probe() {
-  Duration time = last_probe_.has_spare_targets ? Duration::max() : get_late_time();
+  Duration time = get_repeat_time();
   if (!requests_.empty() && requests_.back().sequence > last_probe_.sequence)
     time = std::min(time, last_probe_.send_time + probe_interval_);
-  if (time == Duration::max()) return timer_->cancel();
-  const bool is_paced = !open_probes_.empty() || last_probe_.target_count > kMaxUnpacedTargetCount;
-  timer_->set_deadline(is_paced ? std::max(time, next_probe_time_) : time);
+  time == Duration::max() ? timer_->cancel() : timer_->set_deadline(time);
 }
 
 void TermConfirmer::send_probe() {
   if (group_.phase != LeaderPhase::kOpen) return;
   const Duration now = context_.get_time();
-  const PositionSet all_targets = group_.quorum.choose_probe_targets(group_.responsive, now);
-  PositionSet targets = all_targets;
-  if (round_trip_ != Duration{} && now < get_late_time())
-    targets = group_.quorum.remove_spare_targets(all_targets, group_.responsive);
-  last_probe_ = {take_sequence(), now, targets == all_targets, targets.size()};
+  const TermQuorum& quorum = group_.quorum;
+  const WitnessSet usable = find_usable_witnesses();
+  if (usable.empty() && now < next_position_probe_time_)
+    return timer_->set_deadline(next_position_probe_time_);
+  const bool has_spare_targets = round_trip_ == Duration{} || now >= get_late_time();
+  last_probe_ = {take_sequence(), now, has_spare_targets, !usable.empty()};
   open_probes_.push_back(last_probe_);
-  const Duration longest_wait = now + context_.get_timing().lease_duration - requests_.front().deadline;
-  next_probe_time_ =
-      now + std::max<Duration>(kProbeIntervalPerTarget * targets.size(), longest_wait / kProbesPerRoundTrip);
-  for (const Position position : targets& group_.responsive) {
-    send_term_probe(context_.environment.network, group_.sessions[position].connection,
-                    {group_.view.term, last_probe_.sequence, !last_probe_.has_spare_targets});
-    ++context_.status.term_probes;
+  const TermProbe probe{group_.view.term, last_probe_.sequence, /*allows_datagram=*/!has_spare_targets};
+  for (const WitnessIndex witness :
+       has_spare_targets ? usable : witnesses_.select_fastest(usable, quorum.get_witness_majority()))
+    witnesses_.send_probe(witness, probe);
+  if (usable.empty()) {
+    BATCHSTORE_PROBE("leader.term_probed_without_witnesses");
+    PositionSet targets = quorum.get_voters(group_.responsive);
+    if (!has_spare_targets) targets = quorum.select_position_majority(targets);
+    for (const Position position : targets)
+      send_term_probe(context_.environment.network, group_.sessions[position].connection, probe);
+    context_.status.term_probes += targets.size();
+    next_position_probe_time_ = now + kProbeIntervalPerPosition * targets.size();
   }
   schedule_probe();
 }
@@ -79,13 +99,16 @@ void TermConfirmer::close_probes(uint64_t confirmed_sequence) {
 void TermConfirmer::release_requests() {
   if (requests_.empty()) return;
   const uint64_t confirmed = group_.phase == LeaderPhase::kOpen ? group_.quorum.get_confirmed_sequence() : 0;
-  const Duration now = group_.phase == LeaderPhase::kDeposed ? Duration::max() : context_.get_time();
+  const Duration now = context_.get_time();
+  const Duration timeout =
+      group_.phase == LeaderPhase::kDeposed ? Duration{} : context_.get_timing().lease_duration;
   while (!requests_.empty() &&
-         (requests_.front().sequence <= confirmed || requests_.front().deadline <= now)) {
+         (requests_.front().sequence <= confirmed || now - requests_.front().arrival_time >= timeout)) {
     Request request = std::move(requests_.front());
     requests_.pop_front();
     waiting_bytes_ -= request.byte_count;
     if (request.sequence > confirmed) BATCHSTORE_PROBE("leader.request_not_confirmed");
+    context_.status.confirmation_time.add_sample(now - request.arrival_time);
     request.on_result(request.sequence <= confirmed);
   }
   close_probes(confirmed);

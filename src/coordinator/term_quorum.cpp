@@ -6,33 +6,31 @@
 namespace batchstore {
 namespace {
 
-// Returns the last of the majority of `values` that comes first in `order`.
+// Returns the highest value that a majority of `values` reaches.
 template <typename Value>
-Value find_majority_value(std::vector<Value> values, auto order) {
+Value find_majority_value(std::vector<Value> values) {
   const auto last = values.begin() + static_cast<ptrdiff_t>(values.size() / 2);
-  std::nth_element(values.begin(), last, values.end(), order);
+  std::nth_element(values.begin(), last, values.end(), std::greater());
   return *last;
 }
 
 }  // namespace
 
-size_t compute_witness_count(size_t position_count, size_t distance) {
-  return std::min(position_count, 2 * distance - 1);
-}
-
-TermQuorum::TermQuorum(const GroupView& view, size_t distance, const PositionSet& replaced)
-    : witness_count_(compute_witness_count(view.members.size(), distance)),
+TermQuorum::TermQuorum(const ClusterConfig& config, const GroupView& view, size_t distance)
+    : has_predecessor_(view.term != 1),
+      server_witnesses_(find_server_witnesses(view, distance)),
+      inherited_witness_count_(view.witness_count),
+      replaced_(find_replaced_positions(config, view)),
+      replaced_witnesses_(find_replaced_witnesses(config, view)),
       sequences_(view.members.size()),
       lease_expiry_times_(view.members.size(), Duration::min()),
-      predecessor_expiry_times_(view.members.size(), Duration::max()),
-      replaced_(replaced),
-      deposition_time_(view.term == 1 ? Duration::min() : Duration::max()) {
+      witness_sessions_(config.witnesses.size()) {
   set_views(view, view);
 }
 
 void TermQuorum::set_views(const GroupView& installed, const GroupView& proposed) {
-  witnesses_ = installed.witnesses;
-  proposed_witnesses_ = proposed.witnesses;
+  has_stored_witnesses_ = installed.witness_count == witness_sessions_.size() &&
+                          proposed.witness_count == installed.witness_count;
   voters_ = {};
   for (Position position = 0; position < sequences_.size(); ++position) {
     if (installed.members[position].server == proposed.members[position].server) {
@@ -44,28 +42,20 @@ void TermQuorum::set_views(const GroupView& installed, const GroupView& proposed
   }
 }
 
-bool TermQuorum::has_witness_majorities(const PositionSet& positions) const {
-  return (positions & witnesses_).size() > witnesses_.size() / 2 &&
-         (positions & proposed_witnesses_).size() > proposed_witnesses_.size() / 2;
-}
+void TermQuorum::record_fence(Position position) { fenced_.insert(position); }
 
-// A successor of version 0.5.0 that cannot fence the witnesses waits for the lease instead.
-bool TermQuorum::can_witnesses_confirm(const PositionSet& positions, Duration now) const {
-  return !has_few_witnesses() && has_witness_majorities(positions) && has_lease(now);
-}
-
-void TermQuorum::record_fence(Position position, Duration lease_expiry_time) {
-  fenced_.insert(position);
-  if (!replaced_.contains(position))
-    predecessor_expiry_times_[position] = std::min(predecessor_expiry_times_[position], lease_expiry_time);
+bool TermQuorum::has_fenced_positions() const {
   const PositionSet refusing = fenced_ - replaced_;
-  if (fenced_.size() <= sequences_.size() / 2 || 2 * refusing.size() < sequences_.size()) return;
-  if (!has_witness_majorities(witnesses_ - refusing)) {
-    deposition_time_ = Duration::min();
-  } else if (has_few_witnesses()) {
-    deposition_time_ =
-        std::min(deposition_time_, find_majority_value(predecessor_expiry_times_, std::less()));
-  }
+  return !has_predecessor_ ||
+         (fenced_.size() > sequences_.size() / 2 && 2 * refusing.size() >= sequences_.size() &&
+          2 * (server_witnesses_ & refusing).size() >= server_witnesses_.size());
+}
+
+bool TermQuorum::has_deposed_predecessor() const {
+  size_t refusing_count = 0;
+  for (const WitnessIndex witness : fenced_witnesses_ - replaced_witnesses_)
+    refusing_count += witness < inherited_witness_count_ ? 1 : 0;
+  return has_fenced_positions() && 2 * refusing_count >= inherited_witness_count_;
 }
 
 void TermQuorum::record_lease(Position position, Duration expiry_time) {
@@ -73,50 +63,69 @@ void TermQuorum::record_lease(Position position, Duration expiry_time) {
 }
 
 bool TermQuorum::has_lease(Duration now) const {
-  if (now >= known_lease_expiry_time_) {
-    known_lease_expiry_time_ = find_majority_value(lease_expiry_times_, std::greater());
-  }
+  if (now >= known_lease_expiry_time_) known_lease_expiry_time_ = find_majority_value(lease_expiry_times_);
   return now < known_lease_expiry_time_;
 }
 
-void TermQuorum::record_reply(Position position, uint64_t sequence, Duration now) {
-  if (!voters_.contains(position) || sequence <= confirmed_sequence_) return;
-  sequences_[position] = std::max(sequences_[position], sequence);
-  PositionSet confirming;
-  for (const Position witness : witnesses_ | proposed_witnesses_) {
-    if (sequences_[witness] >= sequence) confirming.insert(witness);
-  }
-  if (can_witnesses_confirm(confirming, now)) confirmed_sequence_ = sequence;
+void TermQuorum::record_reply(Position position, uint64_t sequence) {
+  if (!voters_.contains(position) || sequence <= sequences_[position]) return;
+  sequences_[position] = sequence;
   has_uncounted_replies_ = true;
 }
 
 // Most replies are heartbeats that no request waits for, so the positions are counted only on demand.
-uint64_t TermQuorum::get_confirmed_sequence() const {
-  const auto is_newer = [&](uint64_t other) { return other > confirmed_sequence_; };
+uint64_t TermQuorum::get_position_sequence() const {
+  const auto is_newer = [&](uint64_t sequence) { return sequence > position_sequence_; };
   if (std::exchange(has_uncounted_replies_, false) &&
       std::cmp_greater(std::ranges::count_if(sequences_, is_newer), sequences_.size() / 2)) {
-    confirmed_sequence_ = find_majority_value(sequences_, std::greater());
+    position_sequence_ = find_majority_value(sequences_);
   }
-  return confirmed_sequence_;
+  return position_sequence_;
 }
 
-PositionSet TermQuorum::choose_probe_targets(const PositionSet& responsive, Duration now) const {
-  if (can_witnesses_confirm(responsive & voters_, now)) return witnesses_ | proposed_witnesses_;
-  BATCHSTORE_PROBE("leader.term_probed_without_witnesses");
-  return voters_;
+void TermQuorum::begin_witness_session(WitnessIndex witness, uint64_t first_sequence) {
+  witness_sessions_[witness] = {.first_sequence = first_sequence};
 }
 
-PositionSet TermQuorum::remove_spare_targets(const PositionSet& targets,
-                                             const PositionSet& responsive) const {
-  if (targets != (witnesses_ | proposed_witnesses_)) return targets;
-  PositionSet chosen;
-  for (PositionSet left = targets & responsive & voters_; !has_witness_majorities(chosen); left -= chosen) {
-    if (left.empty()) return targets;
-    Position latest = *left.begin();
-    for (const Position witness : left) latest = sequences_[witness] > sequences_[latest] ? witness : latest;
-    chosen.insert(latest);
+void TermQuorum::end_witness_session(WitnessIndex witness) { witness_sessions_[witness].reset(); }
+
+WitnessSet TermQuorum::get_valid_witnesses() const {
+  WitnessSet valid;
+  for (size_t witness = 0; has_stored_witnesses_ && witness < witness_sessions_.size(); ++witness) {
+    const std::optional<WitnessSession>& session = witness_sessions_[witness];
+    if (session && session->first_sequence <= get_position_sequence()) valid.insert(witness);
   }
-  return chosen;
+  return valid;
+}
+
+void TermQuorum::record_witness_reply(WitnessIndex witness, uint64_t sequence) {
+  std::optional<WitnessSession>& session = witness_sessions_[witness];
+  if (!session || sequence <= witness_sequence_) return;
+  session->answered_sequence = std::max(session->answered_sequence, sequence);
+  size_t reply_count = 0;
+  for (const WitnessIndex other : get_valid_witnesses())
+    reply_count += witness_sessions_[other].value_or(WitnessSession{}).answered_sequence >= sequence ? 1 : 0;
+  if (reply_count >= get_witness_majority()) witness_sequence_ = sequence;
+}
+
+uint64_t TermQuorum::get_confirmed_sequence() const {
+  return std::max(witness_sequence_, get_position_sequence());
+}
+
+uint32_t TermQuorum::choose_witness_count() const {
+  const auto session_count =
+      std::ranges::count_if(witness_sessions_, &std::optional<WitnessSession>::has_value);
+  return std::cmp_less(session_count, get_witness_majority()) ? 0 : witness_sessions_.size();
+}
+
+PositionSet TermQuorum::select_position_majority(const PositionSet& positions) const {
+  std::vector<Position> order;
+  for (const Position position : positions) order.push_back(position);
+  std::ranges::stable_sort(order, std::greater(), [&](Position position) { return sequences_[position]; });
+  order.resize(std::min(order.size(), sequences_.size() / 2 + 1));
+  PositionSet majority;
+  for (const Position position : order) majority.insert(position);
+  return majority;
 }
 
 }  // namespace batchstore

@@ -1,63 +1,86 @@
 // The quorums of I5: when a leader's term is confirmed, and when it has deposed its predecessor. Pure.
 #pragma once
 
-#include "protocol/group_view.h"
+#include <optional>
+
+#include "config/cluster_config.h"
+#include "protocol/replaced_members.h"
 
 namespace batchstore {
 
-// With 2 * `distance` - 1 witnesses, a successor reaches a majority of them under any failures that leave
-// every row decodable.
-size_t compute_witness_count(size_t position_count, size_t distance);
-
-// A view with fewer witnesses is from release 0.5.0, whose leaders rely on their lease. A successor waits for
-// that if it cannot fence those witnesses, and never lets them confirm its own term.
+// A witness forgets its sessions when it restarts. So a successor fences the witnesses only after the
+// positions, and a session is *valid* only once the positions have confirmed the term since it began. A valid
+// session has then begun before any successor's fence of that witness, which ends it.
 class TermQuorum {
  public:
   // `view` is the term's first, which has the predecessor's witnesses and servers.
-  // At the positions in `replaced`, an earlier process that gets no Fence may still confirm earlier terms.
-  TermQuorum(const GroupView& view, size_t distance, const PositionSet& replaced = {});
+  TermQuorum(const ClusterConfig& config, const GroupView& view, size_t distance);
 
   // A successor may read either of these views from the metadata store. They can be the same.
   void set_views(const GroupView& installed, const GroupView& proposed);
-  // The position refuses earlier terms, and no lease that it has granted them lasts until
-  // `lease_expiry_time`.
-  void record_fence(Position position, Duration lease_expiry_time);
-  // The position has granted this term a lease.
+  // The position refuses earlier terms.
+  void record_fence(Position position);
+  // The position has answered a heartbeat that lets this leader serve until `expiry_time`.
   void record_lease(Position position, Duration expiry_time);
   // The position was in this term after the probe `sequence` had been sent.
-  void record_reply(Position position, uint64_t sequence, Duration now);
+  void record_reply(Position position, uint64_t sequence);
 
-  // Returns whether every set of positions that can confirm an earlier term has a fenced one, or needs a
-  // lease of release 0.5.0 that has expired.
-  bool has_deposed_predecessor(Duration now) const { return now >= deposition_time_; }
+  // The witness has answered a fence that was sent after has_fenced_positions.
+  void record_witness_fence(WitnessIndex witness) { fenced_witnesses_.insert(witness); }
+  // No probe or heartbeat from `first_sequence` on has been sent yet.
+  void begin_witness_session(WitnessIndex witness, uint64_t first_sequence);
+  void end_witness_session(WitnessIndex witness);
+  void record_witness_reply(WitnessIndex witness, uint64_t sequence);
+
+  // Returns whether the positions confirm no earlier term any more.
+  bool has_fenced_positions() const;
+  // Returns whether the witnesses do not either.
+  bool has_deposed_predecessor() const;
   bool has_lease(Duration now) const;
   // Returns the highest sequence such that no successor had committed anything when it was sent.
   uint64_t get_confirmed_sequence() const;
-  // Returns the witnesses if those in `responsive` can confirm a probe, and otherwise all positions.
-  PositionSet choose_probe_targets(const PositionSet& responsive, Duration now) const;
-  // Reduces `targets` from the witnesses to a bare majority: the responsive ones that answered last.
-  PositionSet remove_spare_targets(const PositionSet& targets, const PositionSet& responsive) const;
+
+  // Returns the witnesses whose replies count.
+  WitnessSet get_valid_witnesses() const;
+  size_t get_witness_majority() const { return witness_sessions_.size() / 2 + 1; }
+  // Returns GroupView::witness_count for the next view. Witnesses that cannot confirm this leader would only
+  // block its successor.
+  uint32_t choose_witness_count() const;
+  // Returns the positions among `responsive` whose replies count.
+  PositionSet get_voters(const PositionSet& responsive) const { return voters_ & responsive; }
+  // Reduces `positions` to a bare majority of all positions: those that have answered last.
+  PositionSet select_position_majority(const PositionSet& positions) const;
 
  private:
-  bool has_witness_majorities(const PositionSet& positions) const;
-  bool has_few_witnesses() const { return witnesses_.size() < witness_count_; }
-  bool can_witnesses_confirm(const PositionSet& positions, Duration now) const;
+  struct WitnessSession {
+    uint64_t first_sequence = 0;
+    uint64_t answered_sequence = 0;
+  };
 
-  size_t witness_count_;
-  PositionSet witnesses_;
-  PositionSet proposed_witnesses_;
+  // Returns the highest sequence that a majority of the positions has answered.
+  uint64_t get_position_sequence() const;
+
+  // What can confirm the predecessor, and how much of it has been fenced. The earlier process of a replaced
+  // node gets no fence.
+  bool has_predecessor_;
+  PositionSet server_witnesses_;
+  uint32_t inherited_witness_count_;
+  PositionSet replaced_;
+  WitnessSet replaced_witnesses_;
+  PositionSet fenced_;
+  WitnessSet fenced_witnesses_;
+
   PositionSet voters_;  // The positions that have the same server in both views.
   // By position.
   std::vector<uint64_t> sequences_;
   std::vector<Duration> lease_expiry_times_;
-  std::vector<Duration> predecessor_expiry_times_;
-
-  PositionSet replaced_;
-  PositionSet fenced_;
-  Duration deposition_time_;
   mutable Duration known_lease_expiry_time_ = Duration::min();
-  mutable uint64_t confirmed_sequence_ = 0;
+  mutable uint64_t position_sequence_ = 0;
   mutable bool has_uncounted_replies_ = false;
+
+  bool has_stored_witnesses_ = false;  // Both views have the witnesses of the cluster file.
+  std::vector<std::optional<WitnessSession>> witness_sessions_;
+  uint64_t witness_sequence_ = 0;
 };
 
 }  // namespace batchstore

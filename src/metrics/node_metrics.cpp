@@ -69,6 +69,13 @@ void add_group_metrics(MetricsBuilder& builder, const ClusterConfig& config,
     builder.add_gauge("group_members", "Positions by state.", status.view.get_positions(state).size())
         .label.push_back({"state", name});
   }
+  for (const auto& [count, name] : {std::pair<size_t, const char*>(status.valid_witness_count, "valid"),
+                                    {config.witnesses.size() - status.valid_witness_count, "missing"}}) {
+    builder.add_gauge("group_witnesses", "Witnesses by whether they confirm the term.", count)
+        .label.push_back({"state", name});
+  }
+  builder.add_gauge("group_awaits_witnesses", "1 while a new leader serves nothing for lack of witnesses.",
+                    status.awaits_witnesses);
   builder.add_gauge("group_lagging_servers", "Servers in sync that have lost their primaries.",
                     status.view.get_lagging_positions().size());
   builder.add_gauge("group_unstable_commits", "Commits that not all holders have logged.",
@@ -156,6 +163,9 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
                     status.etcd.alarms.size());
   builder.add_gauge("coordinator_metadata_unusable", "1 if etcd's content keeps this standby from leading.",
                     !status.metadata_error.empty());
+  builder.add_counter("coordinator_term_probes", "Messages sent to confirm the term.", status.term_probes);
+  builder.add_histogram("coordinator_confirmation", "Time from a request to the confirmation of the term.",
+                        status.confirmation_time);
   builder.add_histogram("coordinator_planning", "Time to plan one round's requests.", status.planning_time);
   if (status.is_leader) add_group_metrics(builder, config, parameters, status);
   return builder.take_families();
@@ -178,6 +188,14 @@ MetricFamilies make_gateway_metrics(const ClusterConfig& config, const NodeConfi
                       status.resent_requests);
   builder.add_counter("gateway_dropped_requests", "Plan requests dropped.", status.dropped_requests);
   builder.add_histogram("gateway_leader_latency", "Time from a message to its plans.", status.leader_latency);
+  return builder.take_families();
+}
+
+MetricFamilies make_witness_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                    const WitnessStatus& status) {
+  MetricsBuilder builder(config, node, NodeRole::kWitness);
+  builder.add_gauge("witness_sessions", "Groups whose leader it confirms.", status.session_count);
+  builder.add_counter("witness_probes", "Probes answered.", status.probe_count);
   return builder.take_families();
 }
 

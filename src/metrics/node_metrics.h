@@ -11,7 +11,7 @@ namespace batchstore {
 
 using MetricFamilies = std::vector<prometheus::MetricFamily>;
 
-// Every sample has the labels cluster and node, and except on a gateway, group.
+// Every sample has the labels cluster and node, and on a server or coordinator, group.
 MetricFamilies make_server_metrics(const ClusterConfig& config, const NodeConfig& node,
                                    const ServerStatus& status);
 
@@ -21,5 +21,8 @@ MetricFamilies make_coordinator_metrics(const ClusterConfig& config, const NodeC
 
 MetricFamilies make_gateway_metrics(const ClusterConfig& config, const NodeConfig& node,
                                     const GatewayStatus& status);
+
+MetricFamilies make_witness_metrics(const ClusterConfig& config, const NodeConfig& node,
+                                    const WitnessStatus& status);
 
 }  // namespace batchstore

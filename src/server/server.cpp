@@ -82,8 +82,9 @@ class ServerProcess final : public Server, private NetworkHandler {
     }
     if (topology_.admit_frame(connection, frame, replica_.get_state().get_view().address_revision))
       return follower_->dispatch_frame(connection, frame);
-    return dispatch_message<LeaderProbe>(
-        frame, [&](const LeaderProbe& probe) { return follower_->handle_outdated_probe(connection, probe); });
+    // An outdated standby gets no reply. Closing its connection would make it reconnect at every heartbeat.
+    return dispatch_message<LeaderProbe>(frame,
+                                         [](const LeaderProbe& probe) { return probe.stamp.term == 0; });
   }
 
   void on_disconnect(ConnectionId connection, const absl::Status& /*cause*/) override {

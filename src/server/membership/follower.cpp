@@ -164,12 +164,6 @@ bool Follower::handle_fence(ConnectionId connection, const Fence& fence) {
   if (begins_session) {
     fetcher_.clear_attempts();
     FenceReply report = make_report(fence.has_closed_rows);
-    // A leader of 0.5.0 would cover rows with this store. It gets the indexes of the empty replacement, so
-    // the disk stays old and counts as out for the eviction limit.
-    if (report.has_reverted_store && !fence.checks_reverted_stores) {
-      report.complete_index = 0;
-      report.caught_up_epoch = 0;
-    }
     if (replica_.get_store().lacks_log_space()) {
       // Their rows would stay closed until this server has space for the roll-forward.
       const absl::btree_set<DeltaId> refused = receiver_.refuse_unsynced_prepares();
@@ -214,7 +208,6 @@ FenceReply Follower::make_report(bool includes_deltas) const {
       .caught_up_epoch = state.get_caught_up_epoch(),
       .is_restarted = session_.is_restarted(),
       .stable_index = state.get_stable_index(),
-      .remaining_lease = std::max(lease_expiry_time_ - context_.get_time(), Duration{}),
       .has_reverted_store = session_.is_restarted() && replica_.get_store().had_pending_replacement()};
   for (const Member& member : state.get_view().members)
     report.required_indexes.push_back(member.required_index);
@@ -248,7 +241,6 @@ void Follower::handle_heartbeat(ConnectionId connection, const Heartbeat& heartb
   }
   if (!session_.accept_heartbeat(heartbeat.number)) return;
   monitor_.record_leader_message(connection, heartbeat.stamp);
-  lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
   if (gate_.observe_heartbeat(context_.state.get_view().term, heartbeat.stamp.send_time)) {
     gate_.add_maintenance_rounds(heartbeat.rounds.idle, heartbeat.rounds.reserved);
   }
@@ -269,7 +261,6 @@ HeartbeatReply Follower::make_heartbeat_reply(const Heartbeat& heartbeat) {
       .number = heartbeat.number,
       .request_time = heartbeat.stamp.send_time,
       .probe_sequence = heartbeat.probe_sequence,
-      .remaining_lease = context_.get_timing().lease_duration,
       .needs_stream = replicator_.awaits_commit_reply(),
       .progress = {.is_serving = session_.is_serving(),
                    .needs_new_epoch = primary_.needs_new_epoch(),

@@ -25,9 +25,6 @@ class Follower {
                           [this](Position peer) { replicator_.handle_disconnect(peer); }}) {}
 
   bool dispatch_frame(ConnectionId connection, Bytes frame);
-  bool handle_outdated_probe(ConnectionId connection, const LeaderProbe& probe) {
-    return monitor_.handle_outdated_probe(connection, probe);
-  }
   void handle_disconnect(ConnectionId connection);
   ServerStatus get_status() const;
   void merge_nodes(const Topology& topology) { peer_reader_->merge_nodes(topology); }
@@ -77,8 +74,6 @@ class Follower {
   CatchUp catch_up_{context_, replica_, comparison_, repairs_, repairer_, imports_, *peer_reader_};
   PeerProber prober_{context_};
   LeaderMonitor monitor_{context_.environment, replica_};
-  // The previous process may have granted a lease just before it ended.
-  Duration lease_expiry_time_ = context_.get_time() + context_.get_timing().lease_duration;
 };
 
 }  // namespace batchstore

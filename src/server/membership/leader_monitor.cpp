@@ -20,15 +20,6 @@ void LeaderMonitor::handle_probe(ConnectionId connection, const LeaderProbe& pro
   send_probe_reply(connection, probe.stamp.send_time);
 }
 
-bool LeaderMonitor::handle_outdated_probe(ConnectionId connection, const LeaderProbe& probe) {
-  standby_connections_.erase(connection);
-  if (probe.stamp.term != 0 || has_leader_closed_ || leader_stamp_.health != LeaderHealth::kHealthy ||
-      environment_.runtime.get_time() - leader_time_ >= environment_.config.timing.get_takeover_timeout())
-    return false;
-  send_probe_reply(connection, probe.stamp.send_time);
-  return true;
-}
-
 void LeaderMonitor::send_probe_reply(ConnectionId connection, Duration request_time) {
   const ReplicaState& state = replica_.get_state();
   const std::vector<Branch>& branches = state.get_view().branches;

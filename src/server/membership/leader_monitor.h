@@ -15,10 +15,6 @@ class LeaderMonitor {
 
   void record_leader_message(ConnectionId connection, const LeaderStamp& stamp);
   void handle_probe(ConnectionId connection, const LeaderProbe& probe);
-  // For a coordinator with an outdated address revision. Returns false unless it is a standby and the leader
-  // is healthy. Version 0.5.0 ignores the revision in etcd, so only such a reply keeps it from taking over
-  // when the servers of its replaced host report no leader.
-  bool handle_outdated_probe(ConnectionId connection, const LeaderProbe& probe);
   void send_probe_reply(ConnectionId connection, Duration request_time = Duration::min());
   void handle_disconnect(ConnectionId connection);
 

@@ -33,6 +33,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
     append_nodes(config.coordinators, "coordinator", group, options.coordinators_per_group);
   }
   append_nodes(config.gateways, "gateway", 0, options.gateway_count);
+  append_nodes(config.witnesses, "witness", 0, options.witness_count);
   return config;
 }
 

@@ -17,13 +17,14 @@ struct ClusterOptions {
   Limits limits;
   uint32_t added_group_count = 0;  // They store no rows until AddGroups.
   uint32_t gateway_count = 0;
+  uint32_t witness_count = 3;
 };
 
 // Aborts if the code is invalid. Layouts are built once per process.
 std::shared_ptr<const Layout> get_layout(const ClusterOptions& options);
 
-// Servers are named "server<id>", coordinators "coordinator<index>" and gateways "gateway<index>", each on a
-// host of that name. With one group, a server's id is its initial position.
+// Each node is named after its role and index, as in "server0", and has a host of that name. With one group,
+// a server's id is its initial position.
 ClusterConfig make_config(const ClusterOptions& options);
 
 }  // namespace batchstore::simulation

@@ -1,5 +1,5 @@
-// The hosts that run the production Server, Coordinator and Gateway. A call that does not apply to a node's
-// current state does nothing, so faults can overlap freely.
+// The hosts that run the production Server, Coordinator, Gateway and Witness. A call that does not apply to a
+// node's current state does nothing, so faults can overlap freely.
 #pragma once
 
 #include "coordinator/coordinator.h"
@@ -7,6 +7,7 @@
 #include "simulation/cluster/safety_monitor.h"
 #include "simulation/world/world.h"
 #include "support/simulated_disk.h"
+#include "witness/witness.h"
 
 namespace batchstore::simulation {
 
@@ -122,6 +123,24 @@ class GatewayNode final : public Node {
 
   uint32_t index_;
   std::unique_ptr<Gateway> gateway_;
+};
+
+class WitnessNode final : public Node {
+ public:
+  WitnessNode(const NodeContext& context, const NodeConfig& node)
+      : Node(context, node.name, Role::kNode), address_(node.address) {}
+  ~WitnessNode() override { crash(); }
+
+  WitnessStatus get_status() const { return witness_ ? witness_->get_status() : WitnessStatus{}; }
+
+ private:
+  absl::Status start_program(Process& process) override {
+    return process.get_network().listen(address_, witness_.emplace(process.get_network()));
+  }
+  void destroy_program() override { witness_.reset(); }
+
+  std::string address_;
+  std::optional<Witness> witness_;
 };
 
 }  // namespace batchstore::simulation

@@ -35,6 +35,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterOptions& options)
   }
   for (uint32_t index = 0; index < config.gateways.size(); ++index)
     gateways.emplace_back(context, index).start();
+  for (const NodeConfig& witness : config.witnesses) witnesses.emplace_back(context, witness).start();
 }
 
 ClientNode& SimulatedCluster::add_client(const ClientOptions& options) {

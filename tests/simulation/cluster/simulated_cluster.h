@@ -60,6 +60,7 @@ class SimulatedCluster {
   std::deque<ServerNode> servers;
   std::deque<CoordinatorNode> coordinators;
   std::deque<GatewayNode> gateways;
+  std::deque<WitnessNode> witnesses;
   std::deque<ClientNode> clients;
 
  private:

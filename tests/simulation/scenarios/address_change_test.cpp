@@ -64,14 +64,19 @@ TEST_F(AddressChange, AStandbyReplacesOnlyALeaderThatMissedIt) {
   EXPECT_EQ(cluster_->get_view(0).term, expected_term);
 }
 
-// A standby of version 0.5.0 has no other reason to leave the leader in place.
-TEST_F(AddressChange, ServersReportAHealthyLeaderToAStandbyThatMissedIt) {
+TEST_F(AddressChange, ServersIgnoreAStandbyThatMissedIt) {
   cluster_->coordinators[1].restart_with_config(new_config_);
   run_for(5s);
   ASSERT_EQ(cluster_->find_leader(0), &cluster_->coordinators[1]);
-  intercept_frames(MessageType::kLeaderProbeReply, FrameAction::kDeliver, new_config_.coordinators[0].name);
-  wait_for_interception();
+  size_t frame_count = 0;
+  cluster_->set_frame_hook([&](const FrameInfo& info) {
+    frame_count += info.destination == new_config_.coordinators[0].name ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+  run_for(5s);
   cluster_->set_frame_hook(nullptr);
+  EXPECT_EQ(frame_count, 0);
+  EXPECT_EQ(cluster_->find_leader(0), &cluster_->coordinators[1]);
 }
 
 TEST_F(AddressChange, ARunningStandbyAdoptsALaterReadBudget) {

@@ -59,16 +59,6 @@ TEST_F(DamagedStore, OldSymbolsUnderANewCheckpointAreNeitherServedNorBuiltUpon) 
   wait_until([&] { return server.get_status().symbols_repaired >= server.get_status().symbol_count; });
 }
 
-// Clears the flag `field`, the last one in the encoding of `Message`, as if one end did not know it.
-template <typename Message>
-void clear_last_flag(Bytes frame, bool Message::*field) {
-  Message message;
-  if (!decode_message(frame, message) || !(message.*field)) return;
-  const_cast<std::byte&>(frame.back()) = std::byte{0};
-  ASSERT_TRUE(decode_message(frame, message));
-  ASSERT_FALSE(message.*field);
-}
-
 // A leader of version 0.5.0 commits on the empty stores that its servers open after a rollback.
 class RevertedStores : public DamagedStore {
  protected:
@@ -100,23 +90,6 @@ TEST_F(RevertedStores, LoseNoWriteThatTheirReplacementsAcknowledged) {
   std::ranges::for_each(cluster_->coordinators, &Node::start);
   run_for(5s);
   current_holder.start();
-  EXPECT_EQ(read_row(kRow).put, 2);
-}
-
-TEST_F(RevertedStores, LoseNoWriteUnderALeaderOfTheEarlierRelease) {
-  ServerNode& current_holder = revert_other_stores();
-  cluster_->set_frame_hook([](const FrameInfo& info) {
-    clear_last_flag(info.frame, &Fence::checks_reverted_stores);
-    clear_last_flag(info.frame, &FenceReply::has_reverted_store);
-    return FrameAction::kDeliver;
-  });
-  std::ranges::for_each(cluster_->coordinators, &Node::start);
-  run_for(5s);
-  current_holder.start();
-  run_for(5s);
-  std::ranges::for_each(cluster_->coordinators, &Node::crash);
-  cluster_->set_frame_hook(nullptr);
-  std::ranges::for_each(cluster_->coordinators, &Node::start);
   EXPECT_EQ(read_row(kRow).put, 2);
 }
 

@@ -299,6 +299,8 @@ TEST_F(Gateways, NameTheCoordinatorsOfAGroupWithoutLeader) {
 TEST_F(Gateways, ThatStillHoldTheRequestsOfAGroupWithoutMajorityHideNoOutage) {
   start_gateways(1, 3);
   for (ServerId id = 7; id < 11; ++id) cluster_->servers[id].lose_power();
+  // They would confirm the leader until its lease expires.
+  std::ranges::for_each(cluster_->witnesses, &Node::lose_power);
   for (int count = 0; count < 5; ++count)
     EXPECT_EQ(wait_for_call(start_read({find_row(1)}, 2, /*timeout=*/400ms)), ErrorCode::kUnavailable)
         << count;

@@ -66,25 +66,6 @@ TEST_F(OldDiskLooksHealthy, ErasedDiskIsDetectedRightAfterTheFirstWrite) {
   EXPECT_EQ(get_probe_count("membership.old_disk_demoted"), 1);
 }
 
-TEST_F(RestartedServer, ReportsTheLeaseThatItMayHaveGranted) {
-  start_cluster({});
-  std::ranges::for_each(cluster_->coordinators, &Node::crash);
-  cluster_->servers[0].crash();
-  cluster_->servers[0].start();
-  const Duration restart_time = cluster_->world.events.get_time();
-
-  Fence fence{cluster_->config.cluster_id, cluster_->get_view(0), cluster_->get_catalog()};
-  fence.view.term = ++fence.view.epoch;
-  fence.new_sessions.insert(0);
-  cluster_->world.metadata.entries.at(get_view_key(0)).value = encode_metadata(fence.view);
-  cluster_->message_client.send(cluster_->config.servers[0].address, fence);
-  FenceReply report;
-  cluster_->message_client.on_reply = [&](Bytes frame) { EXPECT_TRUE(decode_message(frame, report)); };
-  wait_until([&] { return report.epoch != 0; });
-  EXPECT_GE(cluster_->world.events.get_time() - restart_time + report.remaining_lease,
-            cluster_->config.timing.lease_duration);
-}
-
 TEST_F(RestartedServer, RefusesTheUsedRoundThatItHasForgotten) {
   start_cluster({.read_budget = 500});
   ReadRequest request;

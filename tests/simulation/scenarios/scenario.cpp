@@ -37,6 +37,7 @@ void Scenario::TearDown() {
   std::ranges::for_each(cluster_->servers, &Node::start);
   std::ranges::for_each(cluster_->coordinators, &Node::start);
   std::ranges::for_each(cluster_->gateways, &Node::start);
+  std::ranges::for_each(cluster_->witnesses, &Node::start);
   EXPECT_TRUE(check_stored_symbols(*cluster_, cluster_->clients[1])) << *cluster_->monitor.get_violation();
 }
 

@@ -39,6 +39,8 @@ void FaultInjector::choose_victims() {
   const size_t faulty_count = is_unlimited()                  ? group_size
                               : mode_ == FaultMode::kRollback ? parameters.distance - 1
                                                               : parameters.fault_limit;
+  const bool needs_takeovers = mode_ == FaultMode::kSurvivable && !can_fail_metadata_;
+  faulty_witness_count_ = cluster_.witnesses.size() / (needs_takeovers ? 2 : 1);
   for (GroupId group = 0; group < cluster_.config.group_count; ++group) {
     std::vector<ServerId> servers(group_size);
     std::iota(servers.begin(), servers.end(), static_cast<ServerId>(group * group_size));
@@ -75,10 +77,11 @@ void FaultInjector::choose_faults() {
   permit_faults(can_fail_metadata_, {&Self::fail_metadata_store});
   permit_faults(mode_ != FaultMode::kSurvivable, {&Self::disturb_client});
   permit_faults(cluster_.world.links.get_options().datagram_capacity != 0, {&Self::disturb_datagrams});
-  permit_faults(is_unlimited(), {&Self::crash_servers_and_leaders, &Self::cut_cluster_power,
-                                 &Self::pause_cluster, &Self::block_random_links, &Self::split_cluster,
-                                 &Self::delay_random_frames, &Self::hold_message_type, &Self::fill_all_disks,
-                                 &Self::fail_reads_of_all_disks, &Self::interrupt_roll_forward});
+  permit_faults(is_unlimited(),
+                {&Self::crash_servers_and_leaders, &Self::cut_cluster_power, &Self::pause_cluster,
+                 &Self::block_random_links, &Self::split_cluster, &Self::delay_random_frames,
+                 &Self::hold_message_type, &Self::fill_all_disks, &Self::fail_reads_of_all_disks,
+                 &Self::interrupt_roll_forward, &Self::isolate_leader_with_witnesses});
   permit_faults(mode_ != FaultMode::kSurvivable && !damaged_servers_.empty(), {&Self::corrupt_log});
   random_.shuffle_elements(permitted);
   if (!permitted.empty()) permitted.resize(random_.draw_integer(1, permitted.size()));
@@ -107,7 +110,8 @@ void FaultInjector::schedule_fault() {
     }
     using enum MessageType;
     trigger_type_ = random_.draw_element({kPrepare, kPrepareReply, kCommitRequest, kCommitReply, kWriteReply,
-                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanBatch});
+                                          kFence, kFenceReply, kDigestReply, kImportRequest, kPlanBatch,
+                                          kWitnessFence, kWitnessFenceReply});
   });
 }
 
@@ -167,6 +171,11 @@ Node& FaultInjector::draw_node() {
     if (trigger_host_.empty() ? random_.draw_boolean(0.1) : gateway.get_name() == trigger_host_)
       return gateway;
   }
+  for (size_t index = 0; index < faulty_witness_count_; ++index) {
+    WitnessNode& witness = cluster_.witnesses[index];
+    if (trigger_host_.empty() ? random_.draw_boolean(0.07) : witness.get_name() == trigger_host_)
+      return witness;
+  }
   const auto triggering = std::ranges::find_if(faulty_coordinators_, [&](size_t index) {
     return cluster_.coordinators[index].get_name() == trigger_host_;
   });
@@ -182,6 +191,7 @@ std::vector<Node*> FaultInjector::list_nodes() {
   for (ServerNode& server : cluster_.servers) nodes.push_back(&server);
   for (CoordinatorNode& coordinator : cluster_.coordinators) nodes.push_back(&coordinator);
   for (GatewayNode& gateway : cluster_.gateways) nodes.push_back(&gateway);
+  for (WitnessNode& witness : cluster_.witnesses) nodes.push_back(&witness);
   return nodes;
 }
 

@@ -13,7 +13,8 @@ enum class FaultMode : uint8_t {
   // Like kUnlimited, but fewer servers than the distance have any fault.
   kRollback,
   // At most f servers of a group have any fault, and either the metadata store or one coordinator per
-  // group, the latter at most once in two seconds. Every lookup must succeed.
+  // group, the latter at most once in two seconds and beside at most half of the witnesses. Every lookup must
+  // succeed.
   kSurvivable,
   // As kUnlimited with fewer faults, but each group is repeatedly reduced to another majority of its members.
   kOutage,
@@ -50,7 +51,7 @@ class FaultInjector {
   void run_undo(uint64_t number);
   // Returns the node of the triggering frame if it is a candidate, and otherwise a random candidate.
   ServerId draw_server(const std::vector<ServerId>& candidates);
-  // Returns a server or coordinator that may fail now.
+  // Returns a node that may fail now.
   Node& draw_node();
 
   // In node_faults.cpp.
@@ -93,6 +94,7 @@ class FaultInjector {
   // In staged_faults.cpp.
   void interrupt_roll_forward();
   void restart_leaders();
+  void isolate_leader_with_witnesses();
   void interrupt_import_parts();
   // In outage_faults.cpp.
   void schedule_outage();
@@ -103,7 +105,7 @@ class FaultInjector {
   void replace_disk(ServerId id);
 
   void block_links(const std::string& description, std::vector<std::pair<std::string, std::string>> links);
-  // Returns the servers, coordinators and gateways.
+  // Returns the servers, coordinators, gateways and witnesses.
   std::vector<Node*> list_nodes();
   // Also includes the clients and the metadata store.
   std::vector<std::string> list_hosts();
@@ -124,6 +126,7 @@ class FaultInjector {
   std::vector<ServerId> damaged_servers_;  // May lose stored data. A subset of faulty_servers_.
   std::set<ServerId> corrupted_servers_;
   std::vector<size_t> faulty_coordinators_;
+  size_t faulty_witness_count_ = 0;  // The first ones.
   std::vector<Fault> faults_;
   std::map<uint64_t, Callback> undos_;
   uint64_t undo_count_ = 0;

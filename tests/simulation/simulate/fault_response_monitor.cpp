@@ -38,10 +38,10 @@ void FaultResponseMonitor::check_fence(const Fence& fence) {
   const GroupView& view = fence.view;
   Fence& last = last_fences_[cluster_.config.servers[view.members.front().server].group];
   if (view.epoch <= last.view.epoch) return;
-  const bool has_cause = fence.catalog.generation != last.catalog.generation ||
-                         view.snapshot_cuts != last.view.snapshot_cuts ||
-                         view.restore_cuts != last.view.restore_cuts ||
-                         std::ranges::any_of(last.view.members, &Member::accepts_empty_disk);
+  const bool has_cause =
+      fence.catalog.generation != last.catalog.generation || view.snapshot_cuts != last.view.snapshot_cuts ||
+      view.restore_cuts != last.view.restore_cuts || view.witness_count > last.view.witness_count ||
+      std::ranges::any_of(last.view.members, &Member::accepts_empty_disk);
   if (!has_cause || view.term != last.view.term ||
       !std::ranges::equal(view.members, last.view.members, has_same_role)) {
     cluster_.monitor.report_violation(

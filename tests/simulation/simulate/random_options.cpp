@@ -72,6 +72,7 @@ ClusterOptions draw_cluster_options(uint64_t seed, const std::string& layout) {
   if (parameters.position_count <= kMaxSmallGroupSize && random.draw_boolean(0.15))
     options.added_group_count = 1;
   options.gateway_count = static_cast<uint32_t>(random.draw_integer(0, 3));
+  options.witness_count = random.draw_element({0, 1, 1, 2, 3, 3, 3, 5});
   return options;
 }
 
@@ -80,7 +81,8 @@ std::string describe_options(const ClusterOptions& options) {
   const Timing& timing = options.timing;
   const Limits& limits = options.limits;
   return fmt::format(
-      "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, read_budget {}, "
+      "code {}, {} groups ({} added), {} servers, {} coordinators, {} gateways, {} witnesses, read_budget "
+      "{}, "
       "max_drift_ppm {}; in "
       "ms: "
       "heartbeat_interval {}, lag_timeout {}, eviction_timeout {}, lease_duration {}, delta_retention {}, "
@@ -91,12 +93,13 @@ std::string describe_options(const ClusterOptions& options) {
       "unstable_commits {}, remembered_changes {}, checkpoint_log_bytes {}, symbol_cache_bytes {}, "
       "skipped_holder_percent {}",
       options.code, config.group_count, options.added_group_count, config.servers.size(),
-      config.coordinators.size(), config.gateways.size(), options.read_budget, options.max_drift_ppm,
-      timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms, timing.eviction_timeout / 1ms,
-      timing.lease_duration / 1ms, timing.delta_retention / 1ms, timing.replacement_delay / 1ms,
-      limits.token_burst, limits.queued_reads, limits.queued_write_bytes, limits.retained_delta_bytes,
-      limits.deduplication_capacity, limits.unstable_commits, limits.remembered_changes,
-      limits.checkpoint_log_bytes, limits.symbol_cache_bytes, limits.skipped_holder_percent);
+      config.coordinators.size(), config.gateways.size(), config.witnesses.size(), options.read_budget,
+      options.max_drift_ppm, timing.heartbeat_interval / 1ms, timing.lag_timeout / 1ms,
+      timing.eviction_timeout / 1ms, timing.lease_duration / 1ms, timing.delta_retention / 1ms,
+      timing.replacement_delay / 1ms, limits.token_burst, limits.queued_reads, limits.queued_write_bytes,
+      limits.retained_delta_bytes, limits.deduplication_capacity, limits.unstable_commits,
+      limits.remembered_changes, limits.checkpoint_log_bytes, limits.symbol_cache_bytes,
+      limits.skipped_holder_percent);
 }
 
 void draw_environment(SimulatedCluster& cluster) {

@@ -21,8 +21,7 @@ class GroupFixture : public testing::Test {
   }
 
   static GroupView make_first_view() {
-    GroupView view{
-        .epoch = kTerm, .term = kTerm, .leader_id = 1, .skip_limit = 2, .witnesses = make_range(0, 5)};
+    GroupView view{.epoch = kTerm, .term = kTerm, .leader_id = 1, .skip_limit = 2};
     for (ServerId server = 0; server < 14; ++server) {
       view.members.push_back({.server = server, .required_index = make_stamp(1, 0)});
     }
@@ -42,7 +41,7 @@ class GroupFixture : public testing::Test {
     if (report.complete_index == 0) report.complete_index = make_stamp(4, 9);
     for (const Position position : positions) {
       report.epoch = group_.sessions[position].first_epoch;
-      group_.apply_fence_reply(position, report, kNow);
+      group_.apply_fence_reply(position, report);
     }
     report_progress(positions, {});
     group_.advance_recovery(kNow);
@@ -50,9 +49,8 @@ class GroupFixture : public testing::Test {
   }
 
   void report_progress(const PositionSet& positions, const MemberProgress& progress) {
-    const HeartbeatReply reply{
-        .epoch = group_.view.epoch, .request_time = kNow, .remaining_lease = kNow, .progress = progress};
-    for (const Position position : positions) group_.apply_heartbeat_reply(position, reply, kNow);
+    const HeartbeatReply reply{.epoch = group_.view.epoch, .request_time = kNow, .progress = progress};
+    for (const Position position : positions) group_.apply_heartbeat_reply(position, reply);
     group_.advance_watermarks(kNow);
   }
 

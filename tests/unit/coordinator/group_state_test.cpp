@@ -39,18 +39,21 @@ TEST_F(GroupStateTest, RejectsACopyFromTheMiddleOfACatchUp) {
 }
 
 TEST_F(GroupStateTest, CommitsOnlyWithAQuorumAndAfterDeposingItsPredecessor) {
-  add_reports(make_range(3, 14), {.remaining_lease = kNow});
+  GroupView view = group_.view;
+  view.witness_count = 1;
+  group_.quorum = TermQuorum(config_, view, /*distance=*/14);
+  add_reports(make_range(2, 14));
   EXPECT_EQ(commit_write(make_range(0, 14)), CommitDecision::kDeferred);
-  add_reports(make_range(2, 3), {.remaining_lease = kNow});
+  group_.quorum.record_witness_fence(0);
+  group_.advance_recovery(kNow);
   EXPECT_EQ(commit_write(make_range(0, 11)), CommitDecision::kIgnored);
   EXPECT_EQ(commit_write(make_range(0, 12)), CommitDecision::kCommitted);
 }
 
-// A successor of version 0.5.0 waits for the lease by its own clock, which may run faster.
-TEST_F(GroupStateTest, StopsLeadingAfterNineTenthsOfTheLease) {
+TEST_F(GroupStateTest, StopsLeadingWhenTheLeaseExpires) {
   add_reports(make_range(0, 14));
-  EXPECT_TRUE(group_.is_leading(kNow + kNow * 8 / 10));
-  EXPECT_FALSE(group_.is_leading(kNow + kNow * 9 / 10));
+  EXPECT_TRUE(group_.is_leading(kNow + config_.timing.lease_duration - Duration(1)));
+  EXPECT_FALSE(group_.is_leading(kNow + config_.timing.lease_duration));
 }
 
 TEST_F(GroupStateTest, KeepsToTheLowerWOfAViewInDoubt) {
@@ -62,15 +65,14 @@ TEST_F(GroupStateTest, KeepsToTheLowerWOfAViewInDoubt) {
   EXPECT_EQ(commit_write(make_range(0, 13)), CommitDecision::kCommitted);
 }
 
-TEST_F(GroupStateTest, NeedsTheWitnessesOfAViewInDoubt) {
-  group_.quorum = TermQuorum(group_.view, /*distance=*/3);  // So that five witnesses suffice.
+TEST_F(GroupStateTest, CountsNoServerThatAViewInDoubtReplaces) {
   add_reports(make_range(0, 14));
   GroupView proposed = group_.view;
-  proposed.witnesses = make_range(5, 10);
+  proposed.members[0].server = 14;
   group_.begin_view_write(proposed);
-  for (const Position position : make_range(0, 3)) group_.quorum.record_reply(position, 1, kNow);
+  for (const Position position : make_range(0, 8)) group_.quorum.record_reply(position, 1);
   EXPECT_EQ(group_.quorum.get_confirmed_sequence(), 0);
-  for (const Position position : make_range(5, 8)) group_.quorum.record_reply(position, 1, kNow);
+  group_.quorum.record_reply(8, 1);
   EXPECT_EQ(group_.quorum.get_confirmed_sequence(), 1);
 }
 

@@ -74,47 +74,6 @@ TEST_F(MembershipPolicyTest, TakesThePrimariesOfALaggingMember) {
   const GroupView view = choose_view();
   EXPECT_EQ(view.get_lagging_positions(), make_range(0, 1));
   EXPECT_EQ(view.members[0].state, MemberState::kInSync);
-  EXPECT_EQ(view.witnesses, make_range(0, 14));
-}
-
-// Five of the 14 members are witnesses.
-class WitnessPolicyTest : public GroupFixture {
- protected:
-  WitnessPolicyTest() {
-    replicas_.phase = LeaderPhase::kOpen;
-    replicas_.view.skip_limit = 0;
-    replicas_.responsive = make_range(0, 14);
-  }
-  PositionSet choose_witnesses() const {
-    return MembershipPolicy(replicas_).choose_view({.now = kNow}).witnesses;
-  }
-
-  GroupState replicas_{make_layout("replica3", 14).value(), config_, make_first_view(), {}};
-};
-
-TEST_F(WitnessPolicyTest, ReplacesOnlyALaggingWitness) {
-  replicas_.lagging = make_range(0, 1);
-  EXPECT_EQ(choose_witnesses() & make_range(0, 5), make_range(1, 5));
-  EXPECT_EQ(choose_witnesses().size(), 5);
-}
-
-TEST_F(WitnessPolicyTest, LeavesNoRackAMajority) {
-  for (ServerId server = 0; server < 14; ++server) {
-    config_.servers[server].address = "host" + std::to_string(server) + ":1";
-    config_.servers[server].rack = std::to_string(server / 5);
-  }
-  for (const Position first : {0, 5, 10})
-    EXPECT_LE((choose_witnesses() & make_range(first, first + 5)).size(), 2);
-}
-
-TEST_F(WitnessPolicyTest, SpreadsTheWitnessesOverHostsThatHaveReturned) {
-  for (ServerId server = 0; server < 14; ++server)
-    config_.servers[server].address = "host" + std::to_string(server / 5) + ":1";
-  replicas_.view.witnesses = choose_witnesses();
-  EXPECT_EQ((replicas_.view.witnesses & make_range(0, 5)).size(), 2);
-  EXPECT_LE((replicas_.view.witnesses & make_range(5, 10)).size(), 2);
-  EXPECT_LE((replicas_.view.witnesses & make_range(10, 14)).size(), 2);
-  EXPECT_EQ(choose_witnesses(), replicas_.view.witnesses);
 }
 
 TEST_F(MembershipPolicyTest, KeepsAnInheritedLagFlagForTheSettleTimeout) {
@@ -126,9 +85,14 @@ TEST_F(MembershipPolicyTest, KeepsAnInheritedLagFlagForTheSettleTimeout) {
 }
 
 TEST_F(MembershipPolicyTest, KeepsTheWitnessesUntilThePredecessorIsDeposed) {
-  add_reports(make_range(5, 14), {.remaining_lease = kNow});
-  group_.responsive = make_range(5, 14);
-  EXPECT_EQ(choose_view(make_range(0, 5)).witnesses, make_range(0, 5));
+  group_.view.witness_count = 3;
+  group_.view.witnesses = make_range(0, 14);
+  add_reports(make_range(7, 14));
+  EXPECT_EQ(choose_view().witness_count, 3);
+  EXPECT_EQ(choose_view().witnesses, make_range(0, 14));
+  add_reports(make_range(0, 7));
+  EXPECT_EQ(choose_view().witness_count, 0);
+  EXPECT_TRUE(choose_view().witnesses.empty());
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+add_module(witness batchstore_node)
