@@ -38,7 +38,7 @@ absl::Status parse_import_options(ImportArguments& arguments) {
   if (arguments.shape.empty()) return absl::OkStatus();
   const std::vector<std::string> lengths = absl::StrSplit(arguments.shape, absl::ByAnyChar(",x"));
   if (lengths.size() != 2 || !absl::SimpleAtoi(lengths[0], &arguments.options.expected_row_count.emplace()) ||
-      !absl::SimpleAtoi(lengths[1], &selection.raw_dimension) || selection.raw_dimension == 0) {
+      !absl::SimpleAtoi(lengths[1], &selection.dimension) || selection.dimension == 0) {
     return make_invalid_argument("--shape \"{}\" is not ROWS,DIMENSION in positive integers",
                                  arguments.shape);
   }
@@ -78,13 +78,17 @@ void add_import_command(CLI::App& app) {
   add_connection_options(command, arguments->connection);
   command.add_option("table", arguments->table_name, "The new table's name")->required();
   command
-      .add_option("files", arguments->paths, "One file, shards in row order, or a checkpoint's .index.json")
+      .add_option(
+          "files", arguments->paths,
+          "One file, shards, a quoted template such as 'part-{0..127}.npy', or a checkpoint's .index.json")
       ->required();
   command.add_option("--tensor", arguments->options.selection.tensor_name,
                      "Tensor name in .safetensors files");
   command.add_option("--dtype", arguments->data_type, "Element type of raw files, or bfloat16 for .npy");
-  command.add_option("--shape", arguments->shape, "ROWS,DIMENSION of all raw files together");
-  command.add_option("--order", arguments->order, "Sort the files by their numbers, or keep any given order")
+  command.add_option("--shape", arguments->shape, "ROWS,DIMENSION of all raw or .safetensors files together");
+  command
+      .add_option("--order", arguments->order,
+                  "Accept an undeclared list of shards: sorted by a number that counts from 0, or as given")
       ->check(CLI::IsMember({"numeric", "given"}));
   command.add_flag_callback(
       "--replace", [arguments] { arguments->options.if_exists = IfExists::kReplace; },

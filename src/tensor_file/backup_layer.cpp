@@ -17,8 +17,8 @@ absl::Status BackupLayer::open_files(std::span<const BackupFile> parts, size_t s
   }
   if (row_count == 0) return absl::OkStatus();
   BATCHSTORE_RETURN_IF_ERROR(
-      rows_.open_shards(paths_, {get_rows_tensor_name(optimizer)}, ShardOrder::kGiven));
-  return keys_.open_shards(paths_, {get_keys_tensor_name(optimizer)}, ShardOrder::kGiven);
+      rows_.open_shards({paths_}, {{get_rows_tensor_name(optimizer)}, ShardOrder::kGiven}));
+  return keys_.open_shards({paths_}, {{get_keys_tensor_name(optimizer)}, ShardOrder::kGiven});
 }
 
 absl::StatusOr<BackupKey> BackupLayer::read_key(uint64_t index) {

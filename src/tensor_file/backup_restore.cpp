@@ -324,7 +324,7 @@ Result<Table> restore_backup(const Client& client, const std::string& name,
   Backup backup;
   absl::Status status = open_backup_files(paths, backup);
   if (status.ok()) status = validate_table(name, backup.options);
-  if (options.selection.data_type || options.selection.raw_dimension != 0) {
+  if (options.selection.data_type || options.selection.dimension != 0) {
     status.Update(make_invalid_argument("a backup records its dtype and shape; omit --dtype and --shape"));
   }
   status.Update(validate_part(options.part));

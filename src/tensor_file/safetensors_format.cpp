@@ -14,6 +14,8 @@ using nlohmann::json;
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // The format's own limit.
 constexpr size_t kMaxListedNames = 20;
 constexpr const char* kMetadataKey = "__metadata__";
+constexpr const char* kShardingKey = "DCP_SHARDING_INFO";  // Of torch.distributed.checkpoint.
+constexpr uint64_t kMaxShardOffset = uint64_t{1} << 62U;
 
 std::string list_tensor_names(const json& header) {
   std::vector<std::string> names;
@@ -73,6 +75,21 @@ absl::StatusOr<TensorLayout> parse_entry(const json& entry, uint64_t data_start,
   return layout;
 }
 
+// `sharding` is a string with a JSON object: {"TENSOR": {"saved_offsets": [ROW, COLUMN]}, ...}.
+absl::StatusOr<std::vector<uint64_t>> parse_shard_offsets(const json& sharding, const TensorLayout& layout) {
+  BATCHSTORE_ASSIGN_OR_RETURN(json tensors,
+                              parse_json_object(sharding.is_string() ? sharding.get<std::string>() : "",
+                                                fmt::format("the text of {}", kShardingKey)));
+  const auto offsets = get_integer_list(tensors[layout.name], "saved_offsets");
+  if (offsets && offsets->size() == layout.shape.size() &&
+      std::ranges::all_of(*offsets, [](uint64_t offset) { return offset < kMaxShardOffset; })) {
+    return *offsets;
+  }
+  return make_invalid_argument(
+      R"({} lacks "saved_offsets" with {} integers in [0, 2^62) for the tensor "{}")", kShardingKey,
+      layout.shape.size(), layout.name);
+}
+
 }  // namespace
 
 absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name) {
@@ -94,6 +111,7 @@ absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tens
   const auto backup = metadata.find(kBackupMetadataKey);
   const std::string backup_metadata =
       backup != metadata.end() && backup->is_string() ? backup->get<std::string>() : "";
+  const json sharding = metadata.contains(kShardingKey) ? metadata.at(kShardingKey) : json();
   header.erase(kMetadataKey);
   if (!backup_metadata.empty()) {  // The keys follow all rows, so they show a truncation.
     BATCHSTORE_RETURN_IF_ERROR(
@@ -103,6 +121,9 @@ absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tens
   BATCHSTORE_ASSIGN_OR_RETURN(TensorLayout layout, parse_entry(*entry, data_start, file.size()));
   layout.name = entry.key();
   layout.backup_metadata = backup_metadata;
+  if (!sharding.is_null()) {
+    BATCHSTORE_ASSIGN_OR_RETURN(layout.shard_offsets, parse_shard_offsets(sharding, layout));
+  }
   return layout;
 }
 
@@ -115,7 +136,14 @@ absl::StatusOr<IndexEntry> parse_safetensors_index(std::string_view text, std::s
   if (file_name.empty() || file_name.find('/') != std::string::npos) {
     return make_invalid_argument("the weight_map entry {} is not a file name", entry->dump());
   }
-  return IndexEntry{entry.key(), file_name};
+  IndexEntry result{entry.key(), file_name};
+  for (const json& name : files) {
+    if (name.is_string()) result.all_file_names.insert(name.get<std::string>());
+  }
+  const json& metadata = index["metadata"];
+  if (const auto size = metadata.find("total_size"); size != metadata.end() && size->is_number_unsigned())
+    result.total_data_bytes = size->get<uint64_t>();
+  return result;
 }
 
 absl::StatusOr<std::string> make_safetensors_header(std::string_view tensor_name, DataType data_type,

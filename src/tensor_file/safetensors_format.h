@@ -3,6 +3,8 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
+
 #include "common/types.h"
 #include "tensor_file/tensor_layout.h"
 
@@ -12,9 +14,13 @@ namespace batchstore {
 // An empty `tensor_name` selects the file's only tensor. A missing tensor gives kNotFound.
 absl::StatusOr<TensorLayout> parse_safetensors(Bytes file, std::string_view tensor_name = {});
 
+inline constexpr size_t kMaxIndexBytes = size_t{64} << 20U;
+
 struct IndexEntry {
   std::string tensor_name;
   std::string file_name;  // In the index's directory.
+  std::set<std::string> all_file_names;
+  uint64_t total_data_bytes = 0;  // Of all tensors; 0 if the index omits it.
 };
 
 // Finds a tensor in the model.safetensors.index.json of a sharded Hugging Face checkpoint.

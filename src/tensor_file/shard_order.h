@@ -1,19 +1,18 @@
-// The order of an import's files. Shells sort part-10 before part-2, and directory listings are unsorted.
+// The order of row shards that record no offsets. Shells sort part-10 before part-2, and no list of names
+// shows that it has the last shard, so the list must be declared.
 #pragma once
 
-#include <absl/status/status.h>
-
-#include <filesystem>
-#include <vector>
+#include "tensor_file/path_template.h"
 
 namespace batchstore {
 
 enum class ShardOrder : uint8_t {
-  kChecked,  // As given, but an error if the numbers in the paths descend.
-  kNumeric,  // Sorted by path, with each run of digits compared as a number.
-  kGiven,    // Also accepts a gap or a repeat in those numbers; see check_shard_numbers.
+  kChecked,  // Templates, or I-of-N in each path, must declare a list of several files.
+  kNumeric,  // Also accepts the files of a template that counts from 0, in any order.
+  kGiven,    // Accepts any list, in the given order.
 };
 
-absl::Status apply_shard_order(ShardOrder order, std::vector<std::filesystem::path>& paths);
+// Returns the paths of `input` in row order. An error names the missing shard, or the template to pass.
+absl::StatusOr<Paths> order_shards(const InputFiles& input, ShardOrder order);
 
 }  // namespace batchstore

@@ -1,158 +1,119 @@
 #include "tensor_file/shard_set.h"
 
 #include <algorithm>
+#include <cstring>
 #include <mutex>
 
 #include "common/bytes.h"
-#include "config/text_file.h"
-#include "tensor_file/safetensors_format.h"
-#include "tensor_file/shard_numbers.h"
 
 namespace batchstore {
 namespace {
 
-using Paths = std::vector<std::filesystem::path>;
-
-constexpr size_t kMaxIndexBytes = size_t{64} << 20U;
 constexpr uint64_t kSampledRowCount = 64;
+constexpr uint64_t kComparedBlockBytes = uint64_t{4} << 20U;
 
-bool is_checkpoint_index(const std::filesystem::path& path) { return path.native().ends_with("index.json"); }
-
-// Sets an empty `tensor_name` to that of the checkpoint's only tensor.
-absl::StatusOr<Paths> resolve_checkpoint_index(const std::filesystem::path& path, std::string& tensor_name) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxIndexBytes));
-  const absl::StatusOr<IndexEntry> entry = parse_safetensors_index(text, tensor_name);
-  if (!entry.ok()) return add_error_context(path.string(), entry.status());
-  tensor_name = entry->tensor_name;
-  return Paths{path.parent_path() / entry->file_name};
-}
-
-// A checkpoint has each tensor in one file, and row shards have it in all. Anything else would omit rows.
-absl::StatusOr<Paths> select_files(std::span<const std::filesystem::path> paths, TensorSelection& selection) {
-  if (const auto index = std::ranges::find_if(paths, is_checkpoint_index); index != paths.end()) {
-    if (paths.size() == 1) return resolve_checkpoint_index(*index, selection.tensor_name);
-    return make_invalid_argument("{} is a checkpoint index; pass it without other files", index->string());
-  }
-  if (selection.tensor_name.empty() || paths.size() == 1) return Paths(paths.begin(), paths.end());
-  Paths selected_paths;
-  absl::Status first_absence;
-  for (const std::filesystem::path& path : paths) {
-    absl::Status status = TensorReader::open_matrix(path, selection).status();
-    if (!status.ok() && !absl::IsNotFound(status)) return status;
-    if (status.ok()) selected_paths.push_back(path);
-    first_absence.Update(status);
-  }
-  if (first_absence.ok() || selected_paths.size() == 1) return selected_paths;
-  return add_error_context(
-      fmt::format("{} of {} files have the tensor; expected one or all", selected_paths.size(), paths.size()),
-      first_absence);
+size_t get_shard_row_bytes(const Shard& shard) {
+  return shard.region.shape.column_count * shard.reader.get_layout().element.bytes;
 }
 
 }  // namespace
 
-absl::Status ShardSet::open_shards(std::span<const std::filesystem::path> paths, TensorSelection selection,
-                                   ShardOrder order) {
-  if (paths.empty()) return make_invalid_argument("an import needs at least one file");
-  BATCHSTORE_ASSIGN_OR_RETURN(Paths shard_paths, select_files(paths, selection));
-  BATCHSTORE_RETURN_IF_ERROR(apply_shard_order(order, shard_paths));
-  for (const std::filesystem::path& path : shard_paths) {
-    BATCHSTORE_ASSIGN_OR_RETURN(TensorReader reader, TensorReader::open_matrix(path, selection));
-    BATCHSTORE_RETURN_IF_ERROR(append_shard(std::move(reader)));
-  }
-  // The other files of a checkpoint have other tensors.
-  const bool is_checkpoint = shard_paths.size() != paths.size() || is_checkpoint_index(paths.front());
-  if (order != ShardOrder::kGiven && !is_checkpoint) BATCHSTORE_RETURN_IF_ERROR(check_complete());
-  if (row_count_ != 0) return absl::OkStatus();
-  return make_invalid_argument("the input has no rows: {} has shape {}", shard_paths.front().string(),
-                               format_shape(readers_.front().get_layout().shape));
+absl::Status ShardSet::open_shards(const InputFiles& input, const ShardOptions& options) {
+  BATCHSTORE_ASSIGN_OR_RETURN(list_, open_shard_list(input, options));
+  if (list_.shape.row_count != 0) return absl::OkStatus();
+  const TensorReader& reader = list_.shards.front().reader;
+  return make_invalid_argument("the input has no rows: {} has shape {}", reader.get_path().string(),
+                               format_shape(reader.get_layout().shape));
 }
 
-absl::Status ShardSet::check_complete() const {
-  std::vector<ShardExtent> shards;
-  for (const TensorReader& reader : readers_)
-    shards.push_back(
-        {reader.get_path().lexically_normal(), first_rows_[shards.size()], reader.get_row_count()});
-  return check_shard_numbers(shards);
-}
-
-absl::Status ShardSet::append_shard(TensorReader reader) {
-  reader.close_file();
-  first_rows_.push_back(row_count_);
-  row_count_ += reader.get_row_count();
-  readers_.push_back(std::move(reader));
-  const TensorLayout& first = readers_.front().get_layout();
-  const TensorLayout& last = readers_.back().get_layout();
-  const std::string& first_path = readers_.front().get_path().native();
-  const std::string& last_path = readers_.back().get_path().native();
-  if (last.name != first.name && !last.name.empty()) {
-    const auto is_named = [](const TensorReader& shard) { return !shard.get_layout().name.empty(); };
-    const TensorReader& named = *std::ranges::find_if(readers_, is_named);
-    if (named.get_layout().name != last.name) {
+absl::Status ShardSet::compare_replicas(const std::function<bool()>& should_continue) {
+  for (size_t index = 1; index < list_.shards.size(); ++index) {
+    const Shard& previous = list_.shards[index - 1];
+    const Shard& replica = list_.shards[index];
+    if (replica.region != previous.region || replica.region.is_empty()) continue;
+    const size_t row_bytes = get_shard_row_bytes(replica);
+    const uint64_t row_count = replica.region.shape.row_count;
+    const uint64_t block_row_count = kComparedBlockBytes / row_bytes;
+    for (uint64_t first_row = 0; first_row < row_count; first_row += block_row_count) {
+      if (!should_continue()) return absl::CancelledError("the import was cancelled");
+      Buffer expected(std::min(block_row_count, row_count - first_row) * row_bytes);
+      Buffer actual(expected.size());
+      BATCHSTORE_RETURN_IF_ERROR(read_shard_rows(index - 1, first_row, expected));
+      BATCHSTORE_RETURN_IF_ERROR(read_shard_rows(index, first_row, actual));
+      if (std::memcmp(expected.data(), actual.data(), actual.size()) == 0) continue;
+      const auto offset = static_cast<size_t>(std::ranges::mismatch(expected, actual).in1 - expected.begin());
       return make_invalid_argument(
-          R"({} has the tensor "{}", but {} has "{}"; shards need equal names, or choose one with --tensor)",
-          last_path, last.name, named.get_path().string(), named.get_layout().name);
+          "{} and {} have the same shard, but differ in row {}; pass the files of one checkpoint",
+          previous.reader.get_path().string(), replica.reader.get_path().string(),
+          replica.region.first_row + first_row + offset / row_bytes);
     }
   }
-  if (last.shape[1] == first.shape[1] && last.element.data_type == first.element.data_type) {
-    return absl::OkStatus();
-  }
-  return make_invalid_argument("{} has rows of {} {}, but {} has rows of {} {}", last_path, last.shape[1],
-                               last.element.name, first_path, first.shape[1], first.element.name);
+  return absl::OkStatus();
 }
 
 absl::Status ShardSet::convert_to_c_order(const std::function<bool()>& should_continue) {
   std::shared_ptr<std::FILE> copy;
-  for (TensorReader& reader : readers_) {
-    BATCHSTORE_RETURN_IF_ERROR(reader.convert_to_c_order(copy, should_continue));
+  for (Shard& shard : list_.shards) {
+    BATCHSTORE_RETURN_IF_ERROR(shard.reader.convert_to_c_order(copy, should_continue));
   }
   return absl::OkStatus();
 }
 
 TableOptions ShardSet::get_table_options() const {
-  const TensorLayout& layout = readers_.front().get_layout();
-  return {.row_count = row_count_,
-          .dimension = static_cast<uint32_t>(layout.shape[1]),
+  const TensorLayout& layout = list_.shards.front().reader.get_layout();
+  return {.row_count = list_.shape.row_count,
+          .dimension = static_cast<uint32_t>(list_.shape.column_count),
           .data_type = layout.element.data_type.value_or(DataType{})};
 }
 
 absl::Status ShardSet::read_row(uint64_t id, MutableBytes row) {
-  const auto index = static_cast<size_t>(std::ranges::upper_bound(first_rows_, id) - first_rows_.begin() - 1);
-  TensorReader& reader = readers_[index];
-  if (const std::shared_lock lock(mutex_); reader.is_open())
-    return reader.read_rows(id - first_rows_[index], row);
+  const RowBand& band = *std::prev(std::ranges::upper_bound(list_.bands, id, {}, &RowBand::first_row));
+  for (const size_t index : band.tile_indexes) {
+    const Shard& shard = list_.shards[index];
+    const MutableBytes columns = row.first(get_shard_row_bytes(shard));
+    BATCHSTORE_RETURN_IF_ERROR(read_shard_rows(index, id - shard.region.first_row, columns));
+    row = row.subspan(columns.size());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ShardSet::read_shard_rows(size_t index, uint64_t first_row, MutableBytes rows) {
+  TensorReader& reader = list_.shards[index].reader;
+  if (const std::shared_lock lock(mutex_); reader.is_open()) return reader.read_rows(first_row, rows);
   const std::scoped_lock lock(mutex_);
   if (!reader.is_open()) {
     if (open_indexes_.size() >= max_open_count_) {
-      readers_[open_indexes_.front()].close_file();
+      list_.shards[open_indexes_.front()].reader.close_file();
       open_indexes_.pop_front();
     }
     BATCHSTORE_RETURN_IF_ERROR(reader.reopen_file());
     open_indexes_.push_back(index);
   }
-  return reader.read_rows(id - first_rows_[index], row);
+  return reader.read_rows(first_row, rows);
 }
 
 absl::StatusOr<uint64_t> ShardSet::compute_source_id() {
   uint64_t source_id = 0;
-  for (const TensorReader& reader : readers_) {
+  for (const auto& [reader, region] : list_.shards) {
     source_id = mix_bits(mix_bits(source_id + reader.get_file_identity()) + reader.get_layout().data_offset);
   }
   Buffer row(get_row_bytes(get_table_options()));
   for (uint64_t index = 0; index < kSampledRowCount; ++index) {
-    BATCHSTORE_RETURN_IF_ERROR(read_row(mix_bits(index) % row_count_, row));
+    BATCHSTORE_RETURN_IF_ERROR(read_row(mix_bits(index) % list_.shape.row_count, row));
     source_id = mix_bits(source_id + hash_bytes(row));
   }
   return source_id;
 }
 
 absl::Status ShardSet::check_unchanged() const {
-  for (const TensorReader& reader : readers_) BATCHSTORE_RETURN_IF_ERROR(reader.check_unchanged());
+  for (const Shard& shard : list_.shards) BATCHSTORE_RETURN_IF_ERROR(shard.reader.check_unchanged());
   return absl::OkStatus();
 }
 
 absl::StatusOr<bool> ShardSet::compare_next_block() {
-  for (; compared_shard_count_ < readers_.size(); ++compared_shard_count_) {
-    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_complete, readers_[compared_shard_count_].compare_next_block());
+  for (; compared_shard_count_ < list_.shards.size(); ++compared_shard_count_) {
+    BATCHSTORE_ASSIGN_OR_RETURN(const bool is_complete,
+                                list_.shards[compared_shard_count_].reader.compare_next_block());
     if (!is_complete) return false;
   }
   return true;

@@ -1,22 +1,22 @@
-// Several matrices with equal rows, read as one.
+// The shards of a matrix, read as one.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 #include <shared_mutex>
 
-#include "tensor_file/shard_order.h"
-#include "tensor_file/tensor_reader.h"
+#include "tensor_file/shard_list.h"
 
 namespace batchstore {
 
 // Keeps a bounded number of files open, whatever the number of shards.
 class ShardSet {
  public:
-  // `paths` are row shards, the files of a .safetensors checkpoint of which one has the selected tensor, or
-  // that checkpoint's .index.json.
-  absl::Status open_shards(std::span<const std::filesystem::path> paths, TensorSelection selection,
-                           ShardOrder order);
+  // See open_shard_list. Fails if the matrix has no rows.
+  absl::Status open_shards(const InputFiles& input, const ShardOptions& options);
+  // Fails if two shards of one region differ. This and convert_to_c_order fail with kCancelled once
+  // `should_continue` returns false.
+  absl::Status compare_replicas(const std::function<bool()>& should_continue);
   absl::Status convert_to_c_order(const std::function<bool()>& should_continue);
   // Call before the first read. At least one file stays open.
   void limit_open_files(size_t file_count) {
@@ -34,12 +34,10 @@ class ShardSet {
   absl::StatusOr<bool> compare_next_block();
 
  private:
-  absl::Status check_complete() const;
-  absl::Status append_shard(TensorReader reader);
+  // `first_row` counts from the shard's first.
+  absl::Status read_shard_rows(size_t index, uint64_t first_row, MutableBytes rows);
 
-  std::vector<TensorReader> readers_;
-  std::vector<uint64_t> first_rows_;
-  uint64_t row_count_ = 0;
+  ShardList list_;
   size_t compared_shard_count_ = 0;
   size_t max_open_count_ = 128;
   std::shared_mutex mutex_;          // Exclusive while a file is opened or closed.

@@ -19,29 +19,27 @@ absl::Status convert_client_status(const Status& status) {
 
 Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options) {
-  if (options.selection.tensor_name.empty() && std::ranges::any_of(paths, is_backup_file)) {
-    return restore_backup(client, name, paths, options);
+  const absl::StatusOr<InputFiles> input = expand_templates(paths);
+  if (!input.ok()) return convert_file_status(input.status());
+  if (options.selection.tensor_name.empty() && std::ranges::any_of(input->paths, is_backup_file)) {
+    return restore_backup(client, name, input->paths, options);
   }
   ShardSet shards;
-  if (const auto status = shards.open_shards(paths, options.selection, options.order); !status.ok()) {
-    return convert_file_status(status);
-  }
+  absl::Status status =
+      shards.open_shards(*input, {options.selection, options.order, options.expected_row_count});
+  if (!status.ok()) return convert_file_status(status);
   const TableOptions table_options = shards.get_table_options();
   const uint64_t total_row_count = table_options.row_count;
-  if (options.expected_row_count && options.expected_row_count != total_row_count) {
-    return convert_file_status(make_invalid_argument(
-        "the input is truncated or the shape is wrong: --shape has {} rows, but the input has {}",
-        *options.expected_row_count, total_row_count));
-  }
   std::optional<absl::Status> final_check;  // Made after the last read, before the table is published.
   const auto report_progress = [&](uint64_t row_count) {
     if (row_count == total_row_count && !final_check) final_check = shards.check_unchanged();
     if (final_check && !final_check->ok()) return false;
     return !options.on_progress || options.on_progress(row_count, total_row_count);
   };
-  if (const auto status = shards.convert_to_c_order([&] { return report_progress(0); }); !status.ok()) {
-    return convert_file_status(status);
-  }
+  const auto should_continue = [&] { return report_progress(0); };
+  status = shards.compare_replicas(should_continue);
+  if (status.ok()) status = shards.convert_to_c_order(should_continue);
+  if (!status.ok()) return convert_file_status(status);
   const absl::StatusOr<uint64_t> source_id = shards.compute_source_id();
   if (!source_id.ok()) return convert_file_status(source_id.status());
   const auto read_row = [&](uint64_t id, MutableBytes row) {

@@ -14,16 +14,16 @@ using ProgressCallback = std::function<bool(uint64_t row_count, uint64_t total_r
 
 struct ImportOptions {
   TensorSelection selection;
-  std::optional<uint64_t> expected_row_count;  // Of all files together.
+  std::optional<uint64_t> expected_row_count;  // Of all files together. Requires selection.dimension.
   ProgressCallback on_progress;                // Optional.
   ImportPart part;                             // Every part is given all files.
   ShardOrder order = ShardOrder::kChecked;
   IfExists if_exists = IfExists::kFail;
 };
 
-// Creates the table `name` from the rows of `paths`, concatenated in order. Every file is checked before
-// anything is sent, and the table appears only when it is complete. The files of a full backup and the
-// incremental ones after it, in any order, give the table that was exported.
+// Creates the table `name` from the matrix in `paths`, which may be templates; see open_shard_list. Every
+// file is checked before anything is sent, and the table appears only when it is complete. The files of a
+// full backup and the incremental ones after it, in any order, give the table that was exported.
 Result<Table> import_files(const Client& client, const std::string& name,
                            std::span<const std::filesystem::path> paths, const ImportOptions& options = {});
 

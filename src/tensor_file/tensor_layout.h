@@ -46,8 +46,9 @@ struct TensorLayout {
   uint64_t data_offset = 0;
   bool is_fortran_order = false;
   bool is_big_endian = false;
-  std::string name;             // Empty in a format without tensor names.
-  std::string backup_metadata;  // Empty unless the file is a backup.
+  std::string name;                     // Empty in a format without tensor names.
+  std::string backup_metadata;          // Empty unless the file is a backup.
+  std::vector<uint64_t> shard_offsets;  // In the whole tensor, for each axis. Empty if the file records none.
 };
 
 // Returns the size of the tensor's data, or nullopt if it exceeds 2^63 bytes.

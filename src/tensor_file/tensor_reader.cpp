@@ -23,16 +23,16 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint64_t kTransposeBlockBytes = 16 << 20;
 
 absl::StatusOr<TensorLayout> describe_raw_file(Bytes file, const TensorSelection& selection) {
-  if (!selection.data_type) return make_invalid_argument("a raw file needs --dtype");
   if (has_npy_magic(file)) return make_invalid_argument("the file is .npy, not raw; omit --shape");
+  if (!selection.data_type) return make_invalid_argument("a raw file needs --dtype (in Python, dtype)");
   const ElementType& element = get_element_type(*selection.data_type);
-  const uint64_t row_bytes = uint64_t{selection.raw_dimension} * element.bytes;
+  const uint64_t row_bytes = uint64_t{selection.dimension} * element.bytes;
   if (file.size() % row_bytes != 0) {
     return make_invalid_argument(
         "the file is truncated or the shape is wrong: {} bytes are no multiple of a row of {} {} ({} bytes)",
-        file.size(), selection.raw_dimension, element.name, row_bytes);
+        file.size(), selection.dimension, element.name, row_bytes);
   }
-  return TensorLayout{.element = element, .shape = {file.size() / row_bytes, selection.raw_dimension}};
+  return TensorLayout{.element = element, .shape = {file.size() / row_bytes, selection.dimension}};
 }
 
 uint64_t compute_file_identity(const struct stat& attributes) {
@@ -45,10 +45,10 @@ uint64_t compute_file_identity(const struct stat& attributes) {
 
 absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes file,
                                         const TensorSelection& selection, std::string_view format_advice) {
-  const bool is_raw = selection.raw_dimension != 0;
+  const bool is_safetensors = find_format_by_extension(path) == FileFormat::kSafetensors;
+  const bool is_raw = selection.dimension != 0 && !is_safetensors;
   if (file.empty() && !is_raw) return make_invalid_argument("the file is empty");
-  if (find_format_by_extension(path) == FileFormat::kSafetensors) {
-    if (is_raw) return make_invalid_argument("--shape applies to raw files only");
+  if (is_safetensors) {
     absl::StatusOr<TensorLayout> layout = parse_safetensors(file, selection.tensor_name);
     // The header's length can equal another format's signature.
     if (layout.ok() || (file.size() > 8 && file[8] == std::byte{'{'})) return layout;
@@ -73,7 +73,8 @@ absl::StatusOr<TensorLayout> parse_file(const std::filesystem::path& path, Bytes
 
 // Applies the caller's `data_type`, and checks that the tensor can be a table.
 absl::Status interpret_as_matrix(TensorLayout& layout, std::optional<DataType> data_type) {
-  if (layout.shape.size() != 2 || layout.shape[1] == 0) {
+  // An uneven split can leave a rank no columns.
+  if (layout.shape.size() != 2 || (layout.shape[1] == 0 && layout.shard_offsets.empty())) {
     return make_invalid_argument("shape {} is not 2-D (rows, dimension) with a dimension above 0",
                                  format_shape(layout.shape));
   }

@@ -19,9 +19,9 @@ struct TensorSelection {
   // The element type of a raw file. For other formats it must equal the file's, except that bfloat16
   // reinterprets a 2-byte void or integer type.
   std::optional<DataType> data_type;
-  // Nonzero: the file is raw little-endian rows of this many elements. Otherwise a file is .safetensors if
-  // its extension says so, and else .npy.
-  uint32_t raw_dimension = 0;
+  // Of the whole matrix, or 0. A file is .safetensors if its extension says so. Any other is raw
+  // little-endian rows if this is nonzero, and else .npy.
+  uint32_t dimension = 0;
 };
 
 struct FileCloser {

@@ -56,7 +56,7 @@ def test_shards_form_one_table(commands: Commands, tmp_path: Path) -> None:
     paths = [save_array(tmp_path / f"{index}.npy", shard) for index, shard in enumerate(shards)]
     narrow = save_array(tmp_path / "narrow.npy", make_matrix(dimension=8))
     assert "narrow.npy has rows of 8 float32" in get_error("import", *commands.target, *paths, narrow)
-    commands.import_files(*paths)
+    commands.import_files(tmp_path / "{0..2}.npy")
     np.testing.assert_array_equal(commands.export_array(), np.concatenate(shards))
 
 

@@ -55,13 +55,17 @@ def test_bad_option_value_creates_no_table(commands, option, expected_message):
     assert not commands.is_listed()
 
 
-def test_shards_out_of_numeric_order_need_an_explicit_order(commands, tmp_path):
+def test_numbered_shards_need_a_template_or_an_explicit_order(commands, tmp_path):
     matrix = make_matrix(12)
     paths = sorted(save_array(tmp_path / f"part-{index}.npy", matrix[[index]]) for index in range(12))
-    assert f"part-11.npy precedes {tmp_path}/part-2.npy" in get_error("import", *commands.target, *paths)
-    commands.import_files(*paths, "--order", "numeric")
-    np.testing.assert_array_equal(commands.export_array(), matrix)
-    run_batchstore("table", "drop", *commands.target)
+    template = tmp_path / "part-{0..11}.npy"
+    assert f"template '{template}'" in get_error("import", *commands.target, *paths)
+    for arguments in ([template], [*paths, "--order", "numeric"]):
+        commands.import_files(*arguments)
+        np.testing.assert_array_equal(commands.export_array(), matrix)
+        run_batchstore("table", "drop", *commands.target)
+    error = get_error("import", *commands.target, tmp_path / "part-{0..12}.npy")
+    assert f"the shard {tmp_path}/part-12.npy is missing" in error
     commands.import_files(*paths, "--order", "given")
     np.testing.assert_array_equal(commands.export_array(), matrix[[0, 1, 10, 11, *range(2, 10)]])
 
@@ -70,7 +74,7 @@ def test_shards_out_of_numeric_order_need_an_explicit_order(commands, tmp_path):
 def test_a_missing_shard_is_refused_by_name(commands, tmp_path, options):
     matrix = make_matrix(4)
     paths = [save_array(tmp_path / f"part-{index}.npy", matrix[[index]]) for index in (0, 1, 3)]
-    assert f"shard 2 is missing between {paths[1]}" in get_error("import", *commands.target, *paths, *options)
+    assert f"{tmp_path}/part-2.npy is missing" in get_error("import", *commands.target, *paths, *options)
     commands.import_files(*paths, "--order", "given")
     np.testing.assert_array_equal(commands.export_array(), matrix[[0, 1, 3]])
 
@@ -79,11 +83,10 @@ def test_more_shards_than_file_descriptors(commands, tmp_path):
     matrix = make_matrix(6000)
     # Some shards have no rows, including the first and the last.
     boundaries = np.sort([0, 6000, *np.random.default_rng(1).integers(0, 6000, 1997)])
-    paths = [
+    for index, shard in enumerate(np.split(matrix, boundaries)):
         save_array(tmp_path / f"{index}.npy", np.asarray(shard, order="CF"[index % 2]))
-        for index, shard in enumerate(np.split(matrix, boundaries))
-    ]
-    run_batchstore("import", *commands.target, *paths, **limit_resource(resource.RLIMIT_NOFILE, 256))
+    template = tmp_path / "{0..1999}.npy"
+    run_batchstore("import", *commands.target, template, **limit_resource(resource.RLIMIT_NOFILE, 256))
     np.testing.assert_array_equal(commands.export_array(), matrix)
 
 
@@ -110,6 +113,31 @@ def test_sharded_checkpoint(commands, tmp_path, pattern):
     assert 'no tensor is named "other"' in get_error("import", *commands.target, *paths, "--tensor", "other")
     commands.import_files(*paths, "--tensor", "embed")
     np.testing.assert_array_equal(commands.export_array(), tensors["embed"])
+
+
+def test_column_shards_of_a_distributed_checkpoint(commands, tmp_path):
+    matrix = make_matrix()
+    paths = [tmp_path / f"shard-{rank + 1:05}-model-00001-of-00001.safetensors" for rank in range(3)]
+    for rank, block in enumerate(np.split(matrix, 3, axis=1)):
+        sharding = json.dumps({"weight": {"saved_offsets": [0, 4 * rank]}})
+        safetensors.numpy.save_file({"weight": block.copy()}, paths[rank], {"DCP_SHARDING_INFO": sharding})
+    assert "pass --shape 301,12" in get_error("import", *commands.target, *paths)
+    assert f"{paths[2]} is missing" in get_error("import", *commands.target, *paths[:2], "--order=given")
+    commands.import_files(*paths, "--shape", "301,12")
+    np.testing.assert_array_equal(commands.export_array(), matrix)
+
+
+def test_a_template_declares_the_parts_of_a_backup(commands, tmp_path):
+    commands.import_files(save_array(tmp_path / "rows.npy", make_matrix()))
+    snapshot = (*commands.connection, f"{commands.table}-saved")
+    run_batchstore("table", "snapshot", *commands.target, snapshot[-1])
+    for index in range(2):
+        path = tmp_path / f"{index}.safetensors"
+        run_batchstore("export", *snapshot, path, "--written-only", f"--part={index}/2")
+    run_batchstore("table", "drop", *snapshot)
+    run_batchstore("table", "drop", *commands.target)
+    commands.import_files(tmp_path / "{0..1}.safetensors")
+    np.testing.assert_array_equal(commands.export_array(), make_matrix())
 
 
 def test_shard_without_the_tensor_is_not_skipped(commands, tmp_path):

@@ -13,6 +13,7 @@ inline void check_tensor_bounds(const absl::StatusOr<TensorLayout>& layout, size
   const std::optional<uint64_t> data_size = get_data_bytes(*layout);
   BATCHSTORE_CHECK(data_size && layout->data_offset <= file_size &&
                    *data_size <= file_size - layout->data_offset);
+  BATCHSTORE_CHECK(layout->shard_offsets.empty() || layout->shard_offsets.size() == layout->shape.size());
 }
 
 }  // namespace batchstore

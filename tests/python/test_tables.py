@@ -72,7 +72,8 @@ def test_import_and_export(client, tmp_path):
     save_file({"weights": ROWS, "other": ROWS + 1}, tmp_path / "in.safetensors")
     ROWS.tofile(tmp_path / "raw")
     for table in (
-        client.import_table("shards", [tmp_path / "0.npy", tmp_path / "1.npy"]),
+        client.import_table("shards", tmp_path / "{0..1}.npy"),
+        client.import_table("sorted", [tmp_path / "1.npy", tmp_path / "0.npy"], order="numeric"),
         client.import_table("named", str(tmp_path / "in.safetensors"), tensor="weights"),
         client.import_table("raw", tmp_path / "raw", dtype="float32", shape=ROWS.shape),
     ):
