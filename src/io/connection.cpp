@@ -372,7 +372,7 @@ absl::Status make_retired_secret_error() {
   return absl::PermissionDeniedError("authentication failed: the secret was retired");
 }
 
-// Not PermissionDenied, since a node of release 0.5.0 proves a new secret only in a new handshake.
+// Not PermissionDenied, since the node may still prove the new secret in a new handshake.
 absl::Status make_outdated_peer_error() {
   return absl::UnavailableError("the node has not proven the current secret");
 }

@@ -24,7 +24,7 @@ struct RowUpdate {
 };
 
 // Bit i of `kept_parts` keeps the stored elements whose index, divided by the parent's dimension, is i. It is
-// sent as step.step_number - 1, which servers of 0.5.0 ignore in a replacement.
+// sent as step.step_number - 1, which a replacement does not otherwise use.
 inline RowUpdate make_state_replacement(OptimizerKind kind, TableId state_table, uint8_t kept_parts) {
   return {.step = {.kind = kind, .step_number = uint64_t{kept_parts} + 1},
           .state_table = state_table,

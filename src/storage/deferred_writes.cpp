@@ -129,7 +129,6 @@ void DeferredWrites::erase_segments(absl::FunctionRef<bool(const InstanceKey&)> 
 }
 
 void DeferredWrites::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const {
-  if (!blocks_.empty()) emit_entry(kExtensionMarker);
   for (const auto& entry : blocks_) {
     const FileLocation& location = entry.first;
     entry.second->visit_runs([&](size_t offset, Bytes run) {

@@ -83,12 +83,10 @@ struct MovePageEntry {
 
 // Follows a checkpoint with imported symbols, which no log contains.
 struct RequireCheckpointEntry {
+  // Requires nothing. Older stores have it before each CreateExtensionEntry and the DeferredWriteEntry list.
+  static constexpr uint64_t kIgnoredGeneration = UINT64_MAX;
   uint64_t generation = 0;
 };
-
-// Precedes a CreateExtensionEntry or DeferredWriteEntry, and is ignored. After a rollback, a build without
-// those types then takes the store for damaged, and rebuilds it from its peers.
-inline constexpr RequireCheckpointEntry kExtensionMarker{UINT64_MAX};
 
 // Only in checkpoints: a BucketSummary. The sets are from encode_stripe_set.
 struct BucketEntry {

@@ -130,7 +130,7 @@ class Replayer {
             {{deferred->instance, deferred->segment}, deferred->offset}, deferred->content);
     } else if (const auto* required = std::get_if<RequireCheckpointEntry>(&entry)) {
       if (required->generation > checkpoint_generation_ &&
-          required->generation != kExtensionMarker.generation) {
+          required->generation != RequireCheckpointEntry::kIgnoredGeneration) {
         return absl::DataLossError(fmt::format("the log needs a checkpoint of generation {}, but found {}",
                                                required->generation, checkpoint_generation_));
       }

@@ -267,7 +267,6 @@ class FileSymbolStore final : public SymbolStore {
 
   TableId resolve_written_stripe(TableId table_id, StripeId stripe) {
     if (const auto shape = merges_added_buckets_ ? index_.plan_extension(table_id, stripe) : std::nullopt) {
-      writer_.commit_entry(kExtensionMarker);
       writer_.commit_entry(CreateExtensionEntry{{*shape, parts_.runtime.generate_random()}});
     }
     return index_.resolve_stripe(table_id, stripe);

@@ -218,7 +218,6 @@ void TableIndex::add_imported_symbols(StripeId first_stripe, std::span<const uin
 }
 
 void TableIndex::emit_entries(absl::FunctionRef<void(const LogEntry&)> emit_entry) const {
-  if (get_shape().id >= kExtensionFlag) emit_entry(kExtensionMarker);
   emit_entry(get_shape().id < kExtensionFlag ? LogEntry(definition_) : CreateExtensionEntry{definition_});
   emit_entry(PackedSizeEntry{get_shape().id, packed_bytes_});
   buckets_.visit_summaries(0, [&](uint64_t bucket, const BucketSummary& summary) {

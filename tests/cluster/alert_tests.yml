@@ -43,7 +43,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: []
-  # The standby of group 1 has missed a move. That of group 2 runs version 0.5.0, which exports no hash.
+  # The standby of group 1 has missed a move.
   - interval: 1m
     input_series:
       - {series: 'batchstore_coordinator_leader{cluster="c", group="0", node="a0"}', values: 1x40}
@@ -54,9 +54,6 @@ tests:
       - {series: 'batchstore_coordinator_leader{cluster="c", group="1", node="b1"}', values: 0x40}
       - {series: 'batchstore_coordinator_address_hash{cluster="c", group="1", node="a1"}', values: 7x40}
       - {series: 'batchstore_coordinator_address_hash{cluster="c", group="1", node="b1"}', values: 8x40}
-      - {series: 'batchstore_coordinator_leader{cluster="c", group="2", node="a2"}', values: 1x40}
-      - {series: 'batchstore_coordinator_leader{cluster="c", group="2", node="b2"}', values: 0x40}
-      - {series: 'batchstore_coordinator_address_hash{cluster="c", group="2", node="a2"}', values: 7x40}
     promql_expr_test:
       - expr: count by (group) (ALERTS{alertname="BatchstoreNoStandby", alertstate="firing"})
         eval_time: 40m

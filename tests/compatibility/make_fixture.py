@@ -32,8 +32,10 @@ from batchstore._command import EXECUTABLE, run_executable
 
 SHAPE = (200, 8)
 GROWN_ROW_COUNT = 3000
-EXTENSION_ENTRY_TYPE = 12
-DEFERRED_WRITE_ENTRY_TYPE = 13
+# Entry type 12, with an id of at least 2^31 and symbols of under 256 bytes.
+EXTENSION_ENTRY = rb"\x0c.\0\0\x80.\0\0\0"
+# Entry type 13, with an instance and packed segment 0.
+DEFERRED_WRITE_ENTRY = rb"\x0d.{8}\0{7}\x80"
 
 
 def run_command(directory: Path, command: str, *arguments: object) -> None:
@@ -49,10 +51,9 @@ def list_servers(directory: Path, group: int) -> list[dict[str, Any]]:
     return [node for node in nodes if node["role"] == "server" and node["group"] == group]
 
 
-def has_store_entry(directory: Path, pattern: str, entry_type: int) -> bool:
-    """An entry of type 11 with the generation 2^64 - 1 precedes those of types 12 and 13."""
-    signature = bytes([11, *[255] * 8, entry_type])
-    return any(signature in path.read_bytes() for path in (directory / "nodes").glob(pattern))
+def has_store_entry(directory: Path, file_pattern: str, entry_pattern: bytes) -> bool:
+    paths = (directory / "nodes").glob(file_pattern)
+    return any(re.search(entry_pattern, path.read_bytes(), re.DOTALL) for path in paths)
 
 
 def defer_writes(directory: Path, server_name: str) -> None:
@@ -203,8 +204,8 @@ def main() -> None:
             write_cluster(directory)
         finally:
             run_command(directory, "down")
-        assert has_store_entry(directory, "server-*/data/checkpoint", EXTENSION_ENTRY_TYPE)
-        assert has_store_entry(directory, "server-3/data/checkpoint", DEFERRED_WRITE_ENTRY_TYPE)
+        assert has_store_entry(directory, "server-*/data/checkpoint", EXTENSION_ENTRY)
+        assert has_store_entry(directory, "server-3/data/checkpoint", DEFERRED_WRITE_ENTRY)
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for entry in ("cluster.toml", "nodes", "metadata.backup", "backup.safetensors", "expected.npz"):
                 archive.add(directory / entry, entry)

@@ -22,7 +22,7 @@ import batchstore
 import numpy as np
 from batchstore._command import run_executable
 from make_fixture import (
-    EXTENSION_ENTRY_TYPE,
+    EXTENSION_ENTRY,
     SHAPE,
     create_grown_table,
     has_store_entry,
@@ -81,8 +81,8 @@ def main() -> None:
             write_cluster(directory)
         finally:
             run_command(directory, "down")
-        assert has_store_entry(directory, "server-*/data/log-*", EXTENSION_ENTRY_TYPE)
-        assert not has_store_entry(directory, "server-*/data/checkpoint", EXTENSION_ENTRY_TYPE)
+        assert has_store_entry(directory, "server-*/data/log-*", EXTENSION_ENTRY)
+        assert not has_store_entry(directory, "server-*/data/checkpoint", EXTENSION_ENTRY)
         assert "unconfirmed_hosts" in (directory / "cluster.toml").read_text()
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for entry in ("cluster.toml", "removed-hosts", "nodes", "expected.npz"):

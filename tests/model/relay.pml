@@ -96,7 +96,7 @@ inline forward_request(since) {
 inline relay_request(since) {
   if
   :: d_step { relay_requests[since] > 0 -> relay_requests[since]--; forwarded_count++; forward_request(since) }
-  :: d_step { /* Its link to the primary is down or backlogged, or it is of version 0.5.0. */
+  :: d_step { /* Its link to the primary is down or backlogged. */
        relay_requests[since] > 0 ->
        relay_requests[since]--;
        client_results[REFUSED]++;

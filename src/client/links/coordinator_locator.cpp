@@ -19,7 +19,7 @@ void CoordinatorLocator::continue_search() {
   while (servers[cursor % servers.size()].group != group_) ++cursor;
   server_cursor_ = cursor;
   PeerLink& link =
-      link_.emplace(link_context_, servers[cursor % servers.size()], 0, static_cast<Observer&>(*this));
+      link_.emplace(context_.links, servers[cursor % servers.size()], 0, static_cast<Observer&>(*this));
   if (link.open()) link.send(ViewRequest{.group = group_});
 }
 

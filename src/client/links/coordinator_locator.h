@@ -24,8 +24,6 @@ class CoordinatorLocator final : private PeerLink::Observer {
 
   ClientContext& context_;
   GroupId group_;
-  // Reports no refusals, since a server of release 0.5.0 refuses the request.
-  LinkContext link_context_{context_.runtime, context_.network};
   std::optional<PeerLink> link_;
   std::optional<Duration> next_request_time_;
   std::optional<uint64_t> server_cursor_;

@@ -347,7 +347,7 @@ class TopologyChange {
     return restart_etcd_members(members);
   }
 
-  // Version 0.5.0 refuses the key, and a cold copy from before several replacements would get no leader.
+  // With the marks, a cold copy from before several replacements would get no leader.
   absl::Status clear_replacement_revisions() {
     if (std::ranges::none_of(session_->get_config().servers, &NodeConfig::replacement_revision))
       return absl::OkStatus();
