@@ -167,11 +167,13 @@ class Client(Connection):
         replace: bool = False,
         progress: bool | ProgressCallback = True,
     ) -> Table:
-        """Creates a table from .npy or .safetensors files, concatenated in order; it appears when complete.
+        """Creates a table from .npy, .safetensors or raw files; it appears when complete.
 
-        `tensor` selects a tensor of a .safetensors file. With `shape` and `dtype`, the files are raw rows.
+        `tensor` selects a tensor of a .safetensors file. `shape` is that of the whole table: a distributed
+        PyTorch checkpoint needs it, and with it, files other than .safetensors are raw rows of `dtype`.
         `part_count` processes can share the import: each makes this call with its own `part_index`.
-        Numbered files out of numeric order are refused, unless `order` is "numeric" (sort) or "given".
+        Row shards need a template such as "part-{0..127}.npy" or I-of-N in their names, unless `order` is
+        "numeric" (sorted by a number that counts from 0) or "given" (as listed, with no check).
         With `replace`, a table that has the name is dropped in the step in which the new one appears.
         `progress` prints to standard error every 5 s, or is a function of (row_count, total_row_count).
         """
@@ -179,8 +181,6 @@ class Client(Connection):
             paths = [paths]
         if shape is not None and (not isinstance(shape, tuple | list) or len(shape) != 2 or not shape[1]):
             raise InvalidArgumentError(f"shape is {shape!r}; expected (rows, dim) with dim > 0")
-        if shape is not None and dtype is None:
-            raise InvalidArgumentError("shape describes raw files, which also need dtype")
         with report_changes(()):
             native_table = self._get_handles().client.import_table(
                 check_text("name", name),
