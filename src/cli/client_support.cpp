@@ -19,6 +19,11 @@ void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
       ->capture_default_str();
 }
 
+void add_pool_option(CLI::App& command, std::string& pool) {
+  command.add_option("--pool", pool,
+                     "The pool that stores the table (default: \"default\", or the first pool)");
+}
+
 CLI::Option* add_part_option(CLI::App& command, ImportPart& part) {
   const auto parse_part = [&part](const std::string& text) {
     const std::vector<std::string> numbers = absl::StrSplit(text, '/');

@@ -24,6 +24,9 @@ struct ConnectionArguments {
 // Adds --cluster and --timeout.
 void add_connection_options(CLI::App& command, ConnectionArguments& arguments);
 
+// Adds --pool.
+void add_pool_option(CLI::App& command, std::string& pool);
+
 // Adds --part.
 CLI::Option* add_part_option(CLI::App& command, ImportPart& part);
 

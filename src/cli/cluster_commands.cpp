@@ -54,6 +54,17 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--read-budget", options.read_budget, "Symbols per second and server; 0 means no limit")
       ->check(CLI::Range(int64_t{0}, int64_t{kMaxReadBudget}))
       ->default_str(std::to_string(kDefaultReadBudget));
+  const auto parse_pools = [&options](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const absl::StatusOr<PoolRequest> request = parse_pool_request(text);
+      exit_on_error(request.status());
+      options.pools.push_back(*request);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--pool", parse_pools, "NAME=SERVERS:SPEC[:READ_BUDGET], a further pool; may be repeated")
+      ->allow_extra_args(false);
   command.add_option("--coordinators", options.coordinators_per_group, "Coordinators per group")
       ->check(CLI::Range(1, 9))
       ->default_str(std::to_string(TopologyOptions{}.coordinators_per_group));

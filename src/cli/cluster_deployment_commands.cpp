@@ -90,14 +90,22 @@ void add_plan_options(CLI::App& command, PlanRequest& options) {
 
 std::string format_plan(const DeploymentPlan& plan, bool prints_json) {
   if (!prints_json) {
-    return fmt::format("{}hosts {}, etcd endpoints {}\n\n{}", describe_layout(plan.config, plan.parameters),
+    return fmt::format("{}hosts {}, etcd endpoints {}\n\n{}", describe_pools(plan.config, plan.layouts),
                        list_hosts(plan.config).size(), plan.config.etcd.endpoints.size(),
                        format_tolerance_table(plan.tolerances) + format_zone_loss_table(plan.zone_losses));
   }
-  Json json = {{"code", plan.config.code},
+  Json json = {{"code", plan.config.get_pool(find_pool(plan.config, "").value()).code},
                {"servers", plan.config.servers.size()},
                {"gateways", plan.config.gateways.size()},
                {"hosts", list_hosts(plan.config)}};
+  for (PoolId id = 0; id < plan.config.count_pools(); ++id) {
+    const PoolConfig pool = plan.config.get_pool(id);
+    json["pools"].push_back({{"name", pool.pool_name},
+                             {"code", pool.code},
+                             {"read_budget", pool.read_budget},
+                             {"servers", count_pool_servers(plan.config, id)},
+                             {"groups", plan.config.list_groups(id)}});
+  }
   for (GroupId group = 0; group < plan.tolerances.size(); ++group) {
     json["groups"].push_back(convert_tolerance_to_json(plan.tolerances[group]));
     json["groups"].back()["zones"] = convert_zone_losses_to_json(plan.zone_losses[group]);

@@ -9,8 +9,6 @@
 namespace batchstore {
 namespace {
 
-constexpr int kMaxLocalServerCount = 8192;
-
 struct UpOptions {
   std::string directory;
   LocalClusterOptions cluster;
@@ -19,8 +17,10 @@ struct UpOptions {
 
 void add_up_options(CLI::App& command, UpOptions& options) {
   add_directory_option(command, options.directory);
-  command.add_option("--servers", options.cluster.server_count, "Number of storage servers of a new cluster")
-      ->check(CLI::Range(1, kMaxLocalServerCount));
+  command
+      .add_option("--servers", options.cluster.server_count,
+                  "Number of storage servers of a new cluster's pool \"default\"")
+      ->check(CLI::Range(1U, kMaxLocalServerCount));
   add_cluster_options(command, options.cluster.cluster);
   // Off because each node then takes one more thread and a second port, which nothing on a development
   // machine scrapes. `cluster plan` always turns it on. See journal/operations.md.

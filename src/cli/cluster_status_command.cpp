@@ -39,8 +39,8 @@ void add_status_options(CLI::App& command, StatusOptions& options) {
 std::string format_status(const StatusOptions& options, const ClusterSession& session,
                           const ClusterStatus& status) {
   if (options.prints_json)
-    return format_json(convert_status_to_json(session.get_config(), session.get_parameters(), status));
-  return format_status_text(session.get_config(), session.get_parameters(), status, options.lists_all_nodes);
+    return format_json(convert_status_to_json(session.get_config(), session.get_layouts(), status));
+  return format_status_text(session.get_config(), session.get_layouts(), status, options.lists_all_nodes);
 }
 
 absl::Status watch_status(const StatusOptions& options, ClusterSession& session) {

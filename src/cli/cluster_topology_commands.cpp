@@ -22,6 +22,9 @@ struct ChangeArguments {
   Host replacement;
   bool is_confirmed_stopped = false;
   uint32_t read_budget = 0;
+  std::string pool;
+  std::optional<std::string> code;
+  std::optional<uint32_t> new_pool_read_budget;
 };
 
 void add_change_options(CLI::App& command, ChangeArguments& arguments) {
@@ -34,12 +37,20 @@ void add_change_options(CLI::App& command, ChangeArguments& arguments) {
 
 void add_expand_options(CLI::App& command, ChangeArguments& arguments) {
   add_change_options(command, arguments);
-  CLI::App& size = *command.add_option_group("size")->require_option(1, 2);
+  CLI::App& size = *command.add_option_group("size")->require_option(1, 3);
   CLI::Option* hosts =
       size.add_option("--hosts", arguments.host_file, "The longer host list, with the existing machines too");
-  size.add_option("--servers", arguments.server_count, "The new total of a local cluster's servers")
+  size.add_option("--servers", arguments.server_count,
+                  "The new total of the pool's servers, in a local cluster")
       ->check(CLI::Range(1U, kMaxServerCount))
       ->excludes(hosts);
+  size.add_option("--pool", arguments.pool,
+                  "NAME of the pool that takes the added servers, or NAME=SERVERS:SPEC[:READ_BUDGET]");
+  command.add_option("--code", arguments.code, "The code of a new pool");
+  command
+      .add_option("--read-budget", arguments.new_pool_read_budget,
+                  "Of a new pool (default: that of the default pool)")
+      ->check(CLI::Range(0U, kMaxReadBudget));
   add_gateway_count_option(size, arguments.gateways);
   add_gateway_hosts_option(size, arguments.gateways);
   command.add_option("--servers-per-host", arguments.servers_per_host, "For lines without a count")
@@ -76,6 +87,7 @@ void add_replace_options(CLI::App& command, ChangeArguments& arguments) {
 
 void add_budget_options(CLI::App& command, ChangeArguments& arguments) {
   add_change_options(command, arguments);
+  command.add_option("--pool", arguments.pool, "The pool (default: \"default\", or the first pool)");
   command.add_option("BUDGET", arguments.read_budget, "Symbols per second and server; 0 means no limit")
       ->required()
       ->check(CLI::Range(0U, kMaxReadBudget));
@@ -92,9 +104,25 @@ absl::Status run_change(const ChangeArguments& arguments, EditFunction edit_conf
   return absl::OkStatus();
 }
 
+absl::Status parse_expanded_pool(const ChangeArguments& arguments, ExpansionOptions& expansion) {
+  if (arguments.pool.find('=') == std::string::npos) {
+    if (!arguments.pool.empty() && arguments.server_count == 0 && arguments.host_file.empty())
+      return make_invalid_argument("--pool {} needs --servers or --hosts", arguments.pool);
+    expansion.pool = {arguments.pool, arguments.server_count, arguments.code, arguments.new_pool_read_budget};
+    expansion.may_create_pool = arguments.code.has_value();
+    return absl::OkStatus();
+  }
+  if (arguments.server_count != 0 || arguments.code)
+    return make_invalid_argument("--pool {} excludes --servers and --code", arguments.pool);
+  BATCHSTORE_ASSIGN_OR_RETURN(expansion.pool, parse_pool_request(arguments.pool));
+  if (!expansion.pool.read_budget) expansion.pool.read_budget = arguments.new_pool_read_budget;
+  expansion.may_create_pool = true;
+  return absl::OkStatus();
+}
+
 absl::Status run_expand(const ChangeArguments& arguments) {
   ExpansionOptions expansion{.gateways = arguments.gateways};
-  if (arguments.server_count != 0) expansion.hosts = {{kLoopbackHost, arguments.server_count}};
+  BATCHSTORE_RETURN_IF_ERROR(parse_expanded_pool(arguments, expansion));
   if (!arguments.host_file.empty()) {
     BATCHSTORE_ASSIGN_OR_RETURN(expansion.hosts,
                                 read_host_list(arguments.host_file, arguments.servers_per_host));
@@ -103,16 +131,16 @@ absl::Status run_expand(const ChangeArguments& arguments) {
   return run_change(
       arguments, [&](ClusterSession& session, const ClusterStatus& status) -> absl::StatusOr<TopologyEdit> {
         const ClusterConfig& config = session.get_config();
-        if (arguments.server_count != 0 && !is_local_cluster(config))
+        if (expansion.pool.server_count != 0 && expansion.hosts.empty() && !is_local_cluster(config))
           return make_invalid_argument("--servers applies to a cluster made by `cluster up`; use --hosts");
-        BATCHSTORE_ASSIGN_OR_RETURN(
-            TopologyEdit edit, expand_cluster(config, session.get_parameters(), status, expansion, ports));
-        DeploymentPlan plan{edit.config, session.get_parameters()};
+        BATCHSTORE_ASSIGN_OR_RETURN(TopologyEdit edit, expand_cluster(config, status, expansion, ports));
+        DeploymentPlan plan{edit.config};
+        BATCHSTORE_ASSIGN_OR_RETURN(plan.layouts, make_pool_layouts(plan.config));
         if (!is_local_cluster(config)) {
           BATCHSTORE_RETURN_IF_ERROR(
               assess_plan(plan, arguments.allows_data_loss, count_known_groups(config, status)));
         }
-        fmt::print("{}{}", describe_layout(plan.config, plan.parameters),
+        fmt::print("{}{}", describe_pools(plan.config, plan.layouts),
                    plan.tolerances.empty()
                        ? ""
                        : format_tolerance_table(plan.tolerances) + format_zone_loss_table(plan.zone_losses));
@@ -139,12 +167,15 @@ absl::Status run_remove_host(const ChangeArguments& arguments) {
 }
 
 absl::Status run_set_read_budget(const ChangeArguments& arguments) {
-  return run_change(arguments, [&](ClusterSession& session, const ClusterStatus& /*status*/) {
-    TopologyEdit edit{session.get_config()};
-    if (edit.config.read_budget != arguments.read_budget) ++edit.config.address_revision;
-    edit.config.read_budget = arguments.read_budget;
-    return edit;
-  });
+  return run_change(
+      arguments,
+      [&](ClusterSession& session, const ClusterStatus& /*status*/) -> absl::StatusOr<TopologyEdit> {
+        TopologyEdit edit{session.get_config()};
+        BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool, find_pool(edit.config, arguments.pool));
+        if (edit.config.get_read_budget(pool) != arguments.read_budget) ++edit.config.address_revision;
+        edit.config.set_read_budget(pool, arguments.read_budget);
+        return edit;
+      });
 }
 
 }  // namespace

@@ -162,6 +162,7 @@ void add_table_command(CLI::App& app) {
   }
   for (CLI::App* command : {list, describe})
     command->add_flag("--json", arguments->prints_json, "Print JSON");
+  add_pool_option(*create, arguments->pool);
   for (CLI::App* command : {create, resize}) {
     command->add_option("--rows", arguments->options.row_count, "Number of rows")
         ->required()

@@ -16,8 +16,6 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxHostLength = 253;
-constexpr std::string_view kNameRule =
-    "1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit";
 
 bool is_identifier(std::string_view text, size_t max_length) {
   const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '_' || c == '-'; };

@@ -1,5 +1,7 @@
 #include "cluster/local/local_cluster.h"
 
+#include <set>
+
 #include "cluster/local/local_config.h"
 #include "cluster/local/port_owner.h"
 #include "cluster/polling.h"
@@ -56,16 +58,22 @@ class ClusterLauncher {
 
   // Returns whether the node's group might serve with the nodes of that role that are running.
   bool can_serve_without(const Node& node) const {
-    const LayoutParameters& parameters = session_.get_parameters();
+    const LayoutParameters& parameters = session_.get_parameters(node.config->group);
     const size_t running_count = count_running_nodes(node.role, node.config->group);
     if (node.role == NodeRole::kServer) return running_count > parameters.position_count / 2;
     return node.role == NodeRole::kGateway || (node.role == NodeRole::kCoordinator && running_count > 0);
   }
 
-  // On a restart, a node that its group can do without is only a warning.
+  // On a restart, a node that its group can do without is only a warning. The other pools start
+  // although one cannot.
   absl::Status handle_failure(const Node& node, const absl::Status& cause) {
     std::erase_if(running_nodes_, [&](const Node& other) { return other.config == node.config; });
-    if (is_new_ || is_wait_cancelled() || !can_serve_without(node)) return cause;
+    if (is_new_ || is_wait_cancelled()) return cause;
+    if (!can_serve_without(node)) {
+      const ClusterConfig& config = session_.get_config();
+      failed_pools_.insert(config.get_pool_id(node.config->group));
+      if (!has_group(node.role) || failed_pools_.size() == config.count_pools()) return cause;
+    }
     warnings_.emplace_back(cause.message());
     first_start_failure_.Update(cause);
     return absl::OkStatus();
@@ -107,7 +115,14 @@ class ClusterLauncher {
       status = session_.query_status();
       BATCHSTORE_RETURN_IF_ERROR(handle_exited_nodes());
       BATCHSTORE_RETURN_IF_ERROR(check_metadata_usable(status));
-      return check_cluster_ready(status, running_nodes_);
+      if (failed_pools_.empty()) return check_cluster_ready(status, running_nodes_);
+      const ClusterConfig& config = session_.get_config();
+      for (GroupId group = 0; group < config.group_count; ++group) {
+        if (!failed_pools_.contains(config.get_pool_id(group)))
+          BATCHSTORE_RETURN_IF_ERROR(check_group_serving(status, group));
+      }
+      return make_failed_precondition("pool '{}' cannot start",
+                                      config.get_pool(*failed_pools_.begin()).pool_name);
     });
     if (result.ok() || is_new_ || is_wait_cancelled()) return result;
     if (!check_cluster_ready(status, {}).ok()) {
@@ -124,18 +139,27 @@ class ClusterLauncher {
   bool is_new_;
   std::vector<std::string>& warnings_;
   std::vector<Node> running_nodes_;
+  std::set<PoolId> failed_pools_;
   absl::Status first_start_failure_;
   std::chrono::steady_clock::time_point last_usable_time_;
 };
 
+bool has_readable_pool(ClusterSession& session) {
+  const ClusterStatus status = session.query_status();
+  const auto accepts_reads = [&](GroupId group) { return status.groups[group].leader_status.accepts_reads; };
+  for (PoolId pool = 0; pool < session.get_config().count_pools(); ++pool) {
+    if (std::ranges::all_of(session.get_config().list_groups(pool), accepts_reads)) return true;
+  }
+  return false;
+}
+
 absl::Status launch_cluster(Duration timeout, bool is_new, LocalClusterReport& report) {
   BATCHSTORE_ASSIGN_OR_RETURN(const auto session,
                               ClusterSession::open(report.cluster_file, Role::kAdministrator));
-  report.description = describe_layout(session->get_config(), session->get_parameters());
+  report.description = describe_pools(session->get_config(), session->get_layouts());
   absl::Status status = ClusterLauncher(*session, timeout, is_new, report.warnings).launch_cluster();
   if (status.ok()) return status;
-  const auto accepts_reads = [](const GroupStatus& group) { return group.leader_status.accepts_reads; };
-  if (!is_new && !is_wait_cancelled() && std::ranges::all_of(session->query_status().groups, accepts_reads)) {
+  if (!is_new && !is_wait_cancelled() && has_readable_pool(*session)) {
     return add_error_context("the cluster keeps running and serves reads, but is not ready", status);
   }
   session->get_supervisor().stop_spawned_nodes().IgnoreError();

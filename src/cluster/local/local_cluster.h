@@ -5,9 +5,11 @@
 
 namespace batchstore {
 
+inline constexpr uint32_t kMaxLocalServerCount = 8192;
+
 struct LocalClusterOptions {
   std::filesystem::path directory;
-  std::optional<uint32_t> server_count;  // Required for a new cluster.
+  std::optional<uint32_t> server_count;  // Of the pool "default".
   ClusterOptions cluster;
   bool has_metrics = false;
   Duration timeout = std::chrono::seconds(120);  // For each phase of the start.
@@ -15,7 +17,7 @@ struct LocalClusterOptions {
 
 struct LocalClusterReport {
   std::filesystem::path cluster_file;
-  std::string description;  // See describe_layout.
+  std::string description;  // See describe_pools.
   std::vector<std::string> warnings;
 };
 

@@ -34,16 +34,34 @@ absl::Status check_overrides(const std::vector<std::string>& overrides, const Cl
   return absl::OkStatus();
 }
 
+absl::Status check_stored_pool(const PoolRequest& request, const ClusterConfig& config) {
+  const absl::StatusOr<PoolId> pool = find_pool(config, request.name);
+  if (!pool.ok())
+    return make_failed_precondition("{}; add one with `cluster expand --pool`",
+                                    std::string(pool.status().message()));
+  BATCHSTORE_RETURN_IF_ERROR(check_pool_request(request, config.get_pool(*pool)));
+  const uint32_t server_count = count_pool_servers(config, *pool);
+  if (server_count == request.server_count) return absl::OkStatus();
+  return make_failed_precondition("pool '{}' has {} servers, not {}", request.name, server_count,
+                                  request.server_count);
+}
+
 absl::Status check_options(const LocalClusterOptions& options, const ClusterConfig& config) {
+  BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool_id, find_pool(config, ""));
+  const PoolConfig pool = config.get_pool(pool_id);
   std::optional<std::string> code = options.cluster.code;
   if (code) {
-    const auto layout = make_layout(*code, config.layout_server_count);
+    const auto layout = make_layout(*code, pool.layout_server_count);
     if (layout.ok()) code = (*layout)->get_parameters().spec;
   }
-  absl::Status status =
-      check_option("--servers", options.server_count, static_cast<uint32_t>(config.servers.size()));
-  status.Update(check_option("--code", code, config.code));
-  status.Update(check_option("--read-budget", options.cluster.read_budget, config.read_budget));
+  absl::Status status = check_option("--servers", options.server_count, count_pool_servers(config, pool_id));
+  status.Update(check_option("--code", code, pool.code));
+  const bool has_own_budget = std::ranges::any_of(options.cluster.pools, [&](const PoolRequest& request) {
+    return request.name == pool.pool_name && request.read_budget;
+  });
+  if (!has_own_budget)
+    status.Update(check_option("--read-budget", options.cluster.read_budget, pool.read_budget));
+  for (const PoolRequest& request : options.cluster.pools) status.Update(check_stored_pool(request, config));
   status.Update(check_option("--coordinators", options.cluster.coordinators_per_group,
                              static_cast<uint32_t>(config.coordinators.size() / config.group_count)));
   status.Update(check_option("--gateways", options.cluster.gateways.count,
@@ -86,9 +104,15 @@ absl::Status move_taken_ports(const std::filesystem::path& cluster_file, Cluster
 }  // namespace
 
 absl::Status create_local_config(const LocalClusterOptions& options, PortReservation& ports) {
-  if (!options.server_count) {
-    return make_invalid_argument("{} holds no cluster; --servers is required to create one",
-                                 options.directory.string());
+  const uint64_t server_count =
+      options.server_count.value_or(0) + count_requested_servers(options.cluster.pools);
+  if (server_count > kMaxLocalServerCount)
+    return make_invalid_argument("the pools have {} servers; one machine runs at most {}", server_count,
+                                 kMaxLocalServerCount);
+  if (server_count == 0) {
+    return make_invalid_argument(
+        "{} holds no cluster; --servers is required to create one, unless --pool is given",
+        options.directory.string());
   }
   for (const char* name : {kNodesDirectoryName, kSecretsDirectoryName}) {
     std::error_code error;
@@ -100,9 +124,10 @@ absl::Status create_local_config(const LocalClusterOptions& options, PortReserva
   const TopologyOptions topology{.etcd_member_count = 1,
                                  .has_metrics = options.has_metrics,
                                  .data_root = options.directory / kNodesDirectoryName};
-  BATCHSTORE_ASSIGN_OR_RETURN(ClusterConfig config,
-                              make_cluster_config(options.directory, {{kLoopbackHost, *options.server_count}},
-                                                  options.cluster, topology));
+  BATCHSTORE_ASSIGN_OR_RETURN(
+      ClusterConfig config,
+      make_cluster_config(options.directory, {{kLoopbackHost, static_cast<uint32_t>(server_count)}},
+                          options.cluster, topology));
   BATCHSTORE_RETURN_IF_ERROR(assign_free_ports(list_listen_addresses(config), ports, config.etcd));
   BATCHSTORE_RETURN_IF_ERROR(write_cluster_directory(options.directory, config));
   return write_port_owner(options.directory);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/maintenance/blocking_store.h"
+#include "cluster/plan/cluster_creation.h"
 #include "common/errors.h"
 
 namespace batchstore {
@@ -55,6 +56,8 @@ absl::Status undo_expansion(size_t server_count, GroupId group_count, const std:
   });
   config.servers.resize(server_count);
   config.group_count = group_count;
+  config.group_pools.resize(std::min<size_t>(config.group_pools.size(), group_count));
+  while (config.list_groups(config.count_pools() - 1).empty()) config.other_pools.pop_back();
   std::erase_if(config.coordinators, [&](const NodeConfig& node) { return node.group >= group_count; });
   return absl::OkStatus();
 }
@@ -68,12 +71,43 @@ void append_missing_nodes(const ClusterConfig& previous, NodeRole role, const Cl
   }
 }
 
+// Returns all servers after the expansion.
+std::vector<Host> list_target_hosts(const ClusterConfig& config, const ExpansionOptions& options) {
+  if (!options.hosts.empty()) return options.hosts;
+  std::vector<Host> hosts = describe_hosts(config);
+  if (options.pool.server_count == 0) return hosts;
+  const absl::StatusOr<PoolId> pool = find_pool(config, options.pool.name);
+  hosts.front().server_count +=
+      options.pool.server_count - (pool.ok() ? count_pool_servers(config, *pool) : 0);
+  return hosts;
+}
+
+absl::StatusOr<PoolId> find_or_append_pool(const ExpansionOptions& options, uint32_t added_count,
+                                           ClusterConfig& config) {
+  PoolRequest request = options.pool;
+  const absl::StatusOr<PoolId> pool = find_pool(config, request.name);
+  if (!pool.ok() && !options.may_create_pool)
+    return make_invalid_argument("{}; to add a pool, also give --code", std::string(pool.status().message()));
+  const uint32_t server_count = added_count + (pool.ok() ? count_pool_servers(config, *pool) : 0);
+  if (request.server_count != 0 && request.server_count != server_count) {
+    return make_invalid_argument("the host list gives pool '{}' {} servers, not {}", request.name,
+                                 server_count, request.server_count);
+  }
+  if (pool.ok()) {
+    BATCHSTORE_RETURN_IF_ERROR(check_pool_request(request, config.get_pool(*pool)));
+    return pool;
+  }
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto first_layout, make_cluster_layout(config));
+  config.initial_group_count = get_active_group_count(config, first_layout->get_parameters(), 0);
+  request.server_count = server_count;
+  return append_pool(request, config.get_read_budget(find_pool(config, "").value()), config);
+}
+
 }  // namespace
 
-absl::StatusOr<TopologyEdit> expand_cluster(const ClusterConfig& config, const LayoutParameters& parameters,
-                                            const ClusterStatus& status, const ExpansionOptions& options,
-                                            PortReservation& ports) {
-  const std::vector<Host> hosts = options.hosts.empty() ? describe_hosts(config) : options.hosts;
+absl::StatusOr<TopologyEdit> expand_cluster(const ClusterConfig& config, const ClusterStatus& status,
+                                            const ExpansionOptions& options, PortReservation& ports) {
+  std::vector<Host> hosts = list_target_hosts(config, options);
   const bool is_local = is_local_cluster(config);
   if (is_local && (hosts.size() > 1 || !options.gateways.hosts.empty()))
     return make_invalid_argument("the cluster's nodes listen on {}, so other hosts cannot join it",
@@ -85,23 +119,29 @@ absl::StatusOr<TopologyEdit> expand_cluster(const ClusterConfig& config, const L
         undo_expansion(known_count, count_known_groups(config, status), hosts, edit.config));
     for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator})
       append_missing_nodes(config, role, edit.config, edit.stopped_nodes);
+    hosts = list_target_hosts(edit.config, options);
   }
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Host> added_hosts,
                               subtract_existing_servers(edit.config, hosts));
   TopologyOptions topology = infer_topology_options(config);
-  topology.position_count = parameters.position_count;
   topology.gateways = options.gateways;
   const uint32_t added_count = count_servers(added_hosts);
+  BATCHSTORE_ASSIGN_OR_RETURN(const PoolId pool, find_or_append_pool(options, added_count, edit.config));
   if (!topology.gateways.count && config.gateways.size() == choose_gateway_count(config.servers.size()))
     topology.gateways.count = choose_gateway_count(edit.config.servers.size() + added_count);
   if (is_local) {
-    const size_t node_count = added_count +
-                              added_count / topology.position_count * topology.coordinators_per_group +
-                              topology.gateways.count.value_or(0);
-    BATCHSTORE_ASSIGN_OR_RETURN(topology.first_port, ports.reserve_port_range(2 * node_count + 1));
-    topology.has_reserved_ports = true;
+    const PoolConfig pool_config = edit.config.get_pool(pool);
+    BATCHSTORE_ASSIGN_OR_RETURN(const auto layout,
+                                make_layout(pool_config.code, pool_config.layout_server_count));
+    const size_t node_count =
+        added_count +
+        added_count / layout->get_parameters().position_count * topology.coordinators_per_group +
+        topology.gateways.count.value_or(0);
+    topology.port_count = static_cast<int>(2 * node_count + 1);
+    BATCHSTORE_ASSIGN_OR_RETURN(topology.first_port, ports.reserve_port_range(topology.port_count));
   }
-  BATCHSTORE_RETURN_IF_ERROR(place_nodes(added_hosts, topology, edit.config));
+  BATCHSTORE_RETURN_IF_ERROR(place_groups(added_hosts, pool, topology, edit.config));
+  BATCHSTORE_RETURN_IF_ERROR(place_shared_nodes(added_hosts, topology, edit.config));
   append_missing_nodes(config, NodeRole::kGateway, edit.config, edit.stopped_nodes);
   return edit;
 }

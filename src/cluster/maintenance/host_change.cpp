@@ -63,9 +63,10 @@ absl::Status check_spare_count(const ClusterStatus& status, const std::string& h
 
 // Within a zone, the leader gives each position to a spare on the host that has the fewest. Which one a spare
 // gets is not known yet, so their count bounds the residual distance.
-absl::Status check_spare_hosts(const ClusterStatus& status, const std::string& host,
-                               int64_t max_position_count) {
+absl::Status check_spare_hosts(const ClusterStatus& status, const std::string& host, const Limits& limits) {
   for (GroupId group = 0; group < status.groups.size(); ++group) {
+    const int64_t max_position_count =
+        compute_recoverable_loss_count(status.groups[group].layout->get_parameters(), limits);
     std::map<std::string, uint32_t> position_counts;
     for (const ServerId server : status.groups[group].members)
       ++position_counts[normalize_host(get_host(*status.nodes[server].node.config))];
@@ -141,7 +142,7 @@ absl::Status check_earlier_leader_deposable(ClusterSession& session, const Clust
     GroupView& view = views[group];
     if (view.members.empty()) {
       for (const ServerId server :
-           list_initial_members(config, group, session.get_parameters().position_count))
+           list_initial_members(config, group, session.get_parameters(group).position_count))
         view.members.push_back({.server = server});
     }
     PositionSet silent;
@@ -237,9 +238,7 @@ absl::StatusOr<TopologyEdit> remove_host(ClusterSession& session, const ClusterS
     return TopologyEdit{config};
   BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<Node> nodes, find_host_nodes(config, host));
   BATCHSTORE_RETURN_IF_ERROR(check_spare_count(status, host));
-  if (!allows_data_loss)
-    BATCHSTORE_RETURN_IF_ERROR(check_spare_hosts(
-        status, host, compute_recoverable_loss_count(session.get_parameters(), config.limits)));
+  if (!allows_data_loss) BATCHSTORE_RETURN_IF_ERROR(check_spare_hosts(status, host, config.limits));
   BATCHSTORE_RETURN_IF_ERROR(check_etcd_majority(config, status, nodes));
   TopologyEdit edit{config, nodes};
   ++edit.config.address_revision;

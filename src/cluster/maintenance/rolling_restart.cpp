@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <set>
 
 #include "cluster/maintenance/etcd_readiness.h"
 #include "cluster/maintenance/maintenance.h"
@@ -52,8 +53,9 @@ absl::Status check_service_kept(const ClusterStatus& initial_status, const Clust
 }
 
 // Servers that are down or drained do not return by themselves, so waiting for them is futile.
-absl::Status check_restart_possible(const ClusterStatus& status, uint32_t limit) {
-  for (GroupId group = 0; group < status.groups.size(); ++group) {
+absl::Status check_restart_possible(const ClusterStatus& status, const std::set<GroupId>& groups) {
+  for (const GroupId group : groups) {
+    const uint32_t limit = get_restart_limit(status.groups[group].layout->get_parameters());
     const auto absent_count = std::ranges::count_if(status.groups[group].members, [&](ServerId server) {
       return status.nodes[server].state == NodeState::kDown || status.nodes[server].is_drained;
     });
@@ -107,7 +109,8 @@ absl::StatusOr<std::vector<Node>> take_next_batch(ClusterSession& session, const
   size_t batch_size = 0;
   BATCHSTORE_RETURN_IF_ERROR(session.wait_for_status(options.timeout, [&](const ClusterStatus& status) {
     BATCHSTORE_RETURN_IF_ERROR(check_service_kept(initial_status, status, first.role));
-    const absl::StatusOr<uint32_t> count = count_allowed_restarts(status, session.get_parameters(), first);
+    const absl::StatusOr<uint32_t> count =
+        count_allowed_restarts(status, session.get_parameters(first.config->group), first);
     batch_size = std::min(count.value_or(0), options.max_parallel_servers);
     return count.status();
   }));
@@ -134,10 +137,20 @@ absl::Status restart_nodes_concurrently(ClusterSession& session, RemoteHosts& ho
 }
 
 absl::Status restart_nodes(ClusterSession& session, RemoteHosts& hosts, const RestartOptions& options) {
-  const uint32_t limit = get_restart_limit(session.get_parameters());
-  if (options.max_parallel_servers > limit) {
+  std::set<GroupId> groups;  // Of the pools whose servers restart.
+  const ClusterConfig& config = session.get_config();
+  for (const Node& node : options.nodes) {
+    if (node.role != NodeRole::kServer || groups.contains(node.config->group)) continue;
+    const std::vector<GroupId> pool_groups = config.list_groups(config.get_pool_id(node.config->group));
+    groups.insert(pool_groups.begin(), pool_groups.end());
+  }
+  // A pool with a lower limit than the highest restarts fewer servers at a time.
+  const auto get_limit = [](const auto& layout) { return get_restart_limit(layout->get_parameters()); };
+  const auto& layout = *std::ranges::max_element(session.get_layouts(), {}, get_limit);
+  if (options.max_parallel_servers > get_limit(layout)) {
     return make_invalid_argument("code {} allows at most {} servers of a group to restart at a time, not {}",
-                                 session.get_config().code, limit, options.max_parallel_servers);
+                                 layout->get_parameters().spec, get_limit(layout),
+                                 options.max_parallel_servers);
   }
   const ClusterStatus initial_status = session.query_status();
   for (const NodeStatus& node : initial_status.nodes) {
@@ -145,9 +158,7 @@ absl::Status restart_nodes(ClusterSession& session, RemoteHosts& hosts, const Re
     return make_failed_precondition("{}: {}. No node was restarted; use `cluster deploy`",
                                     node.node.get_name(), std::string(node.reply.status().message()));
   }
-  if (std::ranges::count(options.nodes, NodeRole::kServer, &Node::role) != 0) {
-    BATCHSTORE_RETURN_IF_ERROR(check_restart_possible(initial_status, limit));
-  }
+  BATCHSTORE_RETURN_IF_ERROR(check_restart_possible(initial_status, groups));
   std::deque<Node> queue = order_restarts(initial_status, options.nodes);
   if (queue.empty()) return make_failed_precondition("none of the nodes is running");
   // The etcd members restart first, which clears no alarm.

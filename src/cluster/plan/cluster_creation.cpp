@@ -32,6 +32,44 @@ absl::Status write_cluster_files(const std::filesystem::path& directory, const C
   return save_cluster_config(config, directory / kClusterFileName);
 }
 
+absl::StatusOr<std::vector<PoolRequest>> list_pool_requests(const ClusterOptions& options,
+                                                            uint32_t server_count) {
+  const uint64_t requested_count = count_requested_servers(options.pools);
+  if (requested_count > server_count)
+    return make_invalid_argument("the pools need {} servers, but the hosts have {}", requested_count,
+                                 server_count);
+  if (requested_count == server_count) {
+    if (!options.code) return options.pools;
+    return make_invalid_argument("--code is the code of the pool 'default', which has no servers");
+  }
+  if (std::ranges::count(options.pools, std::string(kDefaultPoolName), &PoolRequest::name) != 0) {
+    return make_invalid_argument(
+        "--pool names the pool 'default', but the {} servers that are in no --pool form it too",
+        server_count - requested_count);
+  }
+  std::vector<PoolRequest> requests{
+      {.server_count = static_cast<uint32_t>(server_count - requested_count), .code = options.code}};
+  requests.insert(requests.end(), options.pools.begin(), options.pools.end());
+  return requests;
+}
+
+std::string describe_pool(const ClusterConfig& config, PoolId pool, const LayoutParameters& parameters) {
+  const uint32_t server_count = count_pool_servers(config, pool);
+  const size_t group_count = config.list_groups(pool).size();
+  const auto coordinator_count = std::ranges::count_if(
+      config.coordinators, [&](const NodeConfig& node) { return config.get_pool_id(node.group) == pool; });
+  const uint32_t read_budget = config.get_read_budget(pool);
+  const bool is_named = config.count_pools() > 1 || config.pool_name != kDefaultPoolName;
+  return fmt::format(
+      "{}code {}: n = {}, k = {}, t = {}, f = {}, t' = {}, storage {:.2f}x\n"
+      "servers {}, groups {}, spares {}, coordinators {}, gateways {}, read budget {}\n",
+      is_named ? fmt::format("pool {}, ", config.get_pool(pool).pool_name) : "", parameters.spec,
+      parameters.position_count, parameters.slot_count, parameters.batch_size, parameters.fault_limit,
+      parameters.degraded_batch_size, parameters.storage_overhead, server_count, group_count,
+      server_count - group_count * parameters.position_count, coordinator_count, config.gateways.size(),
+      read_budget == 0 ? "unlimited" : fmt::format("{} symbols/s per server", read_budget));
+}
+
 }  // namespace
 
 absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& directory,
@@ -39,24 +77,28 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
                                                   const ClusterOptions& options, TopologyOptions topology) {
   const uint32_t server_count = count_servers(hosts);
   if (server_count == 0) return make_invalid_argument("a cluster needs at least one server");
-  BATCHSTORE_ASSIGN_OR_RETURN(const std::string spec,
-                              options.code ? *options.code : choose_default_spec(server_count));
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_layout(spec, server_count));
+  BATCHSTORE_ASSIGN_OR_RETURN(const std::vector<PoolRequest> requests,
+                              list_pool_requests(options, server_count));
 
   std::random_device random;
   ClusterConfig config;
   config.cluster_id = fmt::format("{:08x}{:08x}", random(), random());
-  config.code = layout->get_parameters().spec;
-  config.read_budget = options.read_budget.value_or(kDefaultReadBudget);
   config.audit_log = options.audit_log;
   for (const std::string& assignment : options.overrides) {
     BATCHSTORE_RETURN_IF_ERROR(apply_config_override(assignment, config));
   }
-  topology.position_count = layout->get_parameters().position_count;
   topology.coordinators_per_group = options.coordinators_per_group.value_or(topology.coordinators_per_group);
   topology.gateways = options.gateways;
   if (!topology.gateways.count) topology.gateways.count = choose_gateway_count(server_count);
-  BATCHSTORE_RETURN_IF_ERROR(place_nodes(hosts, topology, config));
+  std::vector<Host> free_hosts = hosts;
+  for (const PoolRequest& request : requests) {
+    BATCHSTORE_ASSIGN_OR_RETURN(
+        const PoolId pool, append_pool(request, options.read_budget.value_or(kDefaultReadBudget), config));
+    BATCHSTORE_RETURN_IF_ERROR(
+        place_groups(take_servers(request.server_count, free_hosts), pool, topology, config));
+  }
+  if (requests.size() > 1) config.initial_group_count = config.group_count;
+  BATCHSTORE_RETURN_IF_ERROR(place_shared_nodes(hosts, topology, config));
   if (options.encrypts || !is_local_cluster(config)) {
     config.encryption = "always";
   }
@@ -75,16 +117,11 @@ absl::Status write_cluster_directory(const std::filesystem::path& directory, con
   return status;
 }
 
-std::string describe_layout(const ClusterConfig& config, const LayoutParameters& parameters) {
-  const size_t server_count = std::ranges::count(config.servers, false, &NodeConfig::is_removed);
-  return fmt::format(
-      "code {}: n = {}, k = {}, t = {}, f = {}, t' = {}, storage {:.2f}x\n"
-      "servers {}, groups {}, spares {}, coordinators {}, gateways {}, read budget {}\n",
-      parameters.spec, parameters.position_count, parameters.slot_count, parameters.batch_size,
-      parameters.fault_limit, parameters.degraded_batch_size, parameters.storage_overhead, server_count,
-      config.group_count, server_count - size_t{config.group_count} * parameters.position_count,
-      config.coordinators.size(), config.gateways.size(),
-      config.read_budget == 0 ? "unlimited" : fmt::format("{} symbols/s per server", config.read_budget));
+std::string describe_pools(const ClusterConfig& config, const PoolLayouts& layouts) {
+  std::string text;
+  for (PoolId pool = 0; pool < layouts.size(); ++pool)
+    text += describe_pool(config, pool, layouts[pool]->get_parameters());
+  return text;
 }
 
 }  // namespace batchstore

@@ -3,8 +3,9 @@
 
 #include <optional>
 
+#include "cluster/plan/pool_request.h"
 #include "cluster/plan/topology.h"
-#include "code/layout.h"
+#include "config/cluster_layout.h"
 
 namespace batchstore {
 
@@ -23,10 +24,11 @@ struct ClusterOptions {
   bool audit_log = false;
   bool encrypts = false;               // Implied by any host other than 127.0.0.1.
   std::vector<std::string> overrides;  // See apply_config_override.
+  std::vector<PoolRequest> pools;      // The servers that they leave form the pool "default", with `code`.
 };
 
 // Builds the configuration of a new cluster in `directory`, which must be absolute. Writes nothing.
-// `topology` needs no position_count, coordinators_per_group or gateways.
+// `topology` needs no coordinators_per_group or gateways.
 absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& directory,
                                                   const std::vector<Host>& hosts,
                                                   const ClusterOptions& options, TopologyOptions topology);
@@ -34,7 +36,7 @@ absl::StatusOr<ClusterConfig> make_cluster_config(const std::filesystem::path& d
 // Writes the secrets, the certificates of etcd.members, and last cluster.toml. Replaces no secret.
 absl::Status write_cluster_directory(const std::filesystem::path& directory, const ClusterConfig& config);
 
-// Returns one line with the code's n, k, t, f, t' and storage cost, and one with the groups and spares.
-std::string describe_layout(const ClusterConfig& config, const LayoutParameters& parameters);
+// Returns two lines for each pool: the code's n, k, t, f, t' and storage cost, and the groups and spares.
+std::string describe_pools(const ClusterConfig& config, const PoolLayouts& layouts);
 
 }  // namespace batchstore

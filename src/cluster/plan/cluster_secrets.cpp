@@ -61,10 +61,10 @@ struct Rotation {
 
 absl::StatusOr<ClusterStatus> query_status_with_secret(const ClusterConfig& config,
                                                        const Credential& credential) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(config));
+  BATCHSTORE_ASSIGN_OR_RETURN(const PoolLayouts layouts, make_pool_layouts(config));
   BATCHSTORE_ASSIGN_OR_RETURN(const auto client,
                               AdminClient::create(config, NetworkIdentity{config.cluster_id, {credential}}));
-  return derive_cluster_status(config, *layout, client->query_status(list_nodes(config)));
+  return derive_cluster_status(config, layouts, client->query_status(list_nodes(config)));
 }
 
 // A copy that has missed a `retire` would reinstate the retired secret.

@@ -30,6 +30,10 @@ absl::StatusOr<FileContents> adopt_etcd_files(const std::filesystem::path& secre
   return contents;
 }
 
+const LayoutParameters& get_parameters(const DeploymentPlan& plan, GroupId group) {
+  return plan.layouts[plan.config.get_pool_id(group)]->get_parameters();
+}
+
 void warn_of_zone_losses(DeploymentPlan& plan) {
   for (GroupId group = 0; group < plan.zone_losses.size(); ++group) {
     const std::vector<ZoneLoss>& losses = plan.zone_losses[group];
@@ -43,11 +47,12 @@ void warn_of_zone_losses(DeploymentPlan& plan) {
   }
 }
 
-void compute_tolerances(const Layout& layout, DeploymentPlan& plan) {
+void compute_tolerances(DeploymentPlan& plan) {
   const ClusterConfig& config = plan.config;
   for (GroupId group = 0; group < config.group_count; ++group) {
+    const Layout& layout = *plan.layouts[config.get_pool_id(group)];
     NodeConfigs members;
-    for (const ServerId id : list_initial_members(config, group, plan.parameters.position_count))
+    for (const ServerId id : list_initial_members(config, group, layout.get_parameters().position_count))
       members.push_back(&config.servers[id]);
     NodeConfigs coordinators;
     for (const NodeConfig& node : config.coordinators) {
@@ -57,12 +62,13 @@ void compute_tolerances(const Layout& layout, DeploymentPlan& plan) {
     plan.zone_losses.push_back(list_zone_losses(layout, config, members, coordinators));
   }
   warn_of_zone_losses(plan);
-  if (std::ranges::any_of(plan.tolerances,
-                          [](const GroupTolerance& group) { return group.hosts.servers == 0; })) {
+  const auto weakest =
+      std::ranges::find(plan.tolerances, 0U, [](const GroupTolerance& group) { return group.hosts.servers; });
+  if (weakest != plan.tolerances.end()) {
     plan.warnings.push_back(
         fmt::format("a host holds more than f = {} servers of a group, so the guarantees do not "
                     "cover its loss; spread the servers over more hosts",
-                    plan.parameters.fault_limit));
+                    get_parameters(plan, weakest - plan.tolerances.begin()).fault_limit));
   }
   if (config.etcd.members.size() == 1) {
     plan.warnings.emplace_back(
@@ -95,16 +101,17 @@ absl::Status check_etcd_security(const DeploymentPlan& plan, const PlanOptions& 
 }  // namespace
 
 absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group) {
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
-  compute_tolerances(*layout, plan);
+  BATCHSTORE_ASSIGN_OR_RETURN(plan.layouts, make_pool_layouts(plan.config));
+  compute_tolerances(plan);
   const auto group = std::ranges::find(plan.tolerances.begin() + first_group, plan.tolerances.end(), 0U,
                                        [](const GroupTolerance& tolerance) { return tolerance.hosts.data; });
   if (group == plan.tolerances.end() || allows_data_loss) return absl::OkStatus();
+  const LayoutParameters& parameters = get_parameters(plan, group - plan.tolerances.begin());
   return make_invalid_argument(
       "the loss of one host could lose data: a host holds more than {} of the {} servers of group {} ({}); "
       "spread the servers over more hosts, or pass --allow-data-loss",
-      compute_recoverable_loss_count(plan.parameters, plan.config.limits), plan.parameters.position_count,
-      group - plan.tolerances.begin(), plan.parameters.spec);
+      compute_recoverable_loss_count(parameters, plan.config.limits), parameters.position_count,
+      group - plan.tolerances.begin(), parameters.spec);
 }
 
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
@@ -130,8 +137,6 @@ absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& ho
     BATCHSTORE_ASSIGN_OR_RETURN(etcd_files,
                                 adopt_etcd_files(directory / kSecretsDirectoryName, plan.config.etcd));
   }
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_cluster_layout(plan.config));
-  plan.parameters = layout->get_parameters();
   BATCHSTORE_RETURN_IF_ERROR(validate_cluster_config(plan.config));
   BATCHSTORE_RETURN_IF_ERROR(check_etcd_security(plan, options));
   BATCHSTORE_RETURN_IF_ERROR(assess_plan(plan, options.allows_data_loss, 0));

@@ -19,7 +19,7 @@ struct PlanOptions {
 
 struct DeploymentPlan {
   ClusterConfig config;
-  LayoutParameters parameters;
+  PoolLayouts layouts;
   std::vector<GroupTolerance> tolerances;          // By group.
   std::vector<std::vector<ZoneLoss>> zone_losses;  // By group.
   std::vector<std::string> warnings;
@@ -29,8 +29,8 @@ struct DeploymentPlan {
 absl::StatusOr<DeploymentPlan> write_deployment_plan(const std::vector<Host>& hosts,
                                                      const PlanOptions& options);
 
-// Fills in the tolerances, zone losses and warnings. Unless `allows_data_loss` is set, fails if the loss of
-// one host could lose rows of a group from `first_group` on.
+// Fills in the layouts, tolerances, zone losses and warnings. Unless `allows_data_loss` is set, fails if the
+// loss of one host could lose rows of a group from `first_group` on.
 absl::Status assess_plan(DeploymentPlan& plan, bool allows_data_loss, GroupId first_group);
 
 }  // namespace batchstore

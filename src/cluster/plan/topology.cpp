@@ -123,7 +123,8 @@ class NodePlacer {
       : hosts_(hosts), options_(options), config_(config) {
     for (const std::string* text : list_listen_addresses(config)) {
       const HostAndPort address = parse_node_address(*text).value();
-      if (options.has_reserved_ports || address.port < options.first_port) continue;
+      if (address.port < options.first_port || address.port - options.first_port >= options.port_count)
+        continue;
       uint32_t& port_count = port_counts_[address.host];
       port_count = std::max<uint32_t>(port_count, address.port - options.first_port + 1);
     }
@@ -249,23 +250,52 @@ uint32_t choose_gateway_count(size_t server_count) {
   return std::min((server_count + kServersPerGateway - 1) / kServersPerGateway, kMaxCount);
 }
 
-absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
-                         ClusterConfig& config) {
-  if (config.servers.empty()) config.layout_server_count = count_servers(hosts);
-  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout, make_layout(config.code, config.layout_server_count));
+std::vector<Host> take_servers(uint32_t server_count, std::vector<Host>& hosts) {
+  std::vector<Host> taken = hosts;
+  if (server_count == count_servers(hosts)) {
+    for (Host& host : hosts) host.server_count = 0;
+    return taken;
+  }
+  for (Host& host : taken) host.server_count = 0;
+  DomainLoad load(hosts);
+  const auto get_cost = [&](const Host& host) {
+    return std::tuple(host.server_count == 0, load.get_load(&host - hosts.data()),
+                      -int64_t{host.server_count});
+  };
+  for (; server_count > 0; --server_count) {
+    const HostIndex index = std::ranges::min_element(hosts, {}, get_cost) - hosts.begin();
+    --hosts[index].server_count;
+    ++taken[index].server_count;
+    load.add_node(index);
+  }
+  return taken;
+}
+
+absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const TopologyOptions& options,
+                          ClusterConfig& config) {
+  const PoolConfig pool_config = config.get_pool(pool);
+  BATCHSTORE_ASSIGN_OR_RETURN(const auto layout,
+                              make_layout(pool_config.code, pool_config.layout_server_count));
+  const uint32_t position_count = layout->get_parameters().position_count;
   ZoneArranger arranger(hosts, *layout);
   NodePlacer placer(hosts, options, config);
-  const uint32_t added_group_count = count_servers(hosts) / options.position_count;
-  const GroupId first_group = added_group_count == 0 ? 0 : config.group_count;
-  config.group_count += added_group_count;
-  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, config.group_count - first_group);
+  const uint32_t added_group_count = count_servers(hosts) / position_count;
+  std::vector<GroupId> group_ids = added_group_count == 0 ? config.list_groups(pool) : std::vector<GroupId>();
+  while (group_ids.size() < added_group_count) {
+    group_ids.push_back(config.group_count++);
+    if (pool == 0) continue;
+    config.group_pools.resize(config.group_count);
+    config.group_pools.back() = pool;
+  }
+  std::vector<std::vector<HostIndex>> groups = deal_servers(hosts, group_ids.size());
   if (added_group_count == 0)
     std::ranges::rotate(groups, groups.end() - config.servers.size() % groups.size());
-  for (GroupId group = first_group; group < config.group_count; ++group) {
-    std::vector<HostIndex>& servers = groups[group - first_group];
+  for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
+    const GroupId group = group_ids[group_index];
+    std::vector<HostIndex>& servers = groups[group_index];
     if (added_group_count != 0) {
-      order_positions(hosts, options.position_count, servers);
-      arranger.arrange_members(std::span(servers).first(options.position_count));
+      order_positions(hosts, position_count, servers);
+      arranger.arrange_members(std::span(servers).first(position_count));
     }
     for (const HostIndex host : servers) {
       const std::string name = fmt::format("server-{}", config.servers.size());
@@ -276,6 +306,12 @@ absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& 
       config.coordinators.push_back(placer.place_control_node(NodeRole::kCoordinator, name, group));
     }
   }
+  return placer.check_port_range();
+}
+
+absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
+                                ClusterConfig& config) {
+  NodePlacer placer(hosts, options, config);
   for (uint32_t index = 0; index < options.etcd_member_count; ++index)
     config.etcd.members.push_back(
         placer.place_control_node(NodeRole::kEtcd, fmt::format("etcd-{}", index), 0));

@@ -20,7 +20,6 @@ struct GatewayOptions {
 uint32_t choose_gateway_count(size_t server_count);
 
 struct TopologyOptions {
-  uint32_t position_count = 0;  // A new cluster must have at least this many servers.
   uint32_t coordinators_per_group = 2;
   GatewayOptions gateways;
   uint32_t etcd_member_count = 0;
@@ -28,16 +27,24 @@ struct TopologyOptions {
   uint16_t first_port = 1;  // Each host's nodes take consecutive ports from here.
   // A node's data directory is data_root/NAME/data.
   std::filesystem::path data_root;
-  bool has_reserved_ports = false;  // Otherwise new ports start after the highest that the host's nodes use.
+  // New ports start after the highest that the host's nodes use among this many from first_port.
+  int port_count = UINT16_MAX;
 };
 
-// Appends the hosts' servers to `config`: as new groups with their coordinators, or if they are too few for a
-// group, as spares of the existing ones. Sets layout_server_count if `config` has no servers yet.
-absl::Status place_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
-                         ClusterConfig& config);
+// Removes `server_count` servers from `hosts`, as evenly over the zones, hosts and racks as they allow.
+// Returns the same list with those servers.
+std::vector<Host> take_servers(uint32_t server_count, std::vector<Host>& hosts);
 
-// Returns the options with which `config` was planned, as far as they apply to added nodes. Sets no
-// position_count.
+// Appends the hosts' servers to `pool`: as new groups with their coordinators, or if they are too few for a
+// group, as spares of the existing ones.
+absl::Status place_groups(const std::vector<Host>& hosts, PoolId pool, const TopologyOptions& options,
+                          ClusterConfig& config);
+
+// Places the nodes that serve all pools, such as etcd's members and the gateways.
+absl::Status place_shared_nodes(const std::vector<Host>& hosts, const TopologyOptions& options,
+                                ClusterConfig& config);
+
+// Returns the options with which `config` was planned, as far as they apply to added nodes.
 TopologyOptions infer_topology_options(const ClusterConfig& config);
 
 // Returns the host list of `config`. It omits the hosts that have only gateways, which may be trainers.

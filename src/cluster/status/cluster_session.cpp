@@ -12,7 +12,7 @@ absl::StatusOr<std::unique_ptr<ClusterSession>> ClusterSession::open_without_cli
   std::unique_ptr<ClusterSession> session(new ClusterSession());
   session->directory_ = get_parent_directory(cluster_file);
   BATCHSTORE_ASSIGN_OR_RETURN(session->config_, load_cluster_config(cluster_file));
-  BATCHSTORE_ASSIGN_OR_RETURN(session->layout_, make_cluster_layout(session->config_));
+  BATCHSTORE_ASSIGN_OR_RETURN(session->layouts_, make_pool_layouts(session->config_));
   session->supervisor_ = std::make_unique<NodeSupervisor>(session->directory_, session->config_);
   return session;
 }
@@ -38,7 +38,7 @@ absl::StatusOr<std::unique_ptr<ClusterSession>> ClusterSession::open_for_nodes(
 }
 
 ClusterStatus ClusterSession::query_status() {
-  ClusterStatus status = derive_cluster_status(config_, *layout_, client_->query_status(list_nodes(config_)));
+  ClusterStatus status = derive_cluster_status(config_, layouts_, client_->query_status(list_nodes(config_)));
   const bool has_etcd_key = access(config_.etcd.key_file.c_str(), R_OK) == 0;
   for (NodeStatus& node : status.nodes) {
     node.pid = supervisor_->find_pid(node.node);

@@ -19,7 +19,10 @@ class ClusterSession {
 
   const std::filesystem::path& get_directory() const { return directory_; }
   const ClusterConfig& get_config() const { return config_; }
-  const LayoutParameters& get_parameters() const { return layout_->get_parameters(); }
+  const PoolLayouts& get_layouts() const { return layouts_; }
+  const LayoutParameters& get_parameters(GroupId group = 0) const {
+    return layouts_[config_.get_pool_id(group)]->get_parameters();
+  }
   AdminClient& get_client() { return *client_; }
   NodeSupervisor& get_supervisor() { return *supervisor_; }
 
@@ -39,7 +42,7 @@ class ClusterSession {
 
   std::filesystem::path directory_;
   ClusterConfig config_;
-  std::shared_ptr<const Layout> layout_;
+  PoolLayouts layouts_;
   std::unique_ptr<AdminClient> client_;
   std::unique_ptr<NodeSupervisor> supervisor_;
 };

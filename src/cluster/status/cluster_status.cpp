@@ -12,13 +12,13 @@ namespace batchstore {
 namespace {
 
 // A deposed leader may not know it yet, so the highest epoch decides.
-void find_leaders(const ClusterConfig& config, const LayoutParameters& parameters, ClusterStatus& status) {
+void find_leaders(const ClusterConfig& config, ClusterStatus& status) {
   const auto is_known_server = [&](const Member& member) { return member.server < config.servers.size(); };
   for (NodeStatus& node : status.nodes) {
     const CoordinatorStatus* reply = node.get_coordinator_status();
-    if (reply == nullptr || !reply->is_leader || reply->view.members.size() != parameters.position_count)
-      continue;
+    if (reply == nullptr || !reply->is_leader) continue;
     GroupStatus& group = status.groups[node.node.config->group];
+    if (reply->view.members.size() != group.layout->get_parameters().position_count) continue;
     if (!std::ranges::all_of(reply->view.members, is_known_server)) {
       node.reply = absl::OutOfRangeError("its view names a server that is not in this cluster.toml");
     } else if (!group.leader || reply->view.epoch > group.leader_status.view.epoch) {
@@ -28,11 +28,11 @@ void find_leaders(const ClusterConfig& config, const LayoutParameters& parameter
   }
 }
 
-void assign_positions(const ClusterConfig& config, const LayoutParameters& parameters,
-                      ClusterStatus& status) {
+void assign_positions(const ClusterConfig& config, ClusterStatus& status) {
   for (GroupId id = 0; id < config.group_count; ++id) {
     GroupStatus& group = status.groups[id];
-    if (!group.leader) group.members = list_initial_members(config, id, parameters.position_count);
+    if (!group.leader)
+      group.members = list_initial_members(config, id, group.layout->get_parameters().position_count);
     for (const Member& member : group.leader_status.view.members) group.members.push_back(member.server);
     for (size_t position = 0; position < group.members.size(); ++position) {
       status.nodes[group.members[position]].position = static_cast<Position>(position);
@@ -70,9 +70,10 @@ NodeState derive_node_state(const NodeStatus& node, const GroupStatus& group) {
                                                                      : NodeState::kCatchingUp;
 }
 
-void summarize_groups(const Layout& layout, const Limits& limits, ClusterStatus& status) {
-  const LayoutParameters& parameters = layout.get_parameters();
-  std::vector<NodeConfigs> members(status.groups.size(), NodeConfigs(parameters.position_count));
+void summarize_groups(const Limits& limits, ClusterStatus& status) {
+  std::vector<NodeConfigs> members;
+  for (const GroupStatus& group : status.groups)
+    members.emplace_back(group.layout->get_parameters().position_count);
   std::vector<NodeConfigs> coordinators(status.groups.size());
   std::vector<uint32_t> planned_counts(status.groups.size());
   for (const NodeStatus& node : status.nodes) {
@@ -89,9 +90,9 @@ void summarize_groups(const Layout& layout, const Limits& limits, ClusterStatus&
   for (GroupId id = 0; id < status.groups.size(); ++id) {
     GroupStatus& group = status.groups[id];
     if (group.leader_status.accepts_reads) {
-      group.current_batch_size = get_current_batch_size(parameters, planned_counts[id]);
+      group.current_batch_size = get_current_batch_size(group.layout->get_parameters(), planned_counts[id]);
     }
-    group.tolerance = compute_group_tolerance(layout, limits, members[id], coordinators[id]);
+    group.tolerance = compute_group_tolerance(*group.layout, limits, members[id], coordinators[id]);
   }
 }
 
@@ -153,15 +154,15 @@ const NodeStatus& ClusterStatus::get_node(const Node& node) const {
   return *std::ranges::find(nodes, node.config, [](const NodeStatus& status) { return status.node.config; });
 }
 
-ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& layout,
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const PoolLayouts& layouts,
                                     std::vector<NodeReply> replies) {
-  const LayoutParameters& parameters = layout.get_parameters();
   ClusterStatus status;
-  status.groups.resize(config.group_count);
+  for (GroupId group = 0; group < config.group_count; ++group)
+    status.groups.push_back({.layout = layouts[config.get_pool_id(group)]});
   for (const Node& node : list_nodes(config))
     status.nodes.push_back({node, std::move(replies[status.nodes.size()])});
-  find_leaders(config, parameters, status);
-  assign_positions(config, parameters, status);
+  find_leaders(config, status);
+  assign_positions(config, status);
   for (NodeStatus& node : status.nodes) {
     const GroupStatus& group = status.groups[node.node.config->group];
     node.state = derive_node_state(node, group);
@@ -169,9 +170,9 @@ ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& l
     node.has_other_file =
         reply != nullptr && group.leader && reply->topology_hash != group.leader_status.topology_hash;
   }
-  summarize_groups(layout, config.limits, status);
+  summarize_groups(config.limits, status);
   for (GroupStatus& group : status.groups)
-    group.unreadable_table = find_unreadable_table(layout, status, group);
+    group.unreadable_table = find_unreadable_table(*group.layout, status, group);
   summarize_metadata(status);
   return status;
 }

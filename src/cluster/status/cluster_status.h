@@ -3,6 +3,7 @@
 
 #include "cluster/plan/fault_tolerance.h"
 #include "cluster/status/admin_client.h"
+#include "config/cluster_layout.h"
 
 namespace batchstore {
 
@@ -41,6 +42,7 @@ struct NodeStatus {
 };
 
 struct GroupStatus {
+  std::shared_ptr<const Layout> layout;
   std::optional<Node> leader;
   CoordinatorStatus leader_status;  // Default values without a leader.
   std::vector<ServerId> members;    // By position. Without a leader, the initial members.
@@ -65,7 +67,7 @@ struct ClusterStatus {
 };
 
 // `replies` follows the order of list_nodes.
-ClusterStatus derive_cluster_status(const ClusterConfig& config, const Layout& layout,
+ClusterStatus derive_cluster_status(const ClusterConfig& config, const PoolLayouts& layouts,
                                     std::vector<NodeReply> replies);
 
 // Fails if a coordinator has more servers than `config`, or a later address revision.

@@ -13,13 +13,13 @@ using Json = nlohmann::ordered_json;
 // Returns one line. Bytes that are not UTF-8 are replaced.
 std::string format_json(const Json& value);
 
-Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters& parameters,
+Json convert_status_to_json(const ClusterConfig& config, const PoolLayouts& layouts,
                             const ClusterStatus& status);
 Json convert_tolerance_to_json(const GroupTolerance& tolerance);
 Json convert_zone_losses_to_json(const std::vector<ZoneLoss>& losses);
 
 // Returns a table of the groups, then the nodes that need attention, or with `lists_all_nodes` every node.
-std::string format_status_text(const ClusterConfig& config, const LayoutParameters& parameters,
+std::string format_status_text(const ClusterConfig& config, const PoolLayouts& layouts,
                                const ClusterStatus& status, bool lists_all_nodes);
 
 // Returns a table with one row per group and kind of failure domain.

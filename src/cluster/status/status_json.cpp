@@ -1,3 +1,4 @@
+#include "cluster/plan/pool_request.h"
 #include "cluster/status/status_format.h"
 
 namespace batchstore {
@@ -74,15 +75,40 @@ Json convert_group(GroupId id, const GroupStatus& group) {
 }
 
 // Returns the budget of a server that enforces another one than the file has, or else the file's.
-uint32_t find_read_budget(const ClusterConfig& config, const ClusterStatus& status) {
+uint32_t find_read_budget(const ClusterConfig& config, PoolId pool, const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     const ServerStatus* server = node.get_server_status();
     // Version 0.5.0 sets neither server_count nor read_budget.
     if (server == nullptr || server->server_count == 0) continue;
-    if (node.state == NodeState::kInSync && server->read_budget != config.read_budget)
+    if (config.get_pool_id(node.node.config->group) != pool) continue;
+    if (node.state == NodeState::kInSync && server->read_budget != config.get_read_budget(pool))
       return server->read_budget;
   }
-  return config.read_budget;
+  return config.get_read_budget(pool);
+}
+
+Json convert_layout(const ClusterConfig& config, PoolId pool, const Layout& layout,
+                    const ClusterStatus& status) {
+  const LayoutParameters& parameters = layout.get_parameters();
+  return {{"code", config.get_pool(pool).code},
+          {"n", parameters.position_count},
+          {"t", parameters.batch_size},
+          {"f", parameters.fault_limit},
+          {"read_budget", find_read_budget(config, pool, status)}};
+}
+
+Json convert_pool(const ClusterConfig& config, PoolId pool, const Layout& layout,
+                  const ClusterStatus& status) {
+  const std::vector<GroupId> groups = config.list_groups(pool);
+  const auto is_serving = [&](GroupId group) {
+    return status.groups[group].is_serving() && !status.groups[group].unreadable_table;
+  };
+  Json json = {{"name", config.get_pool(pool).pool_name}};
+  json.update(convert_layout(config, pool, layout, status));
+  json.update({{"servers", count_pool_servers(config, pool)},
+               {"groups", groups},
+               {"serving", std::ranges::all_of(groups, is_serving)}});
+  return json;
 }
 
 }  // namespace
@@ -118,19 +144,29 @@ Json convert_zone_losses_to_json(const std::vector<ZoneLoss>& losses) {
   return json;
 }
 
-Json convert_status_to_json(const ClusterConfig& config, const LayoutParameters& parameters,
+Json convert_status_to_json(const ClusterConfig& config, const PoolLayouts& layouts,
                             const ClusterStatus& status) {
-  Json json = {{"cluster_id", config.cluster_id}, {"code", config.code},
-               {"n", parameters.position_count},  {"t", parameters.batch_size},
-               {"f", parameters.fault_limit},     {"read_budget", find_read_budget(config, status)}};
+  const PoolId default_pool = find_pool(config, "").value();
+  Json json = {{"cluster_id", config.cluster_id}};
+  json.update(convert_layout(config, default_pool, *layouts[default_pool], status));
   const absl::Status service = check_cluster_serving(status);
   json["serving"] = service.ok();
   if (!service.ok()) json["error"] = std::string(service.message());
   json["etcd"] = {{"failed_endpoints", status.etcd.failed_endpoints}, {"alarms", status.etcd.alarms}};
-  for (GroupId id = 0; id < status.groups.size(); ++id)
+  for (PoolId pool = 0; pool < layouts.size(); ++pool)
+    json["pools"].push_back(convert_pool(config, pool, *layouts[pool], status));
+  const auto get_pool_name = [&](GroupId group) {
+    return config.get_pool(config.get_pool_id(group)).pool_name;
+  };
+  for (GroupId id = 0; id < status.groups.size(); ++id) {
     json["groups"].push_back(convert_group(id, status.groups[id]));
+    json["groups"].back()["pool"] = get_pool_name(id);
+  }
   for (const NodeStatus& node : status.nodes) {
-    if (!node.node.config->is_removed) json["nodes"].push_back(convert_node(node));
+    if (node.node.config->is_removed) continue;
+    json["nodes"].push_back(convert_node(node));
+    json["nodes"].back()["pool"] =
+        has_group(node.node.role) ? Json(get_pool_name(node.node.config->group)) : Json();
   }
   return json;
 }

@@ -38,7 +38,7 @@ const char* describe_service(const GroupStatus& group) {
   return group.leader_status.accepts_reads ? "read-only" : "unavailable";
 }
 
-std::string format_group_table(const ClusterStatus& status) {
+std::string format_group_table(const ClusterConfig& config, const ClusterStatus& status) {
   std::map<std::pair<GroupId, NodeState>, size_t> counts;
   for (const NodeStatus& node : status.nodes) {
     if (node.node.role == NodeRole::kServer && !node.node.config->is_removed)
@@ -54,7 +54,9 @@ std::string format_group_table(const ClusterStatus& status) {
          fmt::format("{}/{}", group.in_sync_count, group.members.size()),
          fmt::to_string(counts[{id, NodeState::kCatchingUp}]), fmt::to_string(counts[{id, NodeState::kDown}]),
          fmt::to_string(counts[{id, NodeState::kSpare}]), fmt::to_string(group.current_batch_size)});
+    if (config.count_pools() > 1) rows.back().push_back(config.get_pool(config.get_pool_id(id)).pool_name);
   }
+  if (config.count_pools() > 1) rows.front().emplace_back("POOL");
   return format_table(rows);
 }
 
@@ -158,11 +160,11 @@ std::string format_zone_loss_table(const std::vector<std::vector<ZoneLoss>>& gro
   return rows.size() == 1 ? "" : "\n" + format_table(rows);
 }
 
-std::string format_status_text(const ClusterConfig& config, const LayoutParameters& parameters,
+std::string format_status_text(const ClusterConfig& config, const PoolLayouts& layouts,
                                const ClusterStatus& status, bool lists_all_nodes) {
   std::vector<GroupTolerance> tolerances;
   for (const GroupStatus& group : status.groups) tolerances.push_back(group.tolerance);
-  return fmt::format("{}\n{}\n{}\n{}{}", describe_layout(config, parameters), format_group_table(status),
+  return fmt::format("{}\n{}\n{}\n{}{}", describe_pools(config, layouts), format_group_table(config, status),
                      format_tolerance_table(tolerances), format_node_table(status, lists_all_nodes),
                      format_etcd_problems(status.etcd));
 }
@@ -174,10 +176,15 @@ std::string format_load_map(const ClusterConfig& config, const ClusterStatus& pr
     rates.push_back(static_cast<double>(count_spent_tokens(previous.nodes[id], current.nodes[id])) /
                     std::chrono::duration<double>(interval).count());
   }
-  const double full_rate = config.read_budget == 0 ? std::ranges::max(rates) : config.read_budget;
-  std::string text = fmt::format(
-      "load by position: 0-9 tenths of {:.0f} tokens/s, . idle, + catching up, X down\n", full_rate);
+  std::string text;
   for (GroupId id = 0; id < current.groups.size(); ++id) {
+    const PoolId pool = config.get_pool_id(id);
+    const double full_rate =
+        config.get_read_budget(pool) == 0 ? std::ranges::max(rates) : config.get_read_budget(pool);
+    if (id == 0 || pool != config.get_pool_id(id - 1)) {
+      text += fmt::format("load by position: 0-9 tenths of {:.0f} tokens/s, . idle, + catching up, X down\n",
+                          full_rate);
+    }
     std::string map;
     double total_rate = 0;
     double max_rate = 0;

@@ -28,7 +28,7 @@ class ClusterStatusTest : public testing::Test {
     std::vector<NodeReply> replies(servers.begin(), servers.end());
     for (const ServerId id : down_servers) replies[id] = failure;
     replies.insert(replies.end(), {leader, standby});
-    return derive_cluster_status(config, *make_cluster_layout(config).value(), replies);
+    return derive_cluster_status(config, make_pool_layouts(config).value(), replies);
   }
 
   ClusterConfig config;
@@ -72,8 +72,8 @@ TEST_F(ClusterStatusTest, MissingSymbolsFailItOnlyIfARowIsUndecodable) {
 TEST_F(ClusterStatusTest, TheReadBudgetIgnoresServersThatReportNone) {
   config.read_budget = 5000;
   const auto get_read_budget = [&] {
-    const LayoutParameters parameters = make_cluster_layout(config).value()->get_parameters();
-    return convert_status_to_json(config, parameters, derive_status())["read_budget"].get<uint32_t>();
+    return convert_status_to_json(config, make_pool_layouts(config).value(), derive_status())["read_budget"]
+        .get<uint32_t>();
   };
   EXPECT_EQ(get_read_budget(), 5000);
   servers[1].server_count = 16;

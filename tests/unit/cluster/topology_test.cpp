@@ -76,8 +76,7 @@ TEST(Topology, AListOfGatewayHostsKeepsTheGatewaysThatItNames) {
                                              {.etcd_member_count = 1})
                              .value();
   const NodeConfig kept = config.gateways[1];
-  ASSERT_TRUE(
-      place_nodes({{"a", 0}}, {.position_count = 7, .gateways = {.hosts = {{"a"}, {"t1"}}}}, config).ok());
+  ASSERT_TRUE(place_shared_nodes({{"a", 0}}, {.gateways = {.hosts = {{"a"}, {"t1"}}}}, config).ok());
   ASSERT_EQ(config.gateways.size(), 2);
   EXPECT_EQ(config.gateways[0].name + config.gateways[0].address, kept.name + kept.address);
   EXPECT_EQ(get_host(config.gateways[1]), "a");
