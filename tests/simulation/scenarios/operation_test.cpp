@@ -2,6 +2,7 @@
 // flight.
 #include <gmock/gmock.h>
 
+#include "config/cluster_layout.h"
 #include "metadata/metadata_format.h"
 #include "simulation/scenarios/catalog_scenario.h"
 
@@ -109,7 +110,7 @@ TEST_F(Operations, ARestoreOutlivesItsClientAndItsLeader) {
   start_restore(0);
   wait_until([&] { return is_restore_pending(); });
   get_client(0).lose_power();
-  cluster_->find_leader(kOperationGroup)->lose_power();
+  cluster_->find_leader(get_operation_group(cluster_->config, 0))->lose_power();
   wait_until([&] { return !is_restore_pending(); });
   EXPECT_EQ(read_values(), zeros_);
   refresh_values();
