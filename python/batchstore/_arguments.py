@@ -71,6 +71,16 @@ def check_text(parameter: str, value: object) -> str:
     return value
 
 
+def convert_pool(pool: object) -> str:
+    """Returns the empty string, which the native client takes for the default pool, only for None."""
+    if pool is None:
+        return ""
+    name = check_text("pool", pool)
+    if not name:
+        raise InvalidArgumentError("pool is empty; expected the name of a pool, or None for the default")
+    return name
+
+
 def convert_path(parameter: str, value: object) -> Path:
     """Returns an absolute path, which stays valid after chdir and in other processes."""
     if not isinstance(value, str | os.PathLike):

@@ -3,7 +3,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-_InfoFields = tuple[str, int, int, str, str, int, float, bool]
+_InfoFields = tuple[str, int, int, str, str, int, float, bool, str]
 _Request = tuple[Any, ...]
 _ProgressCallback = Callable[[int, int], object]
 
@@ -107,6 +107,7 @@ class Client:
         unwritten_rows: UnwrittenRows,
         seed: int,
         scale: float,
+        pool: str,
         /,
     ) -> Table: ...
     def open_table(
@@ -130,6 +131,7 @@ class Client:
         part_count: int,
         order: ShardOrder,
         replaces: bool,
+        pool: str,
         on_progress: _ProgressCallback,
         /,
     ) -> Table: ...

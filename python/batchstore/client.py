@@ -17,6 +17,7 @@ from batchstore._arguments import (
     convert_dtype,
     convert_nonnegative,
     convert_path,
+    convert_pool,
     convert_timeout,
     convert_unsigned,
     find_member,
@@ -96,9 +97,11 @@ class Client(Connection):
         unwritten_rows: str = "zeros",
         initial_seed: int = 0,
         initial_scale: float = 0.01,
+        pool: str | None = None,
     ) -> Table:
         """Takes constant time. Before its first write, a row is "zeros", an "error", or "random":
         uniform in [-initial_scale, initial_scale] and a function of (initial_seed, id).
+        `pool` stores the rows. By default that is the pool "default", or the first if there is none.
         """
         native_table = self._get_handles().client.create_table(
             check_text("name", name),
@@ -108,6 +111,7 @@ class Client(Connection):
             find_member("unwritten_rows", unwritten_rows, _native.UnwrittenRows),
             convert_unsigned("initial_seed", initial_seed),
             convert_nonnegative("initial_scale", initial_scale),
+            convert_pool(pool),
         )
         return Table(self, native_table)
 
@@ -165,6 +169,7 @@ class Client(Connection):
         part_count: int = 1,
         order: str = "checked",
         replace: bool = False,
+        pool: str | None = None,
         progress: bool | ProgressCallback = True,
     ) -> Table:
         """Creates a table from .npy, .safetensors or raw files; it appears when complete.
@@ -175,6 +180,7 @@ class Client(Connection):
         Row shards need a template such as "part-{0..127}.npy" or I-of-N in their names, unless `order` is
         "numeric" (sorted by a number that counts from 0) or "given" (as listed, with no check).
         With `replace`, a table that has the name is dropped in the step in which the new one appears.
+        `pool` is as in create_table.
         `progress` prints to standard error every 5 s, or is a function of (row_count, total_row_count).
         """
         if isinstance(paths, str | os.PathLike) or not isinstance(paths, Iterable):
@@ -193,6 +199,7 @@ class Client(Connection):
                 convert_unsigned("part_count", part_count, 32),
                 find_member("order", order, _native.ShardOrder),
                 check_type("replace", replace, bool),
+                convert_pool(pool),
                 convert_progress(progress, f"importing {name!r}"),
             )
         return Table(self, native_table)

@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +19,10 @@ def _run_cluster_command(command: str, directory: Path, *arguments: str) -> None
     process = run_executable("cluster", command, "--dir", directory, *arguments)
     if process.returncode != 0:
         raise LocalClusterError(describe_failure(process))
+
+
+def _format_flags(options: Mapping[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items() if value is not None]
 
 
 def _stop_cluster(directory: Path, is_temporary: bool, owner_process_id: int) -> None:
@@ -36,16 +40,18 @@ class LocalCluster:
     """Starts etcd, coordinators and servers on free loopback ports, like `batchstore cluster up`.
 
     The cluster runs until stop(), the end of the `with` block or the interpreter's exit. Without
-    `directory`, it also stops if this process is killed, and its data is deleted. `arguments` are further
-    options of `cluster up`.
+    `directory`, it also stops if this process is killed, and its data is deleted. `servers` and `code`
+    make the pool "default". `pools` maps the names of further pools to (servers, code), or to (servers, code,
+    read_budget). `arguments` are further options of `cluster up`.
     """
 
     def __init__(
         self,
-        servers: int = 8,
+        servers: int | None = 8,
         *,
         code: str | None = None,
         read_budget: int | None = None,
+        pools: Mapping[str, tuple[int, str] | tuple[int, str, int]] | None = None,
         directory: PathLike | None = None,
         arguments: Sequence[str] = (),
     ) -> None:
@@ -57,7 +63,8 @@ class LocalCluster:
         options = {"servers": servers, "code": code, "read-budget": read_budget}
         if is_temporary:
             options["owner-pid"] = os.getpid()
-        flags = [f"--{name}={value}" for name, value in options.items() if value is not None]
+        flags = _format_flags(options)
+        flags += [f"--pool={name}={':'.join(map(str, fields))}" for name, fields in (pools or {}).items()]
         is_new = not self.cluster_file.exists()
         try:
             _run_cluster_command("up", self.directory, *flags, *arguments)
@@ -80,13 +87,16 @@ class LocalCluster:
         """Takes the options of batchstore.connect."""
         return connect(self.cluster_file, **options)
 
-    def expand(self, servers: int) -> None:
-        """Grows the running cluster to `servers` servers, like `batchstore cluster expand`."""
-        _run_cluster_command("expand", self.directory, f"--servers={servers}")
+    def expand(self, servers: int, *, pool: str | None = None, code: str | None = None) -> None:
+        """Grows `pool` to `servers` servers, like `batchstore cluster expand`. With `code`, it may be new."""
+        flags = _format_flags({"servers": servers, "pool": pool, "code": code})
+        _run_cluster_command("expand", self.directory, *flags)
 
-    def set_read_budget(self, read_budget: int) -> None:
-        """Changes the running cluster's symbols per second and server. 0 means no limit."""
-        _run_cluster_command("set-read-budget", self.directory, str(read_budget))
+    def set_read_budget(self, read_budget: int, *, pool: str | None = None) -> None:
+        """Changes the symbols per second and server of a pool while it serves. 0 means no limit."""
+        _run_cluster_command(
+            "set-read-budget", self.directory, str(read_budget), *_format_flags({"pool": pool})
+        )
 
     def stop(self) -> None:
         self._finalizer()

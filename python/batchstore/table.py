@@ -43,6 +43,7 @@ class TableInfo:
     initial_seed: int
     initial_scale: float
     is_snapshot: bool = False
+    pool: str = "default"
 
 
 class VersionedRows(NamedTuple):
@@ -145,6 +146,10 @@ class Table:
         return self.info.rows
 
     rows = row_count  # The name of the parameter of create_table.
+
+    @property
+    def pool(self) -> str:
+        return self.info.pool
 
     @property
     def dim(self) -> int:

@@ -64,7 +64,7 @@ nb::tuple convert_info(const TableInfo& info) {
   return nb::make_tuple(info.name, options.row_count, options.dimension,
                         nb::cast(options.data_type).attr("name"),
                         nb::cast(options.unwritten_rows).attr("name"), options.initial_seed,
-                        options.initial_scale, info.is_snapshot);
+                        options.initial_scale, info.is_snapshot, info.pool);
 }
 
 // The fields of batchstore.Statistics, in order.
@@ -111,9 +111,10 @@ Client connect_client(const Path& cluster_file, size_t cache_bytes, bool dedupli
 }
 
 Table create_table(const Client& client, const std::string& name, uint64_t row_count, uint32_t dimension,
-                   DataType data_type, UnwrittenRows unwritten_rows, uint64_t seed, float scale) {
+                   DataType data_type, UnwrittenRows unwritten_rows, uint64_t seed, float scale,
+                   const std::string& pool) {
   const TableOptions options{row_count, dimension, data_type, unwritten_rows, seed, scale};
-  return get_value(run_interruptibly([=] { return client.create_table(name, options); }));
+  return get_value(run_interruptibly([=] { return client.create_table(name, options, pool); }));
 }
 
 Table open_table(const Client& client, const std::string& name, bool follows_name, uint64_t creation_id,
@@ -170,7 +171,8 @@ void drop_table(const Client& client, const std::string& name) {
 Table import_table(const Client& client, const std::string& name, const std::vector<Path>& paths,
                    const std::string& tensor_name, std::optional<DataType> data_type, uint32_t raw_dimension,
                    std::optional<uint64_t> expected_row_count, uint32_t part_index, uint32_t part_count,
-                   ShardOrder order, bool replaces, const nb::callable& on_progress) {
+                   ShardOrder order, bool replaces, const std::string& pool,
+                   const nb::callable& on_progress) {
   return get_value(run_transfer(on_progress, [=](const ProgressCallback& record_progress) {
     return import_files(client, name, paths,
                         {{tensor_name, data_type, raw_dimension},
@@ -178,7 +180,8 @@ Table import_table(const Client& client, const std::string& name, const std::vec
                          record_progress,
                          {part_index, part_count},
                          order,
-                         replaces ? IfExists::kReplace : IfExists::kFail});
+                         replaces ? IfExists::kReplace : IfExists::kFail,
+                         pool});
   }));
 }
 
@@ -265,7 +268,7 @@ void bind_classes(nb::module_& module) {
       .def("restore_snapshots", &restore_snapshots)
       .def("accept_restores", &accept_restores)
       .def("import_table", &import_table, required, required, required, nullable, required, nullable,
-           required, required, required, required, required)
+           required, required, required, required, required, required)
       .def("wait_for_queued_writes", &wait_for_queued_writes)
       .def("flush", &flush_client)
       .def("get_statistics", &get_statistics);

@@ -93,6 +93,7 @@ void add_import_command(CLI::App& app) {
   command.add_flag_callback(
       "--replace", [arguments] { arguments->options.if_exists = IfExists::kReplace; },
       "Atomically replace a table of this name when the import is complete");
+  add_pool_option(command, arguments->options.pool);
   add_part_option(command, arguments->options.part);
   command.callback([arguments] { run_import(*arguments); });
 }

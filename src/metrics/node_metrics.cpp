@@ -16,7 +16,9 @@ class MetricsBuilder {
  public:
   MetricsBuilder(const ClusterConfig& config, const NodeConfig& node, NodeRole role)
       : labels_{{"cluster", config.cluster_id}, {"node", node.name}} {
-    if (has_group(role)) labels_.insert(labels_.begin() + 1, {"group", std::to_string(node.group)});
+    if (!has_group(role)) return;
+    labels_.insert(labels_.begin() + 1, {"group", std::to_string(node.group)});
+    labels_.push_back({"pool", config.get_pool(config.get_pool_id(node.group)).pool_name});
   }
 
   void add_counter(const std::string& name, const char* help, uint64_t value) {

@@ -37,7 +37,7 @@ Result<Table> import_dense_rows(const Client& client, const std::string& name, B
                              },
                          .is_thread_safe = true,
                          .source_id = backup.content_hash};
-  return client.import_table(name, backup.options, source, options.part, options.if_exists);
+  return client.import_table(name, backup.options, source, options.part, options.if_exists, options.pool);
 }
 
 // Puts the rows and optimizer states into a staging table, which part 0 renames once the progress table shows
@@ -107,7 +107,7 @@ class StagedRestore {
 
   Status open_or_create_table(const std::string& name, const TableOptions& options,
                               std::optional<Table>& output) const {
-    Result<Table> table = client_.create_table(name, options);
+    Result<Table> table = client_.create_table(name, options, options_.pool);
     if (table.get_status().code == ErrorCode::kAlreadyExists) table = client_.open_table(name);
     if (table.ok()) output = *table;
     return table.get_status();

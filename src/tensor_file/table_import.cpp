@@ -57,7 +57,7 @@ Result<Table> import_files(const Client& client, const std::string& name,
                                              .source_id = *source_id,
                                              .may_change = true,
                                              .compare_next_block = compare_next_block},
-                                            options.part, options.if_exists);
+                                            options.part, options.if_exists, options.pool);
   const bool has_changed =
       table.get_status().code == ErrorCode::kCancelled && final_check && !final_check->ok();
   return has_changed ? convert_file_status(*final_check) : table;

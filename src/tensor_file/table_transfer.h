@@ -19,6 +19,7 @@ struct ImportOptions {
   ImportPart part;                             // Every part is given all files.
   ShardOrder order = ShardOrder::kChecked;
   IfExists if_exists = IfExists::kFail;
+  std::string pool;  // As in Client::create_table.
 };
 
 // Creates the table `name` from the matrix in `paths`, which may be templates; see open_shard_list. Every
